@@ -19,13 +19,15 @@ It now also fences the standby's idle transactional IDs of the old range (`Share
 A batch of such an ID that looks like a retry is compared with the stored one (`FalseRetries`). That ended with the link: after a switchover and `link delete`, the idle producer's first record
 was acknowledged as the other's retry, and not stored. It now holds for every partition that has been through a flip.
 
+Compaction keeps a producer's last batch as an empty header, and with no record to compare, any batch passed for its retry. Its timestamp now decides, as after retention.
+
 Still open: nothing shows an idle producer without transactions, [and no answer gives it a new ID](../what-no-answer-can-tell.md), so its sends can fail. A batch is still taken for the other's retry if its sequence numbers,
-records and timestamps are all the same; under `LogAppendTime` the timestamps are not compared. By its source, librdkafka also counts a batch that timed out as stored once the next one is, which the other's batch
+records and timestamps are all the same; under `LogAppendTime` the timestamps are not compared, so once the stored records are gone the sequence numbers alone decide. By its source, librdkafka also counts a batch that timed out as stored once the next one is, which the other's batch
 could make so. A former partner with the same range, 1 in 8 million, is not detected, and the floor for a restored cluster was not staged.
 
 ## Test
 
-`cases/producers/standbys_own_ids.py`. `shared_producer_id.py` beside it requires that no record is taken for a retry, and is then expected to fail, for the idle producer's epoch.
+`FalseRetriesTest` and `cases/producers/standbys_own_ids.py`. `shared_producer_id.py` beside it requires that no record is taken for a retry, and is then expected to fail, for the idle producer's epoch.
 
 ## Cost
 

@@ -77,8 +77,8 @@ public final class FalseRetries {
                 .batches()
                 .iterator();
         RecordBatch kept = read.hasNext() ? read.next() : null;
-        if (kept == null || kept.lastOffset() != stored.lastOffset()) {
-            // Kafka remembers a producer for longer than its records.
+        if (kept == null || kept.lastOffset() != stored.lastOffset() || Objects.equals(kept.countOrNull(), 0)) {
+            // Kafka remembers a producer for longer than its records. Compaction leaves its last batch empty.
             return !hasOwnTime(sent) || sent.maxTimestamp() == stored.timestamp();
         }
         return hasSameRecords(kept, sent);
