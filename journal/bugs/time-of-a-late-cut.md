@@ -1,7 +1,7 @@
 # `lost` gives the time of a late cut as the failover's
 
 IDs: blog3-2
-State: open
+State: fixed
 Found by: a model testing the fixes of the logs and the replay
 
 ## How it showed
@@ -10,12 +10,16 @@ A partition stayed closed at a failover and was opened by hand. `failover_ms` th
 
 ## Cause
 
-By reading, a late cut stores the failover's report again, and `Logbook.report` stamps its event anew.
+A late cut stores the failover's report again, and `Logbook.report` stamped its event anew.
 
 ## Fix
 
-None was tried. The first stamp must be stored with the report.
+The first stamp is stored with the report, as `opened`, and a late cut uses it again. A failover that release 0.3.0 made has none, so its first late cut still moves it.
 
 ## Test
 
-`by-hand/time_of_a_late_cut.py` is expected to fail.
+`ScenarioTest.aLeaderlessPartitionHoldsUpNoOtherAndOpensLaterWithItsCutInTheHistory`, and `by-hand/time_of_a_late_cut.py`.
+
+## Cost
+
+One more small record when a flip leaves partitions closed.

@@ -33,4 +33,4 @@ def check():
         return "the time stands"
 
 
-main(check, known="is said to have opened")
+main(check)

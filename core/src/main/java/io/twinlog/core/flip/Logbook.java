@@ -24,15 +24,20 @@ import java.util.concurrent.CompletableFuture;
 final class Logbook {
     private static final String REPORT = "report";
     private static final String OUTBOX = "outbox";
+    private static final String OPENED = "opened";
 
     /** While the history topic is unavailable, the oldest events make room. */
     private static final int MAX_WAITING = 32;
 
     record Outbox(List<Event> events) {}
 
+    /** When the flip of that event opened the link. */
+    record Opened(String event, long timeMs) {}
+
     private final Site site;
     private final Link link;
     private final Map<String, String> attachments = new HashMap<>();
+    private boolean cutsFollow;
 
     /** Begins the attachments of a commit that follows this state of the link. */
     Logbook(Site site, Link link) {
@@ -68,7 +73,7 @@ final class Logbook {
         String id = link.spec().id() + "/" + kind + "/" + report.generation();
         return add(new Event(
                 id,
-                site.loop.wallMillis(),
+                report.kind() == FlipReport.Kind.REJOIN ? site.loop.wallMillis() : openedMs(id),
                 link.name(),
                 report.generation(),
                 kind,
@@ -77,7 +82,21 @@ final class Logbook {
                 report));
     }
 
+    /** A late cut stores its flip's event again, which must keep its time. */
+    private long openedMs(String event) {
+        Opened opened = site.cluster
+                .attachment(link.name(), OPENED, Opened.class)
+                .filter(stored -> stored.event().equals(event))
+                .orElseGet(() -> new Opened(event, site.loop.wallMillis()));
+        if (cutsFollow) {
+            attachments.put(OPENED, Json.write(opened));
+        }
+        return opened.timeMs();
+    }
+
+    /** Comes before the report. */
     Logbook cuts(Cuts cuts) {
+        cutsFollow = !cuts.pending().isEmpty();
         attachments.put(Cuts.KEY, Json.write(cuts));
         return this;
     }
