@@ -14,8 +14,11 @@ import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.NewPartitionReassignment;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.Test;
@@ -25,6 +28,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** Much lies beyond the recovery point at a failover. It reaches the quarantine afterwards, even without its leader. */
 class LargeCutIT {
     private static final String PADDING = "x".repeat(500_000);
+    private static final String QUARANTINE = "__twinlog_quarantine";
 
     @Test
     void theReplicasHoldALargeSuffixAndAnotherStoresItWhenTheLeaderDies(
@@ -44,6 +48,8 @@ class LargeCutIT {
                                     .asInt(-1)
                             == 0);
             int absent = west.describe(lone).leader().id();
+            // The quarantine takes nothing until that broker is back, or the leader could store the range first.
+            moveQuarantine(west, absent);
             sandbox.stop("west/" + absent);
             int leader = west.describe(wide).leader().id();
             int follower = Stream.of(201, 202, 203)
@@ -95,6 +101,18 @@ class LargeCutIT {
             assertExported(sandbox, written[0]);
             eventually().until(() -> bytes(Path.of(west.broker(follower).logDir()), "twinlog-held") == 0);
         }
+    }
+
+    private static void moveQuarantine(Site site, int broker) {
+        eventually().untilAsserted(() -> {
+            var partitions = site.describeAll().get(QUARANTINE).partitions();
+            site.admin(admin -> admin.alterPartitionReassignments(partitions.stream()
+                            .collect(Collectors.toMap(
+                                    each -> new TopicPartition(QUARANTINE, each.partition()),
+                                    each -> Optional.of(new NewPartitionReassignment(List.of(broker))))))
+                    .all());
+            assertThat(partitions).allMatch(each -> each.replicas().size() == 1);
+        });
     }
 
     private static void assertExported(Sandbox sandbox, int written) throws IOException {
