@@ -336,13 +336,7 @@ final class Aligner {
         List<AbortedTransaction> undone =
                 UndoneCommits.of(leader.log(), plan.alignment().keepBelow());
         try {
-            broker.service(Quarantine.class)
-                    .save(
-                            link,
-                            leader.log(),
-                            plan.alignment().keepBelow(),
-                            plan.own().end(),
-                            undone);
+            leader.save(link, plan.alignment().keepBelow(), plan.own().end(), undone);
         } catch (RuntimeException e) {
             throw new IllegalStateException("its suffix cannot be quarantined (" + Futures.message(e) + ")", e);
         }
@@ -364,11 +358,9 @@ final class Aligner {
         List<Plan> saved = inParallel(
                 holds.getOrDefault(true, List.of()),
                 broker.service(Mirror.class).saves,
-                plan -> quarantine.save(
-                        link,
-                        plan.copy().leader.log(),
-                        plan.own().end(),
-                        plan.own().end()));
+                plan -> plan.copy()
+                        .leader
+                        .save(link, plan.own().end(), plan.own().end(), List.of()));
         return Stream.concat(holds.getOrDefault(false, List.of()).stream(), saved.stream())
                 .toList();
     }

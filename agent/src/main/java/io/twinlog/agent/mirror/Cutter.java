@@ -156,8 +156,7 @@ final class Cutter {
                 .thenApplyAsync(ready -> findCut(link, leader), inspections)
                 .thenCompose(range -> range.suffixStart() < range.suffixEnd()
                         ? CompletableFuture.supplyAsync(
-                                        () -> broker.service(Quarantine.class)
-                                                .save(link, leader.log(), range.suffixStart(), range.suffixEnd()),
+                                        () -> leader.save(link, range.suffixStart(), range.suffixEnd(), List.of()),
                                         saves)
                                 .thenApplyAsync(saved -> finish(link, leader, Optional.of(saved)), repairs)
                         : CompletableFuture.completedFuture(finish(link, leader, Optional.empty())))

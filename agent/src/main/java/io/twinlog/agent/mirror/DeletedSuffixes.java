@@ -1,7 +1,6 @@
 package io.twinlog.agent.mirror;
 
 import io.twinlog.agent.broker.Broker;
-import io.twinlog.agent.broker.Quarantine;
 import io.twinlog.agent.call.Access;
 import io.twinlog.core.Futures;
 import io.twinlog.core.call.Call;
@@ -97,7 +96,7 @@ public final class DeletedSuffixes {
 
     private void drop(Link link, Leader leader, Suffix suffix) {
         List<AbortedTransaction> undone = UndoneCommits.of(leader.log(), suffix.suffixStart());
-        broker.service(Quarantine.class).save(link, leader.log(), suffix.suffixStart(), suffix.suffixEnd(), undone);
+        leader.save(link, suffix.suffixStart(), suffix.suffixEnd(), undone);
         Futures.await(Losses.record(broker, link, Losses.Kind.TRUNCATION, List.of(suffix), undone));
         leader.exclusive(
                 () -> leader.log().logEndOffset() == suffix.suffixEnd(), () -> leader.truncate(suffix.suffixStart()));

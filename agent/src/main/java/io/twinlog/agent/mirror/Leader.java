@@ -2,6 +2,8 @@ package io.twinlog.agent.mirror;
 
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
+import io.twinlog.agent.broker.Quarantine;
+import io.twinlog.core.call.NoAnswer;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.report.AbortedTransaction;
@@ -76,6 +78,14 @@ record Leader(Broker broker, Partition partition, PartitionId id, int localEpoch
 
     Suffix range(long start, long end) {
         return new Suffix(partition.topic(), partition.partitionId(), start, end);
+    }
+
+    /** See {@link Quarantine#save}. Under another leader, these offsets may have come to hold other records. */
+    Suffix save(Link link, long start, long end, List<AbortedTransaction> undone) {
+        if (!leads()) {
+            throw new NoAnswer(name() + " has a new leader epoch");
+        }
+        return broker.service(Quarantine.class).save(link, log(), start, end, undone);
     }
 
     AbortedTransaction aborted(long producer, int producerEpoch, long firstOffset) {

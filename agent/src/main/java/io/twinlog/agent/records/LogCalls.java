@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import kafka.cluster.Partition;
 import kafka.server.ReplicaManager;
 import org.apache.kafka.common.TopicIdPartition;
@@ -21,6 +22,7 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.requests.FetchRequest;
 import org.apache.kafka.image.TopicImage;
+import org.apache.kafka.metadata.PartitionRegistration;
 import org.apache.kafka.server.quota.QuotaFactory;
 import org.apache.kafka.server.storage.log.FetchIsolation;
 import org.apache.kafka.server.storage.log.FetchParams;
@@ -36,6 +38,7 @@ final class LogCalls {
     private static final int CHUNK_BYTES = 1 << 20;
 
     private final Broker broker;
+    private final AppendFence fence = new AppendFence();
 
     /** @param lastEpoch the epoch of the batch before the offset; -1 if unknown */
     record ReadLog(String topic, int partition, long offset, int lastEpoch, long waitMs, boolean oneBatch)
@@ -51,7 +54,9 @@ final class LogCalls {
         }
     }
 
-    record AppendLog(String topic, int partition, List<Entry> entries) implements Call<Appended> {}
+    /** @param turn null before release 0.3.1 */
+    record AppendLog(String topic, int partition, List<Entry> entries, AppendFence.@Nullable Turn turn)
+            implements Call<Appended> {}
 
     record Appended(long firstOffset) {}
 
@@ -62,12 +67,16 @@ final class LogCalls {
     }
 
     static Address leaderOf(Broker broker, String topic, int partition) {
+        return new Address.Broker(led(broker, topic, partition).leader);
+    }
+
+    static PartitionRegistration led(Broker broker, String topic, int partition) {
         TopicImage image = broker.view().image().topics().getTopic(topic);
         var registration = image == null ? null : image.partitions().get(partition);
         if (registration == null || registration.leader < 0) {
             throw new NoAnswer(topic + "-" + partition + " has no leader");
         }
-        return new Address.Broker(registration.leader);
+        return registration;
     }
 
     private TopicIdPartition own(String topic, int partition) {
@@ -145,6 +154,12 @@ final class LogCalls {
                                 entry.key().getBytes(StandardCharsets.UTF_8),
                                 entry.value()))
                         .toArray(SimpleRecord[]::new));
-        return LocalAppend.replicated(broker, partition, records, TIMEOUT).thenApply(Appended::new);
+        Supplier<CompletableFuture<Appended>> append = () ->
+                LocalAppend.replicated(broker, partition, records, TIMEOUT).thenApply(Appended::new);
+        // Kafka itself refuses a partition that is not here.
+        var local = broker.server().replicaManager().onlinePartition(partition.topicPartition());
+        return call.turn() == null || local.isEmpty()
+                ? append.get()
+                : fence.admit(call.turn(), local.get().getLeaderEpoch(), append);
     }
 }

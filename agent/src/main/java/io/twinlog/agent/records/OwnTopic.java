@@ -15,6 +15,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.image.MetadataImage;
@@ -28,11 +29,13 @@ final class OwnTopic {
     private final String name;
     private final int partitions;
     private final List<SharedAppends> shared;
+    private final List<AppendFence.Sender> senders;
 
     OwnTopic(Broker broker, String suffix, int partitions) {
         this.broker = broker;
         this.name = Internal.PREFIX + "_" + suffix;
         this.partitions = partitions;
+        senders = Stream.generate(AppendFence.Sender::new).limit(partitions).toList();
         shared = IntStream.range(0, partitions)
                 .mapToObj(partition -> new SharedAppends(entries -> append(partition, entries)))
                 .toList();
@@ -126,12 +129,18 @@ final class OwnTopic {
 
     /** Blocks until the entries are replicated, and returns the offset of the first. */
     long append(int partition, List<LogCalls.Entry> entries) {
-        return retrying(() -> broker.network()
-                        .await(
-                                LogCalls.leaderOf(broker, name, partition),
-                                new LogCalls.AppendLog(name, partition, entries),
-                                LogCalls.TIMEOUT))
-                .firstOffset();
+        return retrying(() -> {
+            var led = LogCalls.led(broker, name, partition);
+            return senders.get(partition)
+                    .send(
+                            led.leaderEpoch,
+                            turn -> broker.network()
+                                    .await(
+                                            new Address.Broker(led.leader),
+                                            new LogCalls.AppendLog(name, partition, entries, turn),
+                                            LogCalls.TIMEOUT)
+                                    .firstOffset());
+        });
     }
 
     /** Rides out a change of leader. */

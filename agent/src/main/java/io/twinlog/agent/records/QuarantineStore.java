@@ -10,6 +10,7 @@ import io.twinlog.core.Futures;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Done;
+import io.twinlog.core.call.NoAnswer;
 import io.twinlog.core.call.Quarantined;
 import io.twinlog.core.call.Quarantined.Listing;
 import io.twinlog.core.call.Quarantined.Piece;
@@ -101,6 +102,7 @@ final class QuarantineStore implements Quarantine {
 
     @Override
     public Suffix save(Link link, UnifiedLog log, long start, long end, List<AbortedTransaction> undone) {
+        RangeEnd last = RangeEnd.of(log, end);
         TopicPartition source = log.topicPartition();
         Suffix range = new Suffix(source.topic(), source.partition(), start, end);
         TransactionParts parts = isOldWriters(link, log)
@@ -115,7 +117,7 @@ final class QuarantineStore implements Quarantine {
             return range;
         }
         UUID topicId = LinkView.id(log.topicId().orElseThrow());
-        String id = id(topicId, range, log);
+        String id = id(topicId, range, last.epoch());
         if (parts == null && ranges.get(id).isEmpty() && held.hold(link, id, log, range)) {
             return range;
         }
@@ -123,13 +125,14 @@ final class QuarantineStore implements Quarantine {
         var partition = broker.view().image().topics().getPartition(LinkView.kafkaId(topicId), source.partition());
         String attemptKey = id + "/" + (partition == null ? -1 : partition.leaderEpoch);
         // Saving it anew would forget what has been replayed, and leave pieces that no purge finds.
-        Saved saved = ranges.get(id).orElseGet(() -> {
+        Optional<Saved> earlier = ranges.get(id);
+        if (earlier.isEmpty()) {
             Attempt attempt = attempts.computeIfAbsent(
                     attemptKey,
                     absent -> new Attempt(
                             id, pieces, memory, Math.floorMod(source.hashCode(), pieces.partitions()), start));
             attempt.copy(log, end);
-            return new Saved(
+            Saved copied = new Saved(
                     id,
                     link.name(),
                     Saved.generationOf(link),
@@ -142,8 +145,18 @@ final class QuarantineStore implements Quarantine {
                     attempt.offsets,
                     null,
                     parts == null ? null : parts.save(id, end, pieces, attempt.storePartition));
-        });
-        index.put(INDEX + id, saved.droppedIn(link));
+            // Another leader may have saved it meanwhile, and this replica have fetched other records in its place.
+            earlier = ranges.get(id);
+            if (earlier.isEmpty()) {
+                if (!last.standsIn(log)) {
+                    attempts.remove(attemptKey);
+                    throw new NoAnswer(source + " was truncated while it was saved");
+                }
+                index.put(INDEX + id, copied);
+            }
+        }
+        earlier.filter(saved -> !saved.equals(saved.droppedIn(link)))
+                .ifPresent(saved -> index.put(INDEX + id, saved.droppedIn(link)));
         attempts.remove(attemptKey);
         return range;
     }
@@ -155,21 +168,24 @@ final class QuarantineStore implements Quarantine {
                 range.key().toString(),
                 absent -> new Attempt(range.id(), pieces, memory, storePartition, suffix.suffixStart()));
         attempt.copy(suffix.topic(), contents);
-        index.put(
-                INDEX + range.id(),
-                new Saved(
-                        range.id(),
-                        range.link(),
-                        range.generation(),
-                        System.currentTimeMillis(),
-                        range.topicId(),
-                        suffix,
-                        attempt.records,
-                        attempt.bytes,
-                        storePartition,
-                        attempt.offsets,
-                        null,
-                        null));
+        // Another holder may have been asked meanwhile.
+        if (ranges.get(range.id()).isEmpty()) {
+            index.put(
+                    INDEX + range.id(),
+                    new Saved(
+                            range.id(),
+                            range.link(),
+                            range.generation(),
+                            System.currentTimeMillis(),
+                            range.topicId(),
+                            suffix,
+                            attempt.records,
+                            attempt.bytes,
+                            storePartition,
+                            attempt.offsets,
+                            null,
+                            null));
+        }
         attempts.remove(range.key().toString());
     }
 
@@ -193,8 +209,7 @@ final class QuarantineStore implements Quarantine {
     }
 
     /** The same for the same records, whichever replica saves them: offsets and an epoch name records for good. */
-    private static String id(UUID topicId, Suffix range, UnifiedLog log) {
-        int epoch = log.leaderEpochCache().epochForOffset(range.suffixEnd() - 1).orElse(-1);
+    private static String id(UUID topicId, Suffix range, int epoch) {
         CRC32C hash = new CRC32C();
         hash.update((topicId + "/" + range.suffixEnd() + "/" + epoch).getBytes(StandardCharsets.UTF_8));
         return String.format(

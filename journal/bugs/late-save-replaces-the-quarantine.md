@@ -1,0 +1,30 @@
+# A late save put the new writer's records in place of the lost ones
+
+IDs: none
+State: fixed
+Found by: a model testing the quarantine; staged again from a hint
+
+## How it showed
+
+During a rejoin, a partition's leader was paused for 12 s while it saved its suffix. Another replica saved it, and the log was truncated. Once the first broker was back, the export had
+114 of the 1,200 lost records, and 2,400 of the new writer's. That took one of four runs; after a pause over 15 s the save fails instead.
+
+## Cause
+
+The broker went on copying by offset, from a log that it had meanwhile truncated and refilled as a follower. Its index entry then replaced the other's, with any replay's progress.
+
+## Fix
+
+After the copying, a save reads the index again, and the entry that is there stands. Without one, the log must still have the range's last offset under the same epoch (`RangeEnd`).
+A save that waited for a thread does not begin once its broker no longer leads (`Leader.save`), and an entry that has not changed is not written again.
+
+By reading, a whole copy can still be indexed late, if the index append itself is held up until after a replay or a purge. The range then loses its replay's note, or must be purged again.
+A purge does not find the pieces that the late save stored after the other's first.
+
+## Test
+
+`by-hand/late_save.py`, which is a race. `RangeEndTest` has the rule about the log.
+
+## Cost
+
+One more read of the index for each save. Saves that wait together share it.
