@@ -14,9 +14,9 @@ A link's checks compared topic IDs, and never the logs.
 
 ## Fix
 
-`OwnRecords` compares the lineages of each topic that a link would gain and both clusters have. Data beyond the shared part refuses `link create` and `link alter`, by name and offsets. Trailing markers do not count, since a released copy ends in its own aborts. `--discard-differences` is the way on.
+`OwnRecords` compares the lineages of each topic that a link would gain and both clusters have. Data beyond the shared part refuses `link create` and `link alter`, by name and offsets. Trailing aborts do not count, since a released copy ends in its own aborts. `--discard-differences` is the way on.
 
-Two logs that wrote different records in one leader epoch pass for equal as far as the shorter goes.
+What lineages cannot compare is [refused too](relink-over-unproven-records.md).
 
 ## Test
 

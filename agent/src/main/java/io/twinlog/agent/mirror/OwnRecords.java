@@ -3,14 +3,18 @@ package io.twinlog.agent.mirror;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.call.Access;
+import io.twinlog.agent.records.Batches;
 import io.twinlog.core.Futures;
+import io.twinlog.core.Refusal;
 import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Call;
 import io.twinlog.core.call.LocalCluster;
 import io.twinlog.core.call.Unsupported;
+import io.twinlog.core.link.EpochBands;
 import io.twinlog.core.link.LinkSpec;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.mirror.Lineage;
+import io.twinlog.core.sync.Names;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -38,8 +42,28 @@ public final class OwnRecords {
 
     record Outlines(List<Outline> logs) {}
 
-    /** @param dataEnd the end of its last batch that is no marker; a copy that left its link ends in aborts of its own */
-    record Outline(PartitionId id, Lineage lineage, long dataEnd) {}
+    /** @param dataEnd the end of its last batch that is no abort; a copy that left its link ends in aborts of its own */
+    record Outline(PartitionId id, Lineage lineage, long dataEnd, int leaderEpoch) {
+        /** The end of the records that mirroring would take for the source's with nothing to show it; the start if none. */
+        long unprovenEnd(Outline source) {
+            // Partitions that each cluster added outside a link write the same epochs.
+            if (EpochBands.bandOf(leaderEpoch) == 0 && EpochBands.bandOf(source.leaderEpoch) == 0) {
+                return dataEnd;
+            }
+            long shared = lineage.sharedEnd(source.lineage);
+            long end = Math.min(shared, dataEnd);
+            // A band has one writer, so a source that goes on in it has had these records.
+            boolean continued = EpochBands.bandOf(lineage.position(end).leaderEpoch()) == source.firstBand();
+            return shared > source.lineage.start() || continued ? lineage.start() : end;
+        }
+
+        private int firstBand() {
+            return EpochBands.bandOf(
+                    lineage.eras().isEmpty()
+                            ? leaderEpoch
+                            : lineage.eras().get(0).leaderEpoch());
+        }
+    }
 
     public OwnRecords(Broker broker) {
         this.broker = broker;
@@ -47,7 +71,11 @@ public final class OwnRecords {
         broker.calls().serveOnDriver(OutlineTopics.class, Access.NODE, (call, caller) -> all(call.topics()));
     }
 
-    /** On the standby's driver: each such range, in words. Blocks. A partition that cannot be compared is named too. */
+    /**
+     * On the standby's driver: each such range, in words. Blocks. A partition that has no leader is named too.
+     *
+     * @throws Refusal for records that no quarantine would get
+     */
     public List<String> in(LinkSpec link, List<LocalCluster.Topic> own, List<LocalCluster.Topic> writers) {
         Set<UUID> ids = own.stream().map(LocalCluster.Topic::id).collect(Collectors.toSet());
         if (ids.isEmpty()) {
@@ -64,6 +92,7 @@ public final class OwnRecords {
         Map<UUID, Integer> widths = new HashMap<>();
         writers.forEach(topic -> widths.put(topic.id(), topic.partitions()));
         List<String> found = new ArrayList<>();
+        List<String> unproven = new ArrayList<>();
         for (LocalCluster.Topic topic : own) {
             for (int index = 0; index < topic.partitions(); index++) {
                 PartitionId id = new PartitionId(topic.id(), index);
@@ -77,11 +106,24 @@ public final class OwnRecords {
                 Lineage lineage = copy.lineage();
                 long from = Math.max(lineage.start(), source == null ? 0 : lineage.sharedEnd(source.lineage()));
                 if (from < copy.dataEnd()) {
-                    found.add(name + " from offset " + from + " to " + copy.dataEnd());
+                    found.add(range(name, from, copy.dataEnd()));
+                }
+                if (source != null && lineage.start() < copy.unprovenEnd(source)) {
+                    unproven.add(range(name, lineage.start(), copy.unprovenEnd(source)));
                 }
             }
         }
+        if (!unproven.isEmpty()) {
+            throw new Refusal(
+                    "Nothing was changed, since the standby has records that cannot be compared with the writer's, and that no quarantine would get: "
+                            + Names.some(unproven)
+                            + ". Link these topics from the cluster that has them, or copy what you need and delete them on the standby with kafka-delete-records.sh.");
+        }
         return found;
+    }
+
+    private static String range(String partition, long from, long to) {
+        return partition + " from offset " + from + " to " + to;
     }
 
     private static Map<PartitionId, Outline> byId(Outlines outlines) {
@@ -104,7 +146,8 @@ public final class OwnRecords {
                         .filter(Objects::nonNull)
                         .toList());
         return new Outlines(leaders.stream()
-                .map(leader -> new Outline(leader.id(), Logs.lineage(leader.log()), dataEnd(leader.log())))
+                .map(leader -> new Outline(
+                        leader.id(), Logs.lineage(leader.log()), dataEnd(leader.log()), leader.localEpoch()))
                 .toList());
     }
 
@@ -113,7 +156,7 @@ public final class OwnRecords {
         long end = log.logEndOffset();
         while (end > log.logStartOffset()) {
             RecordBatch last = Logs.batchFrom(log, end - 1);
-            if (last != null && !last.isControlBatch()) {
+            if (last != null && (!last.isControlBatch() || Batches.isCommit(last))) {
                 break;
             }
             end--;
