@@ -25,7 +25,7 @@ logs3-7: a copy from nothing takes the gaps that its source had at the alignment
 ## Fix
 
 While either cluster may come from a backup, a copy goes on only once its in-sync followers have fetched, and the others have a note to start from nothing (`Aligner.distrustAbsent`).
-An earlier copy is put back only if it will open (`Cutter.wouldOpen`). A gap that comes after half an hour's silence causes an alignment (`Tap`).
+An earlier copy is put back only if it will open (`Cutter.wouldOpen`). A gap that comes after a long silence causes an alignment (`Tap`); [a later bug](gap-behind-a-late-answer.md) changed how that is timed.
 
 ## Test
 

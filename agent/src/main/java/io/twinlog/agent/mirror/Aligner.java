@@ -101,6 +101,7 @@ final class Aligner {
         Map<Copy, Long> starts =
                 routes.keySet().stream().collect(Collectors.toMap(copy -> copy, copy -> copy.leader.highestStart()));
         AtomicBoolean restored = new AtomicBoolean();
+        long asked = System.nanoTime();
         SourceLogs.Described described = sources.describe(routes, copy -> copy.leader, writers -> {
             boolean suspected = broker.service(Restores.class).suspects(link, writers);
             if (suspected) {
@@ -128,6 +129,7 @@ final class Aligner {
                         + " is corrupt near offset " + source.damagedNear()));
                 return;
             }
+            noteHold(copy, source, asked);
             Plan plan = planner.plan(
                     link,
                     copy,
@@ -161,6 +163,16 @@ final class Aligner {
         }
         change(link, described, changes);
         owner.wake();
+    }
+
+    /** A source that is not known to wait may compact right after its answer, so none of its gaps counts as an old one. */
+    private static void noteHold(Copy copy, SourceLogs.SourceLog source, long askedNanos) {
+        Lineage own = Logs.lineage(copy.leader.log());
+        if (Cleaning.awaits(own.isEmpty() ? 0 : own.end(), source.log().cleanedBelow())) {
+            copy.hold.begin(askedNanos);
+        } else if (copy.isCompacted() && copy.hold.hasLapsed(System.nanoTime())) {
+            copy.compaction.forgetOrigin();
+        }
     }
 
     private void change(Link link, SourceLogs.Described described, List<Plan> changes) {

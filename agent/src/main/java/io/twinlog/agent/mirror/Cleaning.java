@@ -39,7 +39,7 @@ final class Cleaning {
     static final Duration ANNOUNCE_EVERY = Duration.ofSeconds(3);
 
     /** The writer waits this long at least for a silent standby. The internal topics grow fast, and wait no longer. */
-    private static final long MIN_HOLD_MS = Long.getLong("twinlog.cleaning.hold.ms", TimeUnit.HOURS.toMillis(1));
+    static final long MIN_HOLD_MS = Long.getLong("twinlog.cleaning.hold.ms", TimeUnit.HOURS.toMillis(1));
 
     private final Broker broker;
     private final Map<UUID, Holds> holds = new ConcurrentHashMap<>();
@@ -159,27 +159,40 @@ final class Cleaning {
     /** On the standby: tells each replica on the writer how far it may compact. */
     void announce(Link link, Collection<Copy> copies) {
         Map<Endpoint, Map<PartitionId, Position>> byReplica = new HashMap<>();
+        Map<Endpoint, List<Copy>> bySource = new HashMap<>();
         for (Copy copy : copies) {
             Tap tap = copy.tap();
             if (tap != null
                     && tap.isLive()
-                    && (copy.shadow != null || copy.leader.log().config().compact)) {
+                    && copy.isCompacted()) {
                 Position below = new Position(mayPutBack(link, copy) ? 0 : kept(link, copy.leader.log()), -1);
                 tap.route()
                         .replicas()
                         .forEach(replica -> byReplica
                                 .computeIfAbsent(replica, absent -> new HashMap<>())
                                 .put(copy.sharedId(), below));
+                bySource.computeIfAbsent(tap.route().endpoint(), absent -> new ArrayList<>())
+                        .add(copy);
             }
         }
+        long asked = System.nanoTime();
         // One that is lost only delays compaction until the next.
         byReplica.forEach((replica, below) -> CompletableFuture.runAsync(
-                () -> Sources.call(
-                        broker,
-                        link.spec(),
-                        replica,
-                        new AllowCleaning(link.spec().id(), link.generation(), new Positions(below))),
+                () -> {
+                    Sources.call(
+                            broker,
+                            link.spec(),
+                            replica,
+                            new AllowCleaning(link.spec().id(), link.generation(), new Positions(below)));
+                    bySource.getOrDefault(replica, List.of())
+                            .forEach(copy -> copy.hold.renew(asked, System.nanoTime()));
+                },
                 broker.threads().workers()));
+    }
+
+    /** Whether an alignment makes the source {@link #awaitCopy await} a copy that ends here, or at 0 if it is empty. */
+    static boolean awaits(long copyEnd, long cleanedBelow) {
+        return copyEnd <= cleanedBelow;
     }
 
     /** A copy from nothing takes the gaps that the log has now. More would rely on records beyond where it counts as whole. */

@@ -6,10 +6,12 @@ import io.twinlog.core.link.Link;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Shadow;
 import io.twinlog.core.mirror.Activity;
+import io.twinlog.core.mirror.CleaningHold;
 import io.twinlog.core.mirror.Detour;
 import io.twinlog.core.mirror.LagClock;
 import io.twinlog.core.mirror.SourceCompaction;
 import io.twinlog.core.report.PartitionLag;
+import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
@@ -35,6 +37,7 @@ final class Copy {
     final Leader leader;
     final @Nullable Shadow shadow;
     final SourceCompaction compaction = new SourceCompaction();
+    final CleaningHold hold = new CleaningHold(Duration.ofMillis(Cleaning.MIN_HOLD_MS));
 
     /** Deals the copies out among feeds. */
     final int serial = SERIALS.getAndIncrement();
@@ -93,6 +96,10 @@ final class Copy {
         return shadow == null
                 ? leader.id()
                 : new PartitionId(shadow.pointId(), leader.id().index());
+    }
+
+    boolean isCompacted() {
+        return shadow != null || leader.log().config().compact;
     }
 
     State state() {

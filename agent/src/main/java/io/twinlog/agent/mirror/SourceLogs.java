@@ -159,7 +159,8 @@ final class SourceLogs {
             Position cut = cuts.map(made -> made.positions().get(wanted.id())).orElse(null);
             leader(wanted.id(), wanted.sourceEpoch())
                     .ifPresent(leader -> leader.shared(() -> true, () -> {
-                        if (link.phase().writerSide() && wanted.end() <= cleanedBelow.applyAsLong(leader.log())) {
+                        if (link.phase().writerSide()
+                                && Cleaning.awaits(wanted.end(), cleanedBelow.applyAsLong(leader.log()))) {
                             broker.service(Mirror.class).cleaning.awaitCopy(link, leader);
                         }
                         logs.set(index, describe(leader, wanted, comparable, cleanedBelow, cut));

@@ -1,7 +1,6 @@
 package io.twinlog.agent.mirror;
 
 import io.twinlog.core.Futures;
-import java.time.Duration;
 import java.util.Iterator;
 import org.apache.kafka.common.errors.CorruptRecordException;
 import org.apache.kafka.common.message.FetchResponseData;
@@ -17,14 +16,10 @@ import org.jspecify.annotations.Nullable;
  * <p>Two taps are equal only if they are the same.
  */
 final class Tap {
-    /** Less than the writer's compaction ever waits for a standby. */
-    private static final Duration LONG_SILENCE = Duration.ofMinutes(30);
-
     private final Copy copy;
     private final Feed feed;
     private final Sources.Route route;
     private final SourceLogs.SourceLog source;
-    private volatile long answeredNanos = System.nanoTime();
 
     Tap(Copy copy, Feed feed, Sources.Route route, SourceLogs.SourceLog source) {
         this.copy = copy;
@@ -34,9 +29,7 @@ final class Tap {
     }
 
     Tap through(Feed other) {
-        Tap moved = new Tap(copy, other, route, source);
-        moved.answeredNanos = answeredNanos;
-        return moved;
+        return new Tap(copy, other, route, source);
     }
 
     Copy copy() {
@@ -100,7 +93,7 @@ final class Tap {
         long base = -1;
         long next = copy.leader.log().logEndOffset();
         boolean whole = true;
-        boolean stale = wasSilentForLong();
+        boolean stale = mayHaveNewGaps();
         Iterator<? extends RecordBatch> batches = records.batches().iterator();
         RecordBatch following = batches.hasNext() ? batches.next() : null;
         while (following != null) {
@@ -130,11 +123,9 @@ final class Tap {
         return (to == from || appendChunk(records.slice(from, to - from), next)) && whole;
     }
 
-    /** The writer may then have stopped waiting and compacted again, so a gap need not be one that the alignment saw. */
-    private boolean wasSilentForLong() {
-        long before = answeredNanos;
-        answeredNanos = System.nanoTime();
-        return answeredNanos - before > LONG_SILENCE.toNanos();
+    /** Once the writer may have stopped waiting and compacted again, a gap need not be one that the alignment saw. */
+    private boolean mayHaveNewGaps() {
+        return copy.hold.hasLapsed(System.nanoTime());
     }
 
     private boolean appendChunk(MemoryRecords chunk, long next) {

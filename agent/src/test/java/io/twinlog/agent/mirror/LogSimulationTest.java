@@ -62,6 +62,7 @@ class LogSimulationTest {
         return Stream.of(
                 arguments(
                         SimWeakening.COPY_GOES_ON_WITH_ANOTHER_LEADER, "latest-value-kept", "CHANGE_LEADER_IN_A_COPY"),
+                arguments(SimWeakening.LATER_GAP_PASSES_FOR_AN_OLD_ONE, "opened-whole", "ANSWER_A_COPY_LATE"),
                 arguments(SimWeakening.OLD_TIMESTAMPS_EMPTY_A_REPLICA, "replica-keeps-log", "RESTART_IN_A_BACKFILL"),
                 arguments(
                         SimWeakening.DELETED_TRANSACTION_STAYS_OPEN,

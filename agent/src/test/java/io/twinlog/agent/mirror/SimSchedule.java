@@ -84,6 +84,7 @@ public final class SimSchedule implements BiFunction<Long, BitSet, List<String>>
         ELECT_A_HALF_COPIED_WRITER(0),
         CHANGE_LEADER_IN_A_COPY(0),
         RESTART_IN_A_BACKFILL(0),
+        ANSWER_A_COPY_LATE(0),
         FILE_AN_EPOCH_LATE(0),
         MISS_A_TOMBSTONE(0),
         DELETE_A_TRANSACTION_AND_CUT_ITS_MARKER(0);
@@ -193,6 +194,7 @@ public final class SimSchedule implements BiFunction<Long, BitSet, List<String>>
             case ELECT_A_HALF_COPIED_WRITER -> electAHalfCopiedWriter(random);
             case CHANGE_LEADER_IN_A_COPY -> SimMissedMarker.stage(this, world, random);
             case RESTART_IN_A_BACKFILL -> SimMissedMarker.stageBackfill(this, world, random);
+            case ANSWER_A_COPY_LATE -> SimLateAnswer.stage(this, world, random);
             case FILE_AN_EPOCH_LATE -> new SimKafkasFaults(this, world, random).fileAnEpochLate();
             case MISS_A_TOMBSTONE -> new SimKafkasFaults(this, world, random).missATombstone();
             case WAIT_HOURS -> waitHours();

@@ -22,6 +22,10 @@ public final class SourceCompaction {
                 new Origin(sourceBroker, source.cleanedBelow(), source.lineage().end());
     }
 
+    public synchronized void forgetOrigin() {
+        origin = null;
+    }
+
     /** For an alignment: the copy must start again if it ends below this offset. */
     public synchronized long cleanedBelow(int sourceBroker, Alignment.Log source) {
         // A hole in one replica may be damage, and says nothing of another.
