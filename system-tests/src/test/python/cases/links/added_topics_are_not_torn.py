@@ -2,7 +2,7 @@
 
 Each of its old transactions wrote `debits` (small) and `credits` (large). Neither may open by itself. `orders` has no
 transactions, and `earlier` was added before and has caught up, so those two must. Nothing bounds the age of what is lost.
-The last check is expected to fail: a closed partition can still be read.
+While they are closed, a reader sees no half of a transaction.
 """
 
 import os
@@ -69,4 +69,4 @@ def check():
         return "the topics with transactions stayed closed until they were opened by hand"
 
 
-main(check, known="while both were closed")
+main(check)

@@ -66,6 +66,7 @@ class StoredFormatsTest {
             entry("spares", "agent.follow.Spares"),
             entry("safe-offsets", "core.beat.SafeOffsets"),
             entry("held", "agent.mirror.Restores$Held"),
+            entry("rewinds", "agent.mirror.ReaderRewinds$Stored"),
             entry("lost-marks", "agent.mirror.LostMarks$Stored"),
             entry("dropped", "agent.mirror.DroppedSuffixes$Stored"),
             entry("elected", "agent.mirror.ElectedLineages$Stored"),

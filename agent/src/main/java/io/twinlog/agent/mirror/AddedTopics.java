@@ -42,11 +42,16 @@ final class AddedTopics {
 
     /** The partition whose first copy this one's transactions may have a part in. */
     Optional<String> mayTearWith(Link link, Leader leader) {
+        return awaitedBy(link, leader.name().topic())
+                .filter(other -> !link.state().releasing() && holdsTransaction(leader.log()));
+    }
+
+    /** A partition that was added with this topic, and is not in the recovery point. */
+    Optional<String> awaitedBy(Link link, String topic) {
         LinkView view = broker.view();
         return added(view, link)
-                .filter(added -> added.includes(link, leader.name().topic()))
-                .flatMap(added -> unjoined(view, link, added))
-                .filter(other -> !link.state().releasing() && holdsTransaction(leader.log()));
+                .filter(added -> added.includes(link, topic))
+                .flatMap(added -> unjoined(view, link, added));
     }
 
     boolean isCopying(Link link) {

@@ -185,6 +185,7 @@ final class Aligner {
         record(link, saved, undone.values().stream().flatMap(List::stream).toList());
         broker.service(Mirror.class).marks.note(link, saved);
         broker.service(Mirror.class).dropped.note(link, saved);
+        broker.service(Mirror.class).rewinds.note(link, saved);
         noteForFollowers(link, saved);
         Set<Leader> whole = saved.stream()
                 .filter(plan -> planner.replacesWholeCopy(link, plan))

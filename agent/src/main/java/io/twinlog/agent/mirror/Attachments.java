@@ -1,6 +1,7 @@
 package io.twinlog.agent.mirror;
 
 import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.broker.LinkView;
 import io.twinlog.core.call.Address;
 import io.twinlog.core.call.NoAnswer;
 import io.twinlog.core.call.Store;
@@ -29,6 +30,17 @@ public final class Attachments {
     /** Blocks. Empty JSON removes one. More than a commit holds takes several, in the map's order. */
     public static void store(Broker broker, Link link, Map<String, String> changes) {
         commits(changes).forEach(some -> store(broker, link, link, some));
+    }
+
+    /** The notes of one kind, by name. */
+    static <T> Map<String, T> all(LinkView view, Link link, String prefix, Class<T> type) {
+        Map<String, T> all = new HashMap<>();
+        for (String name : view.attachmentNames(link.name())) {
+            if (name.startsWith(prefix)) {
+                view.attachment(link.name(), name, type).ifPresent(stored -> all.put(name, stored));
+            }
+        }
+        return all;
     }
 
     static List<Map<String, String>> commits(Map<String, String> changes) {

@@ -162,9 +162,7 @@ final class Cleaning {
         Map<Endpoint, List<Copy>> bySource = new HashMap<>();
         for (Copy copy : copies) {
             Tap tap = copy.tap();
-            if (tap != null
-                    && tap.isLive()
-                    && copy.isCompacted()) {
+            if (tap != null && tap.isLive() && copy.isCompacted()) {
                 Position below = new Position(mayPutBack(link, copy) ? 0 : kept(link, copy.leader.log()), -1);
                 tap.route()
                         .replicas()

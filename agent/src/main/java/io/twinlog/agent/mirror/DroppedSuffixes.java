@@ -153,13 +153,6 @@ final class DroppedSuffixes {
     }
 
     private Map<String, Stored> stored(Link link) {
-        LinkView view = broker.view();
-        Map<String, Stored> all = new HashMap<>();
-        for (String name : view.attachmentNames(link.name())) {
-            if (name.startsWith(PREFIX)) {
-                view.attachment(link.name(), name, Stored.class).ifPresent(stored -> all.put(name, stored));
-            }
-        }
-        return all;
+        return Attachments.all(broker.view(), link, PREFIX, Stored.class);
     }
 }

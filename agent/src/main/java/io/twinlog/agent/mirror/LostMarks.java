@@ -131,13 +131,7 @@ public final class LostMarks {
     }
 
     private static Map<String, Stored> stored(LinkView view, Link link) {
-        Map<String, Stored> all = new HashMap<>();
-        for (String name : view.attachmentNames(link.name())) {
-            if (name.startsWith(PREFIX)) {
-                view.attachment(link.name(), name, Stored.class).ifPresent(stored -> all.put(name, stored));
-            }
-        }
-        return all;
+        return Attachments.all(view, link, PREFIX, Stored.class);
     }
 
     /** A partition that is cut late belongs to the generation before the one that its link writes. */

@@ -76,7 +76,7 @@ record Plan(
         return isRejoin(link) && !dropsReusedEpochs() && EpochBands.bandOf(lastEpoch()) < link.generation();
     }
 
-    private int lastEpoch() {
+    int lastEpoch() {
         return own.position(own.end()).leaderEpoch();
     }
 

@@ -4,6 +4,7 @@ import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Coverage;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.broker.Openings;
+import io.twinlog.agent.mirror.Mirror;
 import io.twinlog.core.call.Loop;
 import io.twinlog.core.call.NoAnswer;
 import io.twinlog.core.link.EpochBands;
@@ -127,7 +128,9 @@ final class ReplicaCoverage implements Coverage {
         }
         Replica replica = replica(log);
         int version = replica.version();
-        Kept kept = replica.kept(mark(link, replica.id()), false);
+        Kept kept = broker.service(Mirror.class).mayBeTorn(link, log)
+                ? new Kept(log.logStartOffset(), log.logStartOffset())
+                : replica.kept(mark(link, replica.id()), false);
         if (kept.cutOffset() != Long.MAX_VALUE) {
             unread.add(log);
         }
