@@ -10,6 +10,7 @@ import io.twinlog.lab.sandbox.Node;
 import io.twinlog.lab.sandbox.Sandbox;
 import java.time.Duration;
 import java.util.function.Predicate;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopicCollection;
 import org.apache.kafka.common.requests.MetadataRequest;
@@ -38,6 +39,16 @@ public final class Brokers {
         awaitEach(sandbox, cluster, "the leaders of " + name, topics -> {
             MetadataResponseTopic topic = topics.find(name);
             return topic != null && topic.partitions().stream().allMatch(partition -> partition.leaderId() >= 0);
+        });
+    }
+
+    /** Until then, a client may be shown fewer partitions, or write to a deleted topic of the same name. */
+    public static void awaitTopic(Sandbox sandbox, String cluster, String name, Uuid id, int partitions) {
+        awaitEach(sandbox, cluster, partitions + " partitions of " + name + " with ID " + id, topics -> {
+            MetadataResponseTopic topic = topics.find(name);
+            return topic != null
+                    && topic.topicId().equals(id)
+                    && topic.partitions().size() == partitions;
         });
     }
 

@@ -6,7 +6,7 @@ import time
 from confluent_kafka import Consumer, TopicPartition
 from confluent_kafka.admin import NewTopic
 
-from lib import QUIET, admin, attempt, main, missing, named, need, pair, read, until, write
+from lib import QUIET, admin, attempt, create_topic, main, missing, named, need, pair, read, until, write
 from polling import Polling, finish
 
 OFFSETS = "__consumer_offsets"
@@ -33,7 +33,7 @@ def await_starts(p, groups):
 def check():
     with pair("--combined", "--no-link") as p:
         east = admin(p.east)
-        east.create_topics([NewTopic("t", 2, 1)])["t"].result(30)
+        create_topic(east, NewTopic("t", 2, 1))
         write(p.east, "t", ["old"], 1)
         members = {protocol: member(p.east, protocol) for protocol in ("classic", "consumer")}
         until(lambda: all(len(each.ended) == 2 for each in members.values()), "their positions", 120)

@@ -2,7 +2,7 @@
 failover each member must get those, and none from long before it began. Three members with `by_duration`, of which
 two began before the backlog, must go back to no later a record than their first. Two that search for a fixed time
 as they return must be told the truth. The standby is restarted before the failover. FORGET=1 has it lose its
-file of earlier ends then, and is expected to fail."""
+file of earlier ends then, and is expected to fail. NO_RESTART=1 leaves it running."""
 
 import os
 import time
@@ -95,10 +95,11 @@ def check():
         write(p.east, "t", kept)
         until(lambda: read(p.west, "t") == old + kept, "the later records on the standby", 120)
         p.act("kill", "east")
-        p.act("stop", "west")
-        for file in Path(p.folder).rglob("twinlog-ends.*") if FORGET else []:
-            file.unlink()
-        p.act("start", "west")
+        if not os.environ.get("NO_RESTART"):
+            p.act("stop", "west")
+            for file in Path(p.folder).rglob("twinlog-ends.*") if FORGET else []:
+                file.unlink()
+            p.act("start", "west")
         until(lambda: attempt("failover", "--dry-run", "--bootstrap-server", p.west).returncode == 0, "west", 120)
         p.command("failover", p.west)
         need(stored(p.west, FILLER, "filler") < COMMITS - 1, "inconclusive: the backlog had crossed")

@@ -32,7 +32,9 @@ def check():
             need(not late, f"{len(log)} of 200 are written, and the task is {worker.state('numbers')}")
             time.sleep(1)
         need(log == named("", 0, 200), f"the log has {log}")
-        need(len(read(p.west, "others")) == 200, f"the renamed worker's task is {renamed.state('others')}")
+        others = read(p.west, "others")
+        need(others == named("", 0, max(100, len(others))), f"the renamed worker's log has {others}")
+        need(len(others) == 200, f"the renamed worker's task is {renamed.state('others')}")
         return "it went on, and wrote each number once"
 
 

@@ -8,7 +8,7 @@ from collections import Counter
 
 from confluent_kafka.admin import NewTopic
 
-from lib import PROGRAMS, Java, admin, attempt, main, need, pair, read, until
+from lib import PROGRAMS, Java, admin, attempt, create_topic, main, need, pair, read, until
 
 TESTS = os.path.abspath(f"{PROGRAMS}/../../..")
 PYTHON = os.path.abspath(f"{TESTS}/../../../.tools/python-clients/bin/python")
@@ -21,8 +21,8 @@ class Application:
     def __init__(self, p, name, command, *more):
         client, self.lines = admin(p.east), []
         topics = [NewTopic(f"{name}-{kind}", PARTITIONS, p.brokers) for kind in ("events", "transfers")]
-        for made in client.create_topics(topics).values():
-            made.result(30)
+        for topic in topics:
+            create_topic(client, topic)
         self.process = process = subprocess.Popen(
             [*command, name, f"bootstrap.servers={p.clients}", *more],
             stdin=subprocess.PIPE,

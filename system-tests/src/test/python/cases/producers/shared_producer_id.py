@@ -37,10 +37,13 @@ def check():
         p.command("switchover", p.west)
         idle.timestamp = busy.timestamp + 1
         need(answer(idle, 1) == OUT_OF_ORDER, "a record is taken for the other producer's retry")
+        linked = answer(idle, 0)
         until(lambda: p.command("status", p.east)["promotable"], "the old writer's rejoin")
         p.command("link delete", p.west)
         need(answer(idle, 1) == OUT_OF_ORDER, "without the link, a record is taken for the other producer's retry")
-        need(answer(idle, 0) == 0, "the idle producer is refused for the other's epoch")
+        codes = {"with the link": linked, "without it": answer(idle, 0)}
+        need(OUT_OF_ORDER not in codes.values(), f"the idle producer's first record is out of order: {codes}")
+        need(not any(codes.values()), f"the idle producer is refused for the other's epoch: {codes}")
         return "both wrote"
 
 

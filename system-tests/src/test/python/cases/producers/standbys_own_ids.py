@@ -6,7 +6,7 @@ import os
 
 from confluent_kafka.admin import NewTopic
 
-from lib import admin, attempt, main, need, pair, read, until
+from lib import admin, attempt, create_topic, main, need, pair, read, until
 from settling import Payer, links
 
 VERSIONS = (1, 2)
@@ -16,7 +16,7 @@ OLD_EPOCH = 47
 def check():
     with pair("--no-link") as p:
         west = admin(p.west)
-        west.create_topics([NewTopic("own", 1, 1)])["own"].result(30)
+        create_topic(west, NewTopic("own", 1, 1))
         idle = Payer(p.west, "idle", 1, "own")
         # Kafka closes an idle connection in the same way, and with it goes the only sign of this producer.
         idle.socket.close()

@@ -36,7 +36,7 @@ from books import (
     stop_mirroring,
     values,
 )
-from lib import TWINLOG, admin, main, named, need, pair, write
+from lib import TWINLOG, admin, create_topic, main, named, need, pair, write
 
 APPEND_TIME = {"message.timestamp.type": "LogAppendTime"}
 
@@ -46,7 +46,7 @@ def fares(ids):
 
 
 def make(client, topic):
-    client.create_topics([NewTopic(topic, 1, 1)])[topic].result(30)
+    create_topic(client, NewTopic(topic, 1, 1))
 
 
 def without_the_word(p, topic, options=""):

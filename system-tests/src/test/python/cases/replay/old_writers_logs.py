@@ -27,7 +27,7 @@ from books import (
     transact,
     values,
 )
-from lib import QUIET, admin, main, named, need, pair, patiently, until, write
+from lib import QUIET, admin, create_topic, main, named, need, pair, patiently, until, write
 
 
 def check():
@@ -78,7 +78,7 @@ def check():
         slow.commit_transaction(60)
         del slow
         west = admin(p.west)
-        west.create_topics([NewTopic("fresh", 1, 1)])["fresh"].result(30)
+        create_topic(west, NewTopic("fresh", 1, 1))
         write(p.west, "fresh", named("f", 0, 10))
         delete_records(p.west, "fresh")
         transact(p.west, "teller", ["audit", "pay"], ["transfer"])

@@ -7,7 +7,7 @@ CONTROL=1 replays one link at a time.
 from confluent_kafka.admin import NewTopic
 
 from books import producers_done, replay, stop_mirroring, values
-from lib import BASE, CONTROL, Pair, admin, attempt, main, named, need, pair, twinlog, until, write
+from lib import BASE, CONTROL, Pair, admin, attempt, create_topic, main, named, need, pair, twinlog, until, write
 
 
 def replay_to_a_third_cluster(p):
@@ -19,7 +19,7 @@ def replay_to_a_third_cluster(p):
         third = Pair(folder).east
         attempt("open", "--bootstrap-server", third)
         client = admin(third)
-        client.create_topics([NewTopic("cards", 1, 1)])["cards"].result(30)
+        create_topic(client, NewTopic("cards", 1, 1))
         choice = ["--link", "cards", "--all", *producers_done()]
         done = attempt("quarantine", "replay", "--bootstrap-server", p.east, "--writer", third, *choice)
         return done, len(values(third, "cards"))

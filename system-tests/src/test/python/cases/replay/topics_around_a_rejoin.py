@@ -11,7 +11,7 @@ import subprocess
 from confluent_kafka.admin import NewTopic
 
 from books import answer, create, fail_over, settle, stop_mirroring
-from lib import TWINLOG, admin, attempt, main, named, need, pair, read, until, write
+from lib import TWINLOG, admin, attempt, create_topic, main, named, need, pair, read, until, write
 
 LOST = [("orders", 100, 130), ("refunds", 0, 20)]
 
@@ -21,7 +21,7 @@ def ranges(report):
 
 
 def make(client, name):
-    client.create_topics([NewTopic(name, 1, 1)])[name].result(30)
+    create_topic(client, NewTopic(name, 1, 1))
 
 
 def has_begun(cluster, topic):

@@ -3,13 +3,13 @@
 from confluent_kafka import Consumer, TopicPartition
 from confluent_kafka.admin import NewTopic
 
-from lib import QUIET, admin, attempt, until
+from lib import QUIET, admin, attempt, create_topic, until
 
 
 def create_topics(p, *names):
     tool = admin(p.east)
-    for made in tool.create_topics([NewTopic(name, 1, p.brokers) for name in names]).values():
-        made.result(30)
+    for name in names:
+        create_topic(tool, NewTopic(name, 1, p.brokers))
 
 
 def link(p, name, *more):

@@ -13,6 +13,7 @@ from polling import stored
 
 N, PARTS = 400, 40
 SYNCED = 35  # Seconds after which the kernel has written a record.
+YOUNG = os.environ.get("YOUNG")
 
 
 def lose_results_with_power():
@@ -22,6 +23,8 @@ def lose_results_with_power():
         p.settle()
         commit(p.east, "idle", "in", 7)
         until(lambda: stored(p.west, "idle", "in") == 7, "an earlier commit crosses")
+        if YOUNG:
+            time.sleep(SYNCED)
         c = Consumer(
             {
                 "bootstrap.servers": p.clients,
@@ -50,7 +53,8 @@ def lose_results_with_power():
         w.list_topics(timeout=20)
         while len(batch) < N:
             batch += [m for m in c.consume(N, 1) if not m.error()]
-        time.sleep(SYNCED)
+        if not YOUNG:
+            time.sleep(SYNCED)
         for m in batch:
             pr.produce("out", m.value(), partition=m.offset() % PARTS, on_delivery=lambda e, _: e and failed.append(e))
         need(pr.flush(30) == 0 and not failed, "inconclusive: results")

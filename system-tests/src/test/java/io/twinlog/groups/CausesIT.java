@@ -78,7 +78,8 @@ class CausesIT {
             assertThat(status.path("lags").findValuesAsText("kept_ms")).containsExactly("0", "0", "0");
             assertThat(status.path("problems").findValuesAsText("code")).isSubsetOf("direct-producers");
         });
-        JsonNode releases = status(WEST).path("releases");
+        // A status leaves out the nodes that are slow to answer.
+        JsonNode releases = soon().until(() -> status(WEST).path("releases"), known -> known.size() >= 9);
         assertThat(releases.fieldNames()).toIterable().hasSize(9).contains("broker 203", "peer broker 101", "witness");
         assertThat(releases).containsOnly(releases.get("witness"));
         assertThat(releases.get("witness").asText()).matches("\\d+\\.\\d+\\.\\d+");

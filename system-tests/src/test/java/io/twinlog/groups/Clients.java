@@ -2,6 +2,7 @@ package io.twinlog.groups;
 
 import static org.awaitility.Awaitility.await;
 
+import io.twinlog.Brokers;
 import io.twinlog.client.Dialer;
 import io.twinlog.client.Endpoint;
 import io.twinlog.client.KafkaConnection;
@@ -81,11 +82,15 @@ record Clients(Sandbox sandbox, String bootstrap) {
         }
     }
 
+    /** Linked topics. Kafka Streams ends if the broker that it asks lacks its input, and it may ask either cluster. */
     void createTopics(int partitions, String... names) {
         admin(admin -> admin.createTopics(Stream.of(names)
                         .map(name -> new NewTopic(name, partitions, (short) 3))
                         .toList())
                 .all());
+        for (String name : names) {
+            Stream.of(Sandbox.EAST, Sandbox.WEST).forEach(cluster -> Brokers.awaitTopic(sandbox, cluster, name));
+        }
     }
 
     void produce(TopicPartition partition, int count) {

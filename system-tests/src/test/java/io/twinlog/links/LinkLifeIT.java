@@ -148,6 +148,7 @@ class LinkLifeIT {
         Uuid id = east.create("fresh", 1, Map.of("max.message.bytes", "4096"));
         west.awaitTopic("fresh", id, 1);
         east.grow("fresh", 2);
+        east.awaitTopic("fresh", id, 2);
         west.awaitTopic("fresh", id, 2);
         int generation = sandbox.twinlog("east", "status").get("generation").asInt();
         for (int partition = 0; partition < 2; partition++) {
@@ -190,6 +191,7 @@ class LinkLifeIT {
         eventually(() -> assertThat(west.end("fresh", 0).offset()).isEqualTo(3));
         east.delete("fresh");
         Uuid again = east.create("fresh", 1, Map.of());
+        east.awaitTopic("fresh", again, 1);
         east.write("fresh", 0, 5);
 
         west.awaitTopic("fresh", again, 1);

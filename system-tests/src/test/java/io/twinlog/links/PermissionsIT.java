@@ -196,6 +196,7 @@ class PermissionsIT {
     @Order(6)
     void aRegionThatIsRestoredBringsNoUserBack() throws Exception {
         setPassword(EAST, "fired", "secret");
+        eventually(() -> assertThat(users(WEST)).contains("fired"));
         sandbox.backup(WEST);
         deleteUser(EAST, "fired");
         awaitCrossing(EAST);

@@ -1,9 +1,9 @@
 package io.twinlog.links;
 
-import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.twinlog.Brokers;
 import io.twinlog.lab.sandbox.Sandbox;
 import java.time.Duration;
 import java.util.HashMap;
@@ -96,11 +96,7 @@ final class Side implements AutoCloseable {
     }
 
     void awaitTopic(String topic, Uuid id, int partitions) {
-        eventually(() -> {
-            TopicDescription found = describe(topic);
-            assertThat(found.topicId()).isEqualTo(id);
-            assertThat(found.partitions()).hasSize(partitions);
-        });
+        Brokers.awaitTopic(sandbox, name, topic, id, partitions);
     }
 
     org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo end(String topic, int index)

@@ -222,6 +222,7 @@ class MirroringIT {
         TopicPartition partition = east.create("tombstones", COMPACTED, 101, 102, 103);
         east.write(partition, List.of("a=1", "a=2", "b=1"));
         east.compactUntil(partition, replica -> !replica.records().contains("a=1"));
+        eventually().until(() -> west.read(partition).contains("a=2"));
         west.twinlog("link", "pause");
         long pausedNanos = System.nanoTime();
 

@@ -284,8 +284,7 @@ class OperationsIT {
     }
 
     private static List<TopicPartition> create(Site site, String topic, int partitions) {
-        site.admin(admin -> admin.createTopics(List.of(new NewTopic(topic, partitions, (short) 3)))
-                .all());
+        site.create(new NewTopic(topic, partitions, (short) 3), partitions);
         return IntStream.range(0, partitions)
                 .mapToObj(index -> new TopicPartition(topic, index))
                 .toList();

@@ -34,6 +34,7 @@ import org.apache.kafka.common.ElectionType;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.TopicPartitionInfo;
 import org.apache.kafka.common.TopicPartitionReplica;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
@@ -84,9 +85,14 @@ record Site(Sandbox sandbox, String name) {
 
     /** Creates a topic with one partition on the given brokers, the first leading. */
     TopicPartition create(String topic, Map<String, String> configs, Integer... replicas) {
-        admin(admin -> admin.createTopics(List.of(new NewTopic(topic, Map.of(0, List.of(replicas))).configs(configs)))
-                .all());
+        create(new NewTopic(topic, Map.of(0, List.of(replicas))).configs(configs), 1);
         return new TopicPartition(topic, 0);
+    }
+
+    /** Returns once every running broker knows it. */
+    void create(NewTopic topic, int partitions) {
+        Uuid id = admin(admin -> admin.createTopics(List.of(topic)).topicId(topic.name()));
+        Brokers.awaitTopic(sandbox, name, topic.name(), id, partitions);
     }
 
     KafkaProducer<String, String> producer(Map<String, Object> more) {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.twinlog.Brokers;
 import io.twinlog.client.Dialer;
 import io.twinlog.client.Endpoint;
 import io.twinlog.client.KafkaConnection;
@@ -60,6 +61,9 @@ class RestingLibrdkafkaIT {
                             .map(name -> new NewTopic(name, 1, (short) 1))
                             .toList())
                     .all());
+            Stream.of(EAST, WEST)
+                    .forEach(cluster ->
+                            Stream.of(SOURCE, SINK).forEach(topic -> Brokers.awaitTopic(sandbox, cluster, topic)));
             east.produceUntilAnswered(SOURCE, 900_001, 0);
         }
         List<String> command = new ArrayList<>(Client.python("pipeline.py"));

@@ -6,6 +6,7 @@ import static io.twinlog.system.clients.Wire.get;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.twinlog.Brokers;
 import io.twinlog.lab.sandbox.Node;
 import io.twinlog.lab.sandbox.Sandbox;
 import io.twinlog.lab.sandbox.SandboxOptions;
@@ -178,7 +179,7 @@ class TornFailoverIT {
         NewTopic topic = new NewTopic(partition.topic(), Map.of(0, List.of(replicas)))
                 .configs(Map.of("min.insync.replicas", "1"));
         admin(EAST, admin -> admin.createTopics(List.of(topic)).all());
-        eventually().until(() -> describe(WEST, partition).leader() != null);
+        Stream.of(EAST, WEST).forEach(cluster -> Brokers.awaitTopic(sandbox, cluster, partition.topic()));
     }
 
     private void placeOnStandby(TopicPartition partition, int leader, int follower) {
