@@ -1,6 +1,6 @@
 # A failover during the first copy of added topics tore their transactions
 
-IDs: hist3-1, hist3-3
+IDs: hist3-1, hist3-3, hist5-4
 State: fixed; open for what the README's known issues list
 Found by: a model testing histories of clients' requests
 
@@ -22,17 +22,22 @@ transaction, and the loss is unknown, so no failover is automatic.
 
 Letting them join as one bundle was not built. It would send all of a finished topic to quarantine, hold back new commits that also write older topics, and still keep the group's offsets.
 
-Left over: a closed partition takes no writes and serves no group's offset, but it can be read as far as the standby showed it. So a reader that starts afresh still sees the debits without
-their credits, and the finder's script still fails on that. Holding such a log's readers at its start, in `ReplicaCoverage`, has not been tried.
+Such a partition could at first still be read, so a new reader saw the debits without their credits. Its readers are now held at its start until it opens (`ReplicaCoverage`).
 
-And a partition that has yet to receive any transaction opens with what it has, and the offsets of the group that wrote it do not wait for its first copy. Nothing tells the standby which
+A topic that left the link and came back still had its old marks, and so counted as joined at once (hist5-4). A change of the link's topics now drops the marks of those that were outside it (`Release`).
+
+The standby is still not ready until such a topic has caught up, if its records are of the present generation: they pass for results that groups' offsets must wait for (`Causes.isPastOlderRecords`).
+That loses nothing, and `failover` works meanwhile. `by-hand/relinked_topic_holds_up.py` is expected to fail.
+
+Left over: a partition that has yet to receive any transaction opens with what it has, and the offsets of the group that wrote it do not wait for its first copy. Nothing tells the standby which
 topics a group writes. Holding every group's offsets for a first copy, or setting them back, would make all the others read hours again.
 
 ## Test
 
-The case `added_topics_are_not_torn`, whose last check is expected to fail, as is `results_in_an_added_topic`.
+The cases `added_topics_are_not_torn` and `relinked_head`. `results_in_an_added_topic` is expected to fail.
 
 ## Cost
 
 Such partitions must be opened by hand, also if their transactions were whole. A leader reads an added log's batch headers once, up to its first transaction.
 `loss_ms` and a report's `from_ms` are absent during such a copy.
+A closed one looks empty, so a `latest` consumer that starts then reads all of it. Until a returning topic has caught up, it is shown and cut only as far as its first commit, as a new one is.

@@ -38,6 +38,11 @@ def check():
             verdict = json.loads(attempt("verify", "--bootstrap-server", cluster, "--json").stdout)
             differing = [(each["topic"], each["offset"]) for each in verdict["differences"]]
             need(differing == [("kept", 0)], f"with the head of one copy missing, verify finds {differing}")
+        figures = {}
+        until(
+            lambda: figures.update(p.command("status", p.west)["figures"]) or "unprotected_topics" in figures, "figures"
+        )
+        need(figures["unprotected_topics"] >= len(RETENTION), "the topics count as joined by their old marks")
         p.command("link resume", p.east)
         until(lambda: extent(p.west, "kept") == (0, 300), "the copy is made again")
         await_ready(p.west)

@@ -12,8 +12,10 @@ import io.twinlog.core.link.NameFilter;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Positions;
 import io.twinlog.core.link.Uncompared;
+import io.twinlog.core.point.StoredPoint;
 import io.twinlog.core.store.Json;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -50,7 +52,22 @@ final class Release {
     }
 
     private Map<String, String> uncompared() {
-        return Map.of(Uncompared.KEY, added(Uncompared.KEY), Uncompared.UNJOINED, added(Uncompared.UNJOINED));
+        Map<String, String> changes = new HashMap<>(withoutOldMarks());
+        List.of(Uncompared.KEY, Uncompared.UNJOINED).forEach(key -> changes.put(key, added(key)));
+        return changes;
+    }
+
+    /** With a mark from its earlier time in the link, a topic that comes back would seem to have caught up. */
+    private Map<String, String> withoutOldMarks() {
+        StoredPoint point = new StoredPoint();
+        point.update(
+                job.site.cluster.attachmentNames(link.name()),
+                key -> job.site
+                        .cluster
+                        .attachment(link.name(), key, StoredPoint.Piece.class)
+                        .orElseThrow());
+        return point.retain(
+                Rounds.partitions(job.site, link), "released-" + link.state().version());
     }
 
     private String added(String key) {

@@ -133,6 +133,19 @@ public final class StoredPoint {
         return changes;
     }
 
+    /** The change of attachments that drops the marks of all other partitions, but for the coordinators' logs. */
+    public synchronized Map<String, String> retain(Set<PartitionId> partitions, String name) {
+        Map<String, String> changes = new HashMap<>();
+        Map<PartitionId, Mark> marks = new HashMap<>(contents.marks());
+        if (marks.keySet().removeIf(partition -> !Layout.isLog(partition) && !partitions.contains(partition))) {
+            pieces.keySet().forEach(key -> changes.put(key, ""));
+            changes.put(
+                    KEY_PREFIX + name,
+                    Json.write(new Piece(generation(), new Marks(marks), new Marks(contents.behind()))));
+        }
+        return changes;
+    }
+
     static void join(Map<PartitionId, Mark> into, Map<PartitionId, Mark> marks) {
         marks.forEach((partition, mark) -> into.merge(partition, mark, Mark::max));
     }

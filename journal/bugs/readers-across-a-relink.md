@@ -1,0 +1,36 @@
+# Consumers of the standby lost their place when a copy was truncated or made again
+
+IDs: hist4-2, hist4-3
+State: fixed for Java and librdkafka consumers; see the end of Fix
+Found by: a model testing histories of clients' requests
+
+## How it showed
+
+Topics left their link and came back while consumers read the standby. All six, Java and librdkafka, were told that they were out of range and followed `auto.offset.reset`.
+With `earliest` they read the whole log again; with `latest` they would skip what is copied meanwhile.
+
+The finder's scripts are lost. Its other report, about a leader election, did not show again: librdkafka consumers skipped nothing while the writer lost power and its logs' ends three times.
+
+## Cause
+
+A truncation wakes the waiting fetches before the leader epoch rises, and a log that is copied again is short for a while.
+
+Read from the code: a consumer that does check its position names the epoch of the copy's own records. That is above the writer's, so the answer was the log's end, and the consumer skipped the writer's
+records at those offsets. It had also passed over the transactions that the copy aborted when it left, which the writer may have committed.
+
+## Fix
+
+Until a copy is level, its leader tells such a consumer to try again, and during a new copy it answers no check of a position (`StandbyReaders`). Before a copy drops what it got outside the link, it stores
+where that began, or the first transaction that it aborted. A consumer with one of those epochs is sent back there (`ReaderRewinds`).
+
+Left over, and not staged: other clients still follow their reset policy, since they notice a truncation in no other way. And a consumer that had passed an aborted transaction's records but not yet its marker
+has the writer's epoch, so it is not sent back for them.
+
+## Test
+
+The case `readers_across_a_relink`.
+
+## Cost
+
+The attachments `rewinds.*`, until the next flip. A consumer that is sent back for a transaction reads the records in between again. One that is out of range waits while its copy is paused, cut off or behind,
+and a Java one asks again without a pause.
