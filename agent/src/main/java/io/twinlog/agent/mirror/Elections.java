@@ -72,6 +72,9 @@ final class Elections {
             EpochCheckpoints.recoverEarliest(log);
         }
         long keepBelow = notes.isEmpty() || isSpared(log) ? log.logEndOffset() : Absences.keepBelow(log, notes);
+        if (newLeader) {
+            keepBelow = Math.min(keepBelow, droppedSuffixStart(log));
+        }
         Partition partition = Objects.requireNonNull(elected);
         truncated = keepBelow < log.logEndOffset();
         if (truncated) {
@@ -94,6 +97,24 @@ final class Elections {
         return truncated
                 || Logs.isCopy(broker.view(), partition.topic())
                 || broker.service(Openings.class).awaitsCut(log);
+    }
+
+    /** An old disk was not absent at the rejoin, so it has no note. A log that holds its generation's cut is left whole. */
+    private long droppedSuffixStart(UnifiedLog log) {
+        Link link = broker.view().linkOfTopic(log.topicPartition().topic());
+        Position cut = link == null || !link.state().inOffice()
+                ? null
+                : broker.view()
+                        .cuts(link)
+                        .map(cuts -> cuts.positions().get(LinkView.id(log)))
+                        .orElse(null);
+        if (link == null || cut == null || log.isEmpty()) {
+            return log.logEndOffset();
+        }
+        Lineage lineage = Logs.lineage(log);
+        return lineage.lacks(cut)
+                ? broker.service(Mirror.class).dropped.startIn(link, LinkView.id(log), lineage, cut)
+                : log.logEndOffset();
     }
 
     /** A note takes only records. An empty log may have no epoch to show that it has followed since, but a clean election does. */

@@ -1,0 +1,30 @@
+# An old disk in a writer's broker brought a dropped suffix back
+
+IDs: hist5-3
+State: fixed for the suffix; open for the standby's copy
+Found by: a model testing histories of clients' requests
+
+## How it showed
+
+After a failover, a rejoin and the switch back, a broker of the writer got the disk that it had before the rejoin, and led: as the only replica, or by an unclean election. Both clusters then served
+the 20 records of the suffix again. The standby moved its 200 later records to quarantine, and `check` passed.
+
+## Cause
+
+An election truncates by the notes on replicas that were absent at the rejoin, and this one was not. And restores are told by a stamp in the metadata log, so restoring brokers
+without their controllers passes for a loss of power.
+
+## Fix
+
+A new leader of the writer whose log lacks its generation's cut drops what `DroppedSuffixes` knows as a suffix.
+
+Open: the standby still follows the old disk, as it does after any unclean election, and the rest of its copy goes to quarantine. To ask the operator instead, the writer must close that partition
+and tell the standby, as it does for a stamp. That was not built.
+
+## Test
+
+`cases/logs/writers_old_disk.py`. Without the fix it fails on the suffix. It is an expected failure for the standby's copy. The finder's script with three brokers a side passes.
+
+## Cost
+
+None.

@@ -1,0 +1,38 @@
+"""After a failover, a rejoin and the switch back, the writer's broker gets the disk that it had before the rejoin.
+Its controller is untouched. The suffix must not come back, and the standby should not give up its log for that disk."""
+
+from books import come_back, settle, values
+from lib import main, named, need, pair, until, write
+from logs import exported
+
+EARLY, LATER = named("early", 0, 10), named("new", 0, 100) + named("back", 0, 100)
+
+
+def check():
+    with pair() as p:
+        p.topics(pay=1)
+        write(p.east, "pay", EARLY)
+        p.settle()
+        p.lag()
+        write(p.east, "pay", named("suffix", 0, 20))
+        p.fail_over()
+        p.act("backup", "east/101")
+        write(p.west, "pay", LATER[:100])
+        come_back(p, "east")
+        p.command("switchover", p.east)
+        write(p.east, "pay", LATER[100:])
+        settle(p, "west")
+        p.act("restore", "east/101")
+        p.act("start", "east/101")
+        write(p.east, "pay", ["last"])
+        until(lambda: "last" in values(p.west, "pay"), "the standby's copy")
+        log = values(p.west, "pay")
+        need(log == values(p.east, "pay"), "the copies differ")
+        back = [value for value in log if value.startswith("suffix")]
+        need(not back, f"{len(back)} records of the suffix are back")
+        need(set(EARLY + LATER) <= {*log, *exported(p.west)}, "records are in no log and no quarantine")
+        need(set(LATER) <= set(log), "the standby gave up its copy for the old disk")
+        return "the standby kept its log"
+
+
+main(check, known="gave up its copy")
