@@ -1,3 +1,13 @@
+# A member that is rebalancing at a switchover's fence stalls
+
+IDs: none
+State: fixed
+Found by: a model writing the test for [a fix's regression](take-back-expels.md)
+
+## How it showed
+
+In each of 24 librdkafka groups of two, one member stopped just before a switchover. In 2 of 6 runs one of those that stayed read nothing for the 30 s that were watched. Before that fix it was 1 of 6.
+
 ## Cause
 
 Kafka stores a classic group's members only when a rebalance ends, and the fence keeps that from happening. So the new writer has the last complete generation, and waits a session for the member that left.
