@@ -27,18 +27,21 @@ Answering with the log's start passed the scripts in a trial, but hands a `lates
 A group whose note had not crossed, while later records had, at first got the cut and skipped what it had yet to read below it. Now each broker of the standby samples its copies' ends twice a second, and keeps
 the sample from the last moment before which everything has crossed (`LostStarts`). Such a group began after that, and is led there. Timestamps were not used, since producers choose them.
 
-At first the samples were only in memory, so a leader that had restarted gave the cut. Now a broker also writes that sample to a file once it is 3 s old (`SavedEnds`).
+At first the samples were only in memory, so a leader that had restarted gave the cut. Now a broker also writes that sample to a file (`SavedEnds`).
+That was first done only while the standby was behind. A leader that was down when the loss began had no file, and its members skipped 50 of 50 records.
+Now the file is always kept, and synced. It also says which partitions existed, so a later one is read from its start.
 
-Left over: a leader that was down when the loss began, or lost that file with its power, gives its earliest sample, or else the cut.
+Left over: a leader that has lost that file, or got its replica only after the loss began, gives its earliest sample, or else the cut.
 And a group that began within the loss starts at the end if none of its members comes back. No fix can exist: the new writer has no trace of it, so its requests are those of a new group, which must start there.
 
 ## Test
 
-`cases/groups/members_without_offsets.py` and `start_behind_the_records.py`, `EarlierEndsTest`, `OwedResetsTest`, `NoteTest` and `ClampTest`.
+`cases/groups/members_without_offsets.py` and `start_behind_the_records.py`, `by-hand/leader_away_at_the_loss.py`, `EarlierEndsTest`, `OwedResetsTest`, `NoteTest` and `ClampTest`.
 `cases/groups/unknown_starts.py` is expected to fail, and so is `start_behind_the_records.py` with `FORGET=1`, which is run by hand.
 
 ## Cost
 
 A member's first "no offset" waits for a call to each leader and one write. For a moment after a failover, a client with a returning member's principal and client ID is told too low an end. A static member that never commits reads all of its own run again.
 A member whose start is lost also gets the records of up to a second before the loss window, or 4 s if the leader has restarted.
-A standby that is over 3 s behind writes a small file every 3 s.
+If the leader was down when the loss began, it gets all since that broker stopped.
+Each broker of a standby writes and syncs a small file every 3 s.

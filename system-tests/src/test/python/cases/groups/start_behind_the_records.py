@@ -8,42 +8,16 @@ import os
 import time
 from pathlib import Path
 
-from confluent_kafka import Consumer, Producer, TopicPartition
+from confluent_kafka import Producer
 
-from lib import QUIET, Java, attempt, main, missing, named, need, pair, patiently, read, until, write
-from polling import Polling, finish, stored
+from backlogs import COMMITS, FILLER, GROUPS, fill_the_offsets_log, member
+from lib import QUIET, Java, attempt, main, missing, named, need, pair, read, until, write
+from polling import finish, stored
 
-# These names' hashes, and that of "s", choose the same coordinator among six.
-GROUPS, FILLER = {"a": "classic", "g": "consumer"}, "m"
 # The last one's name is a stream thread's, whose search is its reset.
 SEARCHERS = [("search-classic", "classic"), ("search-consumer", "consumer"), ("app-StreamThread-1-consumer", "classic")]
-COMMITS, RUNGS = 300, 1200
+RUNGS = 1200
 FORGET = os.environ.get("FORGET")
-
-
-def fill_the_offsets_log(p):
-    consumer = Consumer({"bootstrap.servers": p.east, "group.id": FILLER, "enable.auto.commit": False, **QUIET})
-    for offset in range(COMMITS):
-        places = [TopicPartition("filler", i, offset, os.urandom(2000).hex()) for i in range(50)]
-        patiently(lambda: consumer.commit(offsets=places, asynchronous=False))
-    consumer.close()
-
-
-def member(p, group):
-    """Its session outlasts the outage, so it comes back under its ID."""
-    settings = {"group.protocol": GROUPS[group], "client.id": group, "enable.auto.commit": False}
-    if GROUPS[group] == "classic":
-        settings["session.timeout.ms"] = 200_000
-    assignments = []
-    each = Polling(
-        p.clients,
-        group,
-        lambda c: c.subscribe(["t"], on_assign=lambda _, given: given and assignments.append(len(each.seen))),
-        busy=True,
-        **{"enable.partition.eof": True, **settings},
-    )
-    each.assignments, each.busy = assignments, False
-    return each
 
 
 def write_a_ladder(p):

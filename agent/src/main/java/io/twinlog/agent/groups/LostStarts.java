@@ -22,21 +22,22 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.image.TopicImage;
-import org.apache.kafka.image.TopicsImage;
 import org.jspecify.annotations.Nullable;
 
 /** Bounds where a member began whose {@link Start} had not crossed, by this broker's {@link EarlierEnds}. */
 final class LostStarts {
     private static final Duration TIMEOUT = Duration.ofSeconds(1);
 
-    /** While less than this has yet to cross, nothing is saved. The file is renewed no more often. */
-    private static final long SAVE_AFTER_MS = 3000;
+    /** The file is kept on a healthy link too, since a loss may begin while this broker is down. */
+    private static final long SAVE_EVERY_MS = 3000;
 
-    /** @param topics null if the ends were read from the file */
-    private record Ends(long wallMs, @Nullable TopicsImage topics, Map<PartitionId, Long> stable) {
+    /**
+     * @param widths how many partitions each topic had
+     * @param restored whether the ends were read from the file
+     */
+    private record Ends(long wallMs, Map<UUID, Integer> widths, Map<PartitionId, Long> stable, boolean restored) {
         long of(PartitionId partition) {
-            boolean existed = topics == null
-                    || topics.getPartition(LinkView.kafkaId(partition.topic()), partition.index()) != null;
+            boolean existed = partition.index() < widths.getOrDefault(partition.topic(), 0);
             return existed ? stable.getOrDefault(partition, Start.UNKNOWN) : 0;
         }
     }
@@ -47,7 +48,7 @@ final class LostStarts {
     private final Map<UUID, Followed> byLink = new ConcurrentHashMap<>();
 
     /** The time of the sample in each known link's file, or 0 if it has none. */
-    private final Map<UUID, Long> savedMs = new HashMap<>();
+    private final Map<UUID, Long> savedMs = new ConcurrentHashMap<>();
 
     LostStarts(Broker broker) {
         this.broker = broker;
@@ -56,6 +57,9 @@ final class LostStarts {
     /** For one thread. */
     void sample() {
         LinkView view = broker.view();
+        if (!broker.isCurrent(view)) {
+            return;
+        }
         for (UUID id : List.copyOf(savedMs.keySet())) {
             if (view.links().stream().noneMatch(link -> link.spec().id().equals(id))) {
                 byLink.remove(id);
@@ -74,7 +78,7 @@ final class LostStarts {
                         .ends();
                 Long crossedNanos = crossedNanos(link);
                 Ends earliest = sampled.get();
-                if (crossedNanos != null || earliest == null || earliest.topics() != null) {
+                if (crossedNanos != null || earliest == null || !earliest.restored()) {
                     sampled.add(read(view, link), System.nanoTime(), crossedNanos);
                 }
             }
@@ -91,7 +95,7 @@ final class LostStarts {
         saved.ends().forEach(end -> stable.put(end.partition(), end.offset()));
         long ageNanos = TimeUnit.MILLISECONDS.toNanos(Math.max(0, System.currentTimeMillis() - saved.wallMs()));
         var sampled = new EarlierEnds<Ends>();
-        sampled.add(new Ends(saved.wallMs(), null, stable), System.nanoTime() - ageNanos, null);
+        sampled.add(new Ends(saved.wallMs(), saved.widths(), stable, true), System.nanoTime() - ageNanos, null);
         byLink.put(link, new Followed(saved.generation(), sampled));
         return saved.wallMs();
     }
@@ -103,15 +107,10 @@ final class LostStarts {
         if (followed == null || earliest == null) {
             return;
         }
-        if (System.currentTimeMillis() - earliest.wallMs() < SAVE_AFTER_MS) {
-            if (lastMs != 0) {
-                new SavedEnds(broker, link).delete();
-                savedMs.put(link, 0L);
-            }
-        } else if (earliest.wallMs() - lastMs >= SAVE_AFTER_MS) {
+        if (Math.abs(earliest.wallMs() - lastMs) >= SAVE_EVERY_MS) {
             List<End> ends = new ArrayList<>();
             earliest.stable().forEach((partition, offset) -> ends.add(new End(partition, offset)));
-            new SavedEnds(broker, link).write(followed.generation(), earliest.wallMs(), ends);
+            new SavedEnds(broker, link).write(followed.generation(), earliest.wallMs(), earliest.widths(), ends);
             savedMs.put(link, earliest.wallMs());
         }
     }
@@ -149,6 +148,8 @@ final class LostStarts {
     }
 
     private @Nullable EarlierEnds<Ends> sampled(Link link, int generation) {
+        // A member may ask before the first sample.
+        savedMs.computeIfAbsent(link.spec().id(), this::restore);
         Followed followed = byLink.get(link.spec().id());
         return followed == null || followed.generation() != generation ? null : followed.ends();
     }
@@ -172,6 +173,12 @@ final class LostStarts {
                 }
             }
         }
-        return new Ends(System.currentTimeMillis(), view.image().topics(), stable);
+        Map<UUID, Integer> widths = new HashMap<>();
+        view.image()
+                .topics()
+                .topicsById()
+                .forEach((id, topic) ->
+                        widths.put(LinkView.id(id), topic.partitions().size()));
+        return new Ends(System.currentTimeMillis(), widths, stable, false);
     }
 }

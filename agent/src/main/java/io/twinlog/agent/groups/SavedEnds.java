@@ -8,7 +8,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
+import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -18,7 +20,7 @@ final class SavedEnds {
     private static final Logger LOG = LoggerFactory.getLogger(SavedEnds.class);
     private static final int VERSION = 1;
 
-    record Saved(int version, int generation, long wallMs, List<End> ends) {}
+    record Saved(int version, int generation, long wallMs, Map<UUID, Integer> widths, List<End> ends) {}
 
     private final Path file;
 
@@ -37,10 +39,12 @@ final class SavedEnds {
         }
     }
 
-    void write(int generation, long wallMs, List<End> ends) {
+    void write(int generation, long wallMs, Map<UUID, Integer> widths, List<End> ends) {
         Path draft = file.resolveSibling(file.getFileName() + ".tmp");
         try {
-            Files.writeString(draft, Json.write(new Saved(VERSION, generation, wallMs, ends)));
+            Files.writeString(draft, Json.write(new Saved(VERSION, generation, wallMs, widths, ends)));
+            // A loss of power may then leave the earlier file, but no empty one.
+            Utils.flushFileIfExists(draft);
             Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
         } catch (IOException e) {
             LOG.warn("Could not write {}: {}", file, e.toString());
