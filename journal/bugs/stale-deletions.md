@@ -24,7 +24,9 @@ Two more were staged later: a deletion after the five minutes, and one by a grou
 So there a deletion needs a group that has reached its offset, unless its connection has listed offsets on the new writer. That holds for five minutes, and then while a group has yet to read past the cut.
 On a direct listener a group without an offset no longer holds up a deletion, so an operator has a way on.
 
-A stale deletion still passes if another group has reached its offset, and its own was lost whole or the five minutes are over. It also does once the link is deleted.
+After the five minutes, another group that had got as far at first let it pass. Now a group that has yet to read past the cut holds it up regardless.
+
+A stale deletion still passes if its own group was lost whole, and another has reached its offset or the five minutes are over. It also does once the link is deleted.
 The request names no group, so it is the same as the other group's sound deletion. To refuse one is to refuse both.
 
 ## Test
@@ -36,3 +38,4 @@ The request names no group, so it is the same as the other group's sound deletio
 
 Such deletions take one call to each coordinator, and wait for one that is offline. An operator cannot delete unread records up to an offset in those five minutes.
 An application that deletes by offsets of its own, through a following listener, waits five minutes, and longer if an abandoned group has an offset there.
+Such a group, if it stands between the log's start and the cut, holds up the other groups' deletions there too. Delete it, or use a direct listener.

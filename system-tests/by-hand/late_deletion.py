@@ -1,5 +1,6 @@
 """A deletion rests on a commit that a failover lost, and its application stays away for over five minutes. It must still be
-refused. An operator's must pass by then, although the broker has restarted. Run it with src/test/python/cases/run.
+refused, although another group has got as far. An operator's must pass by then, although the broker has restarted.
+Run it with src/test/python/cases/run.
 """
 
 import time
@@ -29,6 +30,8 @@ def check():
             write(p.east, topic, named("r", 0, 10))
             commit(p.east, "g", topic, 3)
             until(lambda: stored(p.west, "g", topic) == 3, "the commit on the standby")
+        commit(p.east, "other", "purged", 10)
+        until(lambda: stored(p.west, "other", "purged") == 10, "another group's commit on the standby")
         p.settle()
         p.lag()
         commit(p.east, "g", "purged", 10)

@@ -56,6 +56,7 @@ public final class StaleDeletions implements Component {
     private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
     private static final int MAX_REMEMBERED = 100_000;
+    private static final String WAY_ON = "; to delete all the same, use a direct listener";
 
     /**
      * @param byAnyGroup false if only the group counts whose repartition topic it is
@@ -248,10 +249,8 @@ public final class StaleDeletions implements Component {
         Survivors survivors = deletion.survivors();
         if (unplaced != null) {
             String reason = "group " + unplaced + " had begun, and has no offset" + where;
-            if (recent && !deletion.direct()) {
-                judged.unread().add(reason);
-            } else if (survivors != null) {
-                judged.doubts().add(new Doubt(deletion, reason));
+            if ((recent && !deletion.direct()) || survivors != null) {
+                judged.unread().add(recent ? reason : reason + WAY_ON);
             }
         }
         if (recent && survivors != null) {
@@ -268,7 +267,8 @@ public final class StaleDeletions implements Component {
             } else if (owns || recent) {
                 judged.unread().add(reason);
             } else if (survivors != null && offset >= survivors.start() && offset <= survivors.cut()) {
-                judged.doubts().add(new Doubt(deletion, reason));
+                // Another group that has got as far shows nothing, since the request does not say whose it is.
+                judged.unread().add(reason + WAY_ON);
             }
         });
     }
@@ -310,7 +310,7 @@ public final class StaleDeletions implements Component {
         answers.stream()
                 .flatMap(answer -> answer.doubts().stream())
                 .filter(doubt -> !reached.contains(doubt.deletion()))
-                .forEach(doubt -> reasons.add(doubt.reason() + "; to delete all the same, use a direct listener"));
+                .forEach(doubt -> reasons.add(doubt.reason() + WAY_ON));
         return reasons;
     }
 

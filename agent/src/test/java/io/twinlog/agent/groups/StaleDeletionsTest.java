@@ -46,7 +46,13 @@ class StaleDeletionsTest {
     void noOtherGroupHoldsUpALateDeletion() {
         assertThat(refusesLate(Map.of(), null)).isFalse();
         assertThat(refusesLate(Map.of("reading", 51L, "outOfRange", 9L), null)).isFalse();
-        assertThat(refusesLate(Map.of("stopped", 30L, "deleter", 80L), "away")).isFalse();
+    }
+
+    @Test
+    void aGroupThatHasGotAsFarDoesNotSpeakForOneThatIsStillAway() {
+        assertThat(refusesLate(Map.of("away", 30L, "other", 80L), null)).isTrue();
+        assertThat(refusesLate(Map.of("other", 80L), "away")).isTrue();
+        assertThat(refusesLate(Map.of("back", 51L, "other", 80L), null)).isFalse();
     }
 
     /** A deletion up to 80, of a log that starts at 10 and was cut at 50. */
