@@ -1,7 +1,7 @@
 # An operator's change of a share group did not stand after a failover
 
 IDs: none; a lead from reading
-State: fixed; open for what the README's known issues list
+State: fixed
 Found by: a model reading the code of share groups
 
 ## How it showed
@@ -17,13 +17,14 @@ By reading, a reset could also come before the start offsets that crossed were p
 
 A reset or deletion waits until those are in force. A deletion also drops that topic's old start (`ShareChanges`).
 
-For five minutes from its return the group still begins there no later than the cut, and not at the end. Ending that for the whole group was tried and undone:
+For five minutes from its return the group still began there no later than the cut, and not at the end. Ending that for the whole group was tried and undone:
 it then skipped 100 of 100 records in another topic that it had taken up unheard (blink3-2, found by a model testing the fix).
+Now the deletion leaves a note for that topic alone (`Note.Kind.CLEARED`).
 
 ## Test
 
-`cases/groups/share_start_not_crossed.py`, expected to fail for that remainder.
+`cases/groups/share_start_not_crossed.py`.
 
 ## Cost
 
-None.
+One record for each topic of such a deletion.

@@ -2,8 +2,7 @@
 topic's backlog, and one behind a cut line, where an old group also took up the topic. None may skip a record that
 survives, or one written to the new writer. A group that is new after the failover begins at the end.
 
-An idle group is reset as soon as the new writer allows it, and later loses its offsets by an order. Both must stand.
-The second is an open bug."""
+An idle group is reset as soon as the new writer allows it, and later loses its offsets by an order. Both must stand."""
 
 import os
 import time
@@ -101,4 +100,4 @@ def check():
         return "nothing skipped"
 
 
-main(check, known=r"^\['without offsets it began before the end'\]$", race=True)
+main(check)

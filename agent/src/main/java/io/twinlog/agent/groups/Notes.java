@@ -174,7 +174,7 @@ final class Notes {
         return switch (note.kind()) {
             case START -> isNeededStart(note, group, retentionMs);
             case REJOINED -> isRejoinNoted();
-            case AWAITED, LOST_TAIL -> isYoungerThan(note, retentionMs);
+            case AWAITED, LOST_TAIL, CLEARED -> isYoungerThan(note, retentionMs);
             case RETURNED -> isYoungerThan(note, Returns.WINDOW_MS);
             case DISMISSED -> isYoungerThan(note, Memberships.pollLimitMs(group));
             case BEHIND -> group != null || get(Note.on(Note.Kind.LOST_TAIL, "")) != null;

@@ -4,6 +4,7 @@ import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.core.call.Done;
 import io.twinlog.core.call.ProtocolVersion;
+import io.twinlog.core.groups.Note;
 import io.twinlog.core.groups.ShareOffsets;
 import io.twinlog.core.link.Link;
 import java.util.List;
@@ -98,6 +99,10 @@ final class ShareChanges {
                     .filter(note -> note.group().equals(holder)
                             && topics.contains(note.subject().topic()))
                     .forEach(note -> shard.notes().delete(note, records));
+            var failover = shard.failover();
+            if (failover != null) {
+                topics.forEach(topic -> shard.notes().put(Note.cleared(group, topic, failover.generation()), records));
+            }
         }
         return Done.DONE;
     }

@@ -137,7 +137,9 @@ final class ShareStarts {
 
     private static @Nullable Start unheardOf(Shard shard, String group, Slot slot, UUID topicId) {
         var failover = shard.failover();
-        return failover != null && isReturning(shard, group, slot)
+        return failover != null
+                        && isReturning(shard, group, slot)
+                        && shard.notes().get(Note.cleared(group, slot.topic(), failover.generation())) == null
                 ? Start.unknown(failover.generation(), topicId, System.currentTimeMillis())
                 : null;
     }

@@ -32,6 +32,8 @@ public record Note(Kind kind, String group, Slot subject) {
         LOST_TAIL,
         /** Of no group: the old writer has rejoined since the failover that began the generation in its offset. */
         REJOINED,
+        /** This share group's offsets in a topic were deleted since the failover, so it has no lost start there. */
+        CLEARED,
         /** The writer deleted offsets of this share group, of which this cluster has state from when it last wrote. */
         OUTLIVED;
 
@@ -55,6 +57,11 @@ public record Note(Kind kind, String group, Slot subject) {
     /** @param holder as in a {@link Start} */
     public static Note awaited(String group, int holder) {
         return new Note(Kind.AWAITED, group, new Slot(Integer.toString(holder), 0));
+    }
+
+    /** @param failover the generation that the last one began */
+    public static Note cleared(String group, String topic, int failover) {
+        return new Note(Kind.CLEARED, group, new Slot(topic, failover));
     }
 
     /** Null if that offset of the mark's group is something else. */
