@@ -34,4 +34,4 @@ def check():
         return "nothing skipped"
 
 
-main(check, known="600 of 1000 skipped")
+main(check)

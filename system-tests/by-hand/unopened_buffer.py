@@ -1,10 +1,14 @@
 """A Java consumer waits at the end of two partitions. Records come in both, which a failover will lose. It pauses after its
 next poll, so one partition's buffer is begun and the other's is not. It must get every new record. CONTROL=1 gives it an
-earlier record of each, so that its positions have epochs. Run it with src/test/python/cases/run."""
+earlier record of each, so that its positions have epochs. LATE=1 keeps it paused for five minutes, and is expected to
+fail. Run it with src/test/python/cases/run."""
 
+import os
 import time
 
 from lib import CONTROL, Java, main, missing, named, need, pair, until, write
+
+LATE = os.environ.get("LATE")
 
 
 def write_both(servers, values):
@@ -33,7 +37,7 @@ def check():
         new = named("new", 0, 1000)
         write_both(p.west, new)
         # Long enough to find the new writer.
-        time.sleep(25)
+        time.sleep(310 if LATE else 25)
         java.tell("go")
         until(lambda: all(f"{partition} new999" in java.lines for partition in "01"), "the end", 120)
         wrong = [missing([f"{partition} {value}" for value in new], java.lines) for partition in "01"]
@@ -41,4 +45,4 @@ def check():
         return "nothing skipped"
 
 
-main(check, known=None if CONTROL else "600 of 1000 skipped")
+main(check, known=LATE and "600 of 1000 skipped")

@@ -1,6 +1,7 @@
 """Java consumers with assign() are paused below the cut through a failover, with buffers that reach past it. Each must get
 every new record, also where the new log ends before its buffer does. One that seeks past the cut must not be sent back.
-A client that checks its position and loses its connection must be made to check again, also after the switch back."""
+A client that checks its position and loses its connection must be made to check again, also after the switch back.
+So must one that fetches past the cut with no check."""
 
 import struct
 
@@ -32,6 +33,21 @@ def check_and_hang_up(servers, topic, epoch):
     until(lambda: wire.error(23, 3, body, 14 + len(topic)) == 0, "an answer to the check")
     wire.socket.close()
     until(lambda: leader_epoch(servers, topic) > before, "a new leader epoch")
+
+
+def fetch_unchecked(servers, topic):
+    """As after a buffer that held the consumer's first records. It may go on once it has seen a new leader epoch."""
+    write(servers, topic, named("new", 0, 10))
+    before = leader_epoch(servers, topic)
+    wire = Wire(servers, software="apache-kafka-java")
+
+    def fetch(epoch):
+        body = struct.pack(">iiiibiii", -1, 0, 0, 1000, 0, 0, -1, 1) + text(topic)
+        return wire.error(1, 9, body + struct.pack(">iiiqqii", 1, 0, epoch, KEPT + 5, -1, 1000, 0), 24 + len(topic))
+
+    need(fetch(before) != 0, "a first fetch past the cut is served with no check")
+    until(lambda: leader_epoch(servers, topic) > before, "a new leader epoch")
+    until(lambda: fetch(leader_epoch(servers, topic)) == 0, "the fetch in the new epoch")
 
 
 def check():
@@ -66,13 +82,15 @@ def check():
         need(not any(wrong.values()), wrong)
 
         check_and_hang_up(p.west, "quiet", old_epoch)
+        fetch_unchecked(p.layout["clusters"]["west"]["clients"], "quiet")
         p.act("heal", "east")
         p.act("start", "east")
         p.command("rejoin", p.east)
         until(lambda: attempt("check", "--bootstrap-server", p.east).returncode == 0, "east is ready", 120)
         p.command("switchover", p.east)
         write(p.east, "quiet", ["back"])
-        check_and_hang_up(p.east, "quiet", old_epoch)
+        for _ in range(3):
+            check_and_hang_up(p.east, "quiet", old_epoch)
         return "nothing skipped"
 
 

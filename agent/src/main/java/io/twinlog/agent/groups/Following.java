@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
@@ -31,6 +32,7 @@ final class Following {
     private final Consumer<Link> beforeFirstCopy;
     private final Unplaced unplaced;
     private final CopiedStarts starts;
+    private final AtomicBoolean disturbed = new AtomicBoolean();
     private boolean dismissed;
     private @Nullable Basis replacedOn;
     private volatile @Nullable LinkSpec replacedFor;
@@ -79,6 +81,11 @@ final class Following {
         return link.generation() == generation && link.spec().equals(replacedFor);
     }
 
+    /** For any thread that has changed the copies. */
+    void copyAllAgain() {
+        disturbed.set(true);
+    }
+
     int generation() {
         return generation;
     }
@@ -114,7 +121,7 @@ final class Following {
     private void copy(Link link) {
         GroupLedger<CoordinatorRecord> ledger = reader.ledger();
         Basis basis = new Basis(ledger, coordinator.links(), reader.isWhole() || hasNoEarlierCopy(link.state()));
-        boolean startOver = !basis.equals(replacedOn);
+        boolean startOver = disturbed.getAndSet(false) || !basis.equals(replacedOn);
         Set<String> names = ledger.takeChanged();
         if (!startOver && names.isEmpty() && System.nanoTime() - wroteNanos < REVIEW_NANOS) {
             return;

@@ -77,7 +77,7 @@ public final class Groups implements Component {
         gate = new GroupGate(broker, this::coordinatorOf);
         lostStarts = new LostStarts(broker);
         resets = new Resets(broker, lostStarts);
-        oldBuffers = new OldBuffers(broker);
+        oldBuffers = new OldBuffers(broker, this::coordinatorOf);
         earlyMarkers = new EarlyMarkers(broker);
         absentCopies = new AbsentCopies(broker);
 
@@ -87,6 +87,7 @@ public final class Groups implements Component {
         broker.calls().serve(FlushCommits.class, Access.NODE, (call, caller) -> flush(call));
         broker.calls().serve(SettleGroups.class, Access.NODE, (call, caller) -> settle(call));
         broker.calls().serve(ReleaseOffsets.class, Access.NODE, (call, caller) -> release(call));
+        broker.calls().serve(DiscardedOffsets.LowerOffsets.class, Access.NODE, (call, caller) -> lower(call));
         broker.calls().serve(ReconcileGroups.class, Access.NODE, (call, caller) -> reconcile(call));
         broker.calls().serve(ShareFetches.AwaitShareGroup.class, Access.NODE, (call, caller) -> {
             Keeper keeper = keepers.get(
@@ -322,6 +323,20 @@ public final class Groups implements Component {
         });
         boolean none = broker.view().image().topics().getTopic(Coordinator.TOPIC) == null;
         return new Coordinated(done, none ? 0 : total(), List.of());
+    }
+
+    private Done lower(DiscardedOffsets.LowerOffsets call) throws InterruptedException {
+        Keeper keeper = keepersOf(broker.awaitLink(call.link())).get(call.index());
+        if (keeper == null) {
+            throw new NoAnswer("this broker is not their coordinator");
+        }
+        try {
+            keeper.lower(call.ends());
+            shareGroups.lower(keeper.coordinator(), call.ends());
+        } catch (ApiException e) {
+            throw new NoAnswer(Futures.message(e));
+        }
+        return Done.DONE;
     }
 
     private int total() {

@@ -46,18 +46,22 @@ final class OldBuffers {
      * A check of an earlier generation's position, which no fetch has followed yet.
      *
      * @param end where that generation's records end
-     * @param lossy whether the last flip was a failover
+     * @param lossy whether a failover may have come since
      */
     private record Check(int leaderEpoch, long end, boolean lossy, boolean overrun) {}
 
     private record Raised(int fromEpoch, long nanos) {}
 
     private final Broker broker;
+    private final LastFailovers failovers;
+    private final FirstFetches firstFetches;
     private final Recent<PartitionId, Raised> raised = new Recent<>(MAX_REMEMBERED);
     private final Map<String, Map<PartitionId, Check>> byConnection = new ConcurrentHashMap<>();
 
-    OldBuffers(Broker broker) {
+    OldBuffers(Broker broker, Coordinator.Finder coordinators) {
         this.broker = broker;
+        failovers = new LastFailovers(broker, coordinators);
+        firstFetches = new FirstFetches(broker);
         broker.requests().after(ApiKeys.OFFSET_FOR_LEADER_EPOCH, this::checked);
         broker.requests().before(ApiKeys.FETCH, this::fetching);
     }
@@ -72,6 +76,7 @@ final class OldBuffers {
             TopicImage named = view.image().topics().getTopic(topic.topic());
             for (var answer : topic.partitions()) {
                 if (named != null && answer.errorCode() == Errors.NONE.code()) {
+                    firstFetches.checked(request, topic.topic(), answer.partition());
                     note(
                             request.context().connectionId,
                             new PartitionId(LinkView.id(named.id()), answer.partition()),
@@ -92,7 +97,10 @@ final class OldBuffers {
         boolean lossy = view.cuts(link).filter(Cuts::lossy).isPresent();
         int band = EpochBands.bandOf(epoch);
         Position end = band < link.generation() - (lossy ? 0 : 1) ? BandEnds.of(partition.get(), band) : null;
-        return end == null ? null : new Check(partition.get().getLeaderEpoch(), end.offset(), lossy, false);
+        return end == null
+                ? null
+                : new Check(
+                        partition.get().getLeaderEpoch(), end.offset(), lossy || failovers.maySince(link, band), false);
     }
 
     private void note(String connection, PartitionId partition, @Nullable Check check) {
@@ -105,6 +113,9 @@ final class OldBuffers {
 
     private boolean fetching(Request request) {
         String connection = request.context().connectionId;
+        if (firstFetches.watches(request)) {
+            doubtFirstFetches(request);
+        }
         Map<PartitionId, Check> checks = byConnection.get(connection);
         if (checks == null) {
             return false;
@@ -128,6 +139,24 @@ final class OldBuffers {
             }
         }
         return false;
+    }
+
+    /** Each counts as if a check had come just before. */
+    private void doubtFirstFetches(Request request) {
+        var topics = broker.view().image().topics();
+        for (var topic : request.body(FetchRequest.class).data().topics()) {
+            TopicImage named = topics.getTopic(topic.topic());
+            TopicImage image = named != null ? named : topics.getTopic(topic.topicId());
+            for (var asked : topic.partitions()) {
+                Position cut = image == null ? null : firstFetches.passedCut(request, image, asked);
+                if (image != null && cut != null) {
+                    note(
+                            request.context().connectionId,
+                            new PartitionId(LinkView.id(image.id()), asked.partition()),
+                            new Check(asked.currentLeaderEpoch(), cut.offset(), true, false));
+                }
+            }
+        }
     }
 
     /** Asks for the new epochs, until they have come. For one thread. */

@@ -78,10 +78,13 @@ public final class OldPositions implements Component {
     }
 
     private boolean isWatched(Request request) {
+        return promotedNanos != null && !admitted.remove(request) && justFailedOver();
+    }
+
+    /** Whether this broker has learnt of a failover in the last five minutes. */
+    boolean justFailedOver() {
         Long since = promotedNanos;
-        return since != null
-                && !admitted.remove(request)
-                && System.nanoTime() - since < TimeUnit.MILLISECONDS.toNanos(Returns.WINDOW_MS);
+        return since != null && System.nanoTime() - since < TimeUnit.MILLISECONDS.toNanos(Returns.WINDOW_MS);
     }
 
     private boolean fetching(Request request) {
@@ -125,7 +128,7 @@ public final class OldPositions implements Component {
         return withhold(request, readers);
     }
 
-    private static @Nullable Cuts lossyCuts(LinkView view, String topic) {
+    static @Nullable Cuts lossyCuts(LinkView view, String topic) {
         Link link = view.linkOfTopic(topic);
         return link == null ? null : view.cuts(link).filter(Cuts::lossy).orElse(null);
     }

@@ -11,6 +11,8 @@ import io.twinlog.core.groups.Note;
 import io.twinlog.core.groups.ShareOffsets;
 import io.twinlog.core.groups.Slot;
 import io.twinlog.core.link.PartitionId;
+import io.twinlog.core.link.Position;
+import io.twinlog.core.link.Positions;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -26,6 +28,7 @@ import org.apache.kafka.common.message.AlterShareGroupOffsetsRequestData;
 import org.apache.kafka.common.message.AlterShareGroupOffsetsRequestData.AlterShareGroupOffsetsRequestPartition;
 import org.apache.kafka.common.message.AlterShareGroupOffsetsRequestData.AlterShareGroupOffsetsRequestTopic;
 import org.apache.kafka.common.message.DescribeShareGroupOffsetsRequestData.DescribeShareGroupOffsetsRequestGroup;
+import org.apache.kafka.common.message.DescribeShareGroupOffsetsResponseData.DescribeShareGroupOffsetsResponseTopic;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 import org.apache.kafka.coordinator.group.GroupCoordinatorRecordHelpers;
@@ -202,14 +205,10 @@ public final class ShareGroups {
     }
 
     private Described describe(String name, Known group) {
-        var described = await(broker.server()
-                .groupCoordinator()
-                .describeShareGroupAllOffsets(null, new DescribeShareGroupOffsetsRequestGroup().setGroupId(name)));
-        Errors.forCode(described.errorCode()).maybeThrow();
         Map<Slot, Commit> starts = new HashMap<>();
         Map<PartitionId, Slot> unnoted = new HashMap<>();
         long now = System.currentTimeMillis();
-        for (var topic : described.topics()) {
+        for (var topic : stored(name)) {
             UUID id = LinkView.id(topic.topicId());
             for (var partition : topic.partitions()) {
                 Slot slot = new Slot(topic.topicName(), partition.partitionIndex());
@@ -250,6 +249,33 @@ public final class ShareGroups {
         Map<Slot, Long> offsets = new HashMap<>();
         crossed.cut().forEach((slot, start) -> offsets.put(slot, start.offset()));
         crossed.uncut().keySet().forEach(slot -> offsets.put(slot, NO_START));
+        alter(name, offsets);
+        write(coordinator, generation, (shard, records) -> {
+            long now = System.currentTimeMillis();
+            crossed.uncut().forEach((slot, start) -> ShareStarts.defer(shard, name, slot, start, records));
+            // Its members may have died with their region, after they had begun in another topic.
+            Note returned = Note.on(Note.Kind.RETURNED, name);
+            if (shard.takesNotes()
+                    && shard.recentFailover() != null
+                    && shard.notes().get(returned) == null) {
+                shard.notes().put(returned, records);
+            }
+            crossed.cut()
+                    .forEach((slot, start) -> records.add(GroupRecords.offset(
+                            holder, slot, ShareOffsets.noted(start.offset(), start.topicId(), generation, now))));
+            return Done.DONE;
+        });
+    }
+
+    private List<DescribeShareGroupOffsetsResponseTopic> stored(String name) {
+        var described = await(broker.server()
+                .groupCoordinator()
+                .describeShareGroupAllOffsets(null, new DescribeShareGroupOffsetsRequestGroup().setGroupId(name)));
+        Errors.forCode(described.errorCode()).maybeThrow();
+        return described.topics();
+    }
+
+    private void alter(String name, Map<Slot, Long> offsets) {
         var request = new AlterShareGroupOffsetsRequestData().setGroupId(name);
         offsets.forEach((slot, offset) -> {
             if (request.topics().find(slot.topic()) == null) {
@@ -269,21 +295,47 @@ public final class ShareGroups {
                 .map(partition -> Errors.forCode(partition.errorCode()))
                 .filter(error -> error != Errors.UNKNOWN_TOPIC_OR_PARTITION)
                 .forEach(Errors::maybeThrow);
-        write(coordinator, generation, (shard, records) -> {
-            long now = System.currentTimeMillis();
-            crossed.uncut().forEach((slot, start) -> ShareStarts.defer(shard, name, slot, start, records));
-            // Its members may have died with their region, after they had begun in another topic.
-            Note returned = Note.on(Note.Kind.RETURNED, name);
-            if (shard.takesNotes()
-                    && shard.recentFailover() != null
-                    && shard.notes().get(returned) == null) {
-                shard.notes().put(returned, records);
+    }
+
+    /** Sets the share groups of every link, and of none, back to where these logs are cut. */
+    void lower(Coordinator coordinator, Positions ends) {
+        for (String name : coordinator.read(
+                shard -> shard.allNames().stream().filter(shard::isShareGroup).toList())) {
+            Map<Slot, Long> offsets = lowered(name, ends);
+            if (!offsets.isEmpty()) {
+                coordinator.run((shard, records) -> {
+                    if (shard.group(name) instanceof ShareGroup group) {
+                        dismiss(shard, group, records);
+                    }
+                    return Done.DONE;
+                });
+                alter(name, offsets);
             }
-            crossed.cut()
-                    .forEach((slot, start) -> records.add(GroupRecords.offset(
-                            holder, slot, ShareOffsets.noted(start.offset(), start.topicId(), generation, now))));
-            return Done.DONE;
-        });
+        }
+    }
+
+    /** A start offset below the cut is set anew too, since records past the cut may count as acknowledged. */
+    private Map<Slot, Long> lowered(String name, Positions ends) {
+        Map<Slot, Long> offsets = new HashMap<>();
+        for (var topic : stored(name)) {
+            for (var partition : topic.partitions()) {
+                Position end = ends.get(new PartitionId(LinkView.id(topic.topicId()), partition.partitionIndex()));
+                if (end == null) {
+                    continue;
+                }
+                Errors.forCode(partition.errorCode()).maybeThrow();
+                if (partition.startOffset() >= 0) {
+                    offsets.put(
+                            new Slot(topic.topicName(), partition.partitionIndex()),
+                            Math.min(partition.startOffset(), end.offset()));
+                }
+            }
+        }
+        return offsets;
+    }
+
+    void forget(Set<PartitionId> partitions) {
+        leaders.forget(partitions);
     }
 
     private static Crossed crossed(Shard shard, String holder) {

@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.WeakHashMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import kafka.server.share.SharePartition;
 import kafka.server.share.SharePartitionCache;
@@ -87,11 +88,17 @@ final class ShareLeaders {
 
     /** Makes this broker read the group's state anew. */
     void forget(String group) {
+        forgetIf(key -> key.groupId().equals(group));
+    }
+
+    /** The same for every group's state in these partitions. */
+    void forget(Set<PartitionId> partitions) {
+        forgetIf(key -> partitions.contains(new PartitionId(LinkView.id(key.topicId()), key.partition())));
+    }
+
+    private void forgetIf(Predicate<SharePartitionKey> chosen) {
         SharePartitionCache cache = cache();
-        cache.cachedSharePartitionKeys().stream()
-                .filter(key -> key.groupId().equals(group))
-                .toList()
-                .forEach(cache::remove);
+        cache.cachedSharePartitionKeys().stream().filter(chosen).toList().forEach(cache::remove);
     }
 
     private SharePartitionCache cache() {

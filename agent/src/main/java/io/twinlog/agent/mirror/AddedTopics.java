@@ -54,6 +54,12 @@ final class AddedTopics {
                 .flatMap(added -> unjoined(view, link, added));
     }
 
+    static boolean isUncompared(LinkView view, Link link, Leader leader) {
+        return view.attachment(link.name(), Uncompared.KEY, Uncompared.class)
+                .filter(joined -> joined.includes(link, leader.name().topic()))
+                .isPresent();
+    }
+
     boolean isCopying(Link link) {
         LinkView view = broker.view();
         return added(view, link).flatMap(added -> unjoined(view, link, added)).isPresent();

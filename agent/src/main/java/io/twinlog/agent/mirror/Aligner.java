@@ -1,7 +1,9 @@
 package io.twinlog.agent.mirror;
 
 import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.broker.Coverage;
 import io.twinlog.agent.broker.Quarantine;
+import io.twinlog.agent.groups.DiscardedOffsets;
 import io.twinlog.core.Futures;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.call.NoAnswer;
@@ -10,6 +12,7 @@ import io.twinlog.core.link.EpochBands;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Phase;
+import io.twinlog.core.link.Position;
 import io.twinlog.core.mirror.Alignment.Restart;
 import io.twinlog.core.mirror.Lineage;
 import io.twinlog.core.report.AbortedTransaction;
@@ -182,6 +185,8 @@ final class Aligner {
                 compared(link, described, changes),
                 broker.service(Mirror.class).saves,
                 plan -> undone.put(plan, quarantine(link, plan)));
+        DiscardedOffsets offsets = new DiscardedOffsets(broker, link, ownSuffixes(link, saved));
+        offsets.beforeTruncation();
         record(link, saved, undone.values().stream().flatMap(List::stream).toList());
         broker.service(Mirror.class).marks.note(link, saved);
         broker.service(Mirror.class).dropped.note(link, saved);
@@ -201,6 +206,23 @@ final class Aligner {
                 inParallel(saved, repairs, this::apply).stream()
                         .filter(plan -> plan.copy().state() == Copy.State.ALIGNING)
                         .toList());
+        offsets.afterTruncation();
+    }
+
+    /** Where the logs are cut that this cluster wrote before they joined the link. A rejoin lowers offsets by itself. */
+    private Map<PartitionId, Position> ownSuffixes(Link link, List<Plan> plans) {
+        return plans.stream()
+                .filter(plan -> plan.hasSuffix() && plan.copy().shadow == null && !Plan.isRejoin(link))
+                .filter(plan -> isJoining(link, plan.copy().leader))
+                .collect(Collectors.toMap(
+                        plan -> plan.copy().leader.id(),
+                        plan -> new Position(plan.alignment().keepBelow(), -1)));
+    }
+
+    /** A topic that comes back to its link still has its old mark. */
+    private boolean isJoining(Link link, Leader leader) {
+        return broker.service(Coverage.class).marked(link, leader.id()) == null
+                || AddedTopics.isUncompared(broker.view(), link, leader);
     }
 
     private static boolean drops(Plan change) {

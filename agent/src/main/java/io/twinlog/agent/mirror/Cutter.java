@@ -18,7 +18,6 @@ import io.twinlog.core.link.Order;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Position;
 import io.twinlog.core.link.Positions;
-import io.twinlog.core.link.Uncompared;
 import io.twinlog.core.mirror.Lineage;
 import io.twinlog.core.report.AbortedTransaction;
 import io.twinlog.core.report.Problem;
@@ -230,11 +229,7 @@ final class Cutter {
     }
 
     private boolean isUncompared(Link link, Leader leader, Lineage lineage) {
-        return !lineage.isEmpty()
-                && broker.view()
-                        .attachment(link.name(), Uncompared.KEY, Uncompared.class)
-                        .filter(joined -> joined.includes(link, leader.name().topic()))
-                        .isPresent();
+        return !lineage.isEmpty() && AddedTopics.isUncompared(broker.view(), link, leader);
     }
 
     /** Why a log is not fit to be opened. */

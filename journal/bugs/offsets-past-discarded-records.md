@@ -1,0 +1,29 @@
+# The standby's own groups kept offsets past the records that a link discarded
+
+IDs: bgrp5-3
+State: fixed
+Found by: a model testing the fix for [a stale source](stale-source.md)
+
+## How it showed
+
+A topic was written on the standby while it was out of the link, and two groups there read that. After `link alter` or `link create` with `--discard-differences`,
+the consumer group stood 10 records past the cut, and the share group skipped 11 of the writer's 30.
+
+## Cause
+
+A failover, a rejoin and a release lower the offsets on the logs that they cut. A copy's first alignment did not.
+
+## Fix
+
+Before a leader truncates a log that is joining its link, every coordinator lowers its offsets on it (`DiscardedOffsets`). That is repeated afterwards, for readers that were running.
+Share groups are set back through Kafka's own reset, which also drops what was acknowledged beyond their start offsets. The writer's groups are then copied again.
+
+A consumer that commits its old position after that is not judged, as after an unclean election on any cluster.
+
+## Test
+
+`cases/groups/discarded_offsets.py`.
+
+## Cost
+
+Such a truncation waits while a coordinator of the standby is offline. The members of a share group that reads the partition join again, and may get some records twice.
