@@ -241,12 +241,16 @@ final class GroupGate {
         }
     }
 
-    /** A group that starts over is owed nothing. */
+    /** A group that starts over is owed nothing. But one left from an earlier turn is not the group that the notes are about. */
     private static void forgetIfEmpty(Shard shard, String name, Admission admission) {
         Group group = shard.group(name);
         if (group != null && group.isEmpty()) {
             List<CoordinatorRecord> records = new ArrayList<>();
-            shard.notes().all().stream()
+            Note outlived = Note.on(Note.Kind.OUTLIVED, name);
+            List<Note> notes = shard.notes().get(outlived) != null
+                    ? List.of(outlived)
+                    : shard.notes().all();
+            notes.stream()
                     .filter(note -> ShareOffsets.owner(note.group()).equals(name) && note.kind() != Note.Kind.DISMISSED)
                     .forEach(note -> shard.notes().delete(note, records));
             records.forEach(admission::alsoWrite);

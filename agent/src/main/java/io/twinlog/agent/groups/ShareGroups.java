@@ -184,6 +184,10 @@ public final class ShareGroups {
         });
         write(coordinator, group.generation(), (shard, records) -> {
             String holder = ShareOffsets.holder(name);
+            // An operator's change may have come since Kafka described it.
+            if (!shard.offsets(holder).equals(group.held())) {
+                return Done.DONE;
+            }
             now.forEach((slot, start) -> {
                 Commit held = shard.offset(holder, slot);
                 if (shard.carries(slot) && (held == null || held.offset() != start.offset())) {

@@ -140,7 +140,7 @@ final class ShareStarts {
         return failover != null
                         && isReturning(shard, group, slot)
                         && shard.notes().get(Note.cleared(group, slot.topic(), failover.generation())) == null
-                ? Start.unknown(failover.generation(), topicId, System.currentTimeMillis())
+                ? Start.unknown(failover.firstMissed(), topicId, System.currentTimeMillis())
                 : null;
     }
 

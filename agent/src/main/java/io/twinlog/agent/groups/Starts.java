@@ -62,10 +62,11 @@ final class Starts {
     private final Set<Request> failed = ConcurrentHashMap.newKeySet();
 
     /**
+     * @param turn tells this assignment from the group's earlier ones
      * @param owed where the member stood, in each partition whose replicas must know
      * @param unnoted the partitions whose end must be noted
      */
-    private record Needs(int generation, int groupEpoch, int holder, List<Debt> owed, Map<PartitionId, Note> unnoted) {}
+    private record Needs(int generation, String turn, int holder, List<Debt> owed, Map<PartitionId, Note> unnoted) {}
 
     Starts(Broker broker, Coordinator.Finder coordinators) {
         this.broker = broker;
@@ -185,7 +186,7 @@ final class Starts {
         boolean commits = !slots.isEmpty() && !shard.slots(group).isEmpty();
         Needs needs = new Needs(
                 shard.link().generation(),
-                Memberships.epoch(members),
+                turn(shard, group),
                 askers.isEmpty() ? 0 : askers.get(0).hashCode(),
                 new ArrayList<>(),
                 new HashMap<>());
@@ -214,6 +215,13 @@ final class Starts {
         return needs;
     }
 
+    /** A dismissal removes the group, and so its epochs begin again. It comes with a flip, or notes the group's return. */
+    private static String turn(Shard shard, String group) {
+        Commit returned = shard.notes().get(Note.on(Note.Kind.RETURNED, group));
+        return shard.link().generation() + " " + (returned == null ? 0 : returned.timestampMs()) + " "
+                + Memberships.epoch(shard.group(group));
+    }
+
     /** A successor begins anew. A member that only looks its offset up again does not. */
     private static boolean isUnnoted(Shard shard, Note note) {
         Start known = shard.notes().start(note.group(), note.subject());
@@ -228,7 +236,7 @@ final class Starts {
         GroupMark.Failover failover = shard.failover();
         if (known == null) {
             return returning && failover != null
-                    ? Start.unknown(failover.generation(), topicId, System.currentTimeMillis())
+                    ? Start.unknown(failover.firstMissed(), topicId, System.currentTimeMillis())
                     : null;
         }
         return switch (known.state()) {
@@ -268,7 +276,7 @@ final class Starts {
                 byReplica.computeIfAbsent(replica, same -> new ArrayList<>()).add(debt);
             }
         }
-        String assignment = member + " " + needs.groupEpoch();
+        String assignment = member + " " + needs.turn();
         List<CompletableFuture<?>> heard = new ArrayList<>();
         byReplica.forEach((replica, debts) -> {
             var call = new Resets.ExpectResets(client.principal(), client.clientId(), assignment, debts);

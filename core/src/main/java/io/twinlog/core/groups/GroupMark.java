@@ -44,10 +44,23 @@ public record GroupMark(
     /** @param version 0 in a mark of release 0.1.0 */
     record Versioned(int version) {}
 
-    /** @param generation the one that it began */
-    public record Failover(int generation, long wallMillis) {
+    /**
+     * @param generation the one that it began
+     * @param closeAfter the one that the failover before it began, if that was still recent
+     */
+    public record Failover(
+            int generation, long wallMillis, @Nullable Integer closeAfter) {
         /** Kafka's default {@code max.poll.interval.ms}: a consumer that is busy comes back within it. */
         public static final Duration RECENT = Duration.ofMinutes(5);
+
+        public Failover(int generation, long wallMillis) {
+            this(generation, wallMillis, null);
+        }
+
+        /** The first generation that a member may have missed, if it returns now and nothing is known of it. */
+        public int firstMissed() {
+            return closeAfter == null ? generation : closeAfter;
+        }
 
         public boolean isRecent(long nowMillis) {
             return nowMillis - wallMillis < RECENT.toMillis();
@@ -87,8 +100,13 @@ public record GroupMark(
                 .filter(Objects::nonNull)
                 .max(Comparator.comparingInt(Failover::generation))
                 .orElse(null);
+        Integer closeAfter = earlier != null && earlier.generation() < cuts.generation() && earlier.isRecent(wallMillis)
+                ? earlier.generation()
+                : null;
         return new GroupMark(
-                true, cuts.generation(), cuts.lossy() ? new Failover(cuts.generation(), wallMillis) : earlier);
+                true,
+                cuts.generation(),
+                cuts.lossy() ? new Failover(cuts.generation(), wallMillis, closeAfter) : earlier);
     }
 
     public static @Nullable GroupMark of(@Nullable Commit commit) {

@@ -1,0 +1,26 @@
+# A `latest` member that was busy through two failovers skipped what was written between them
+
+IDs: cli5-4
+State: fixed
+Found by: a model testing clients and connectors
+
+## How it showed
+
+Its start had not crossed, and it did not poll from before one failover until after the next. It skipped 100 of 100 records.
+
+## Cause
+
+A returning member without a start was taken to have begun within the last loss.
+
+## Fix
+
+A failover's mark also names the one before it, if that was under five minutes earlier. Such a member is led back to that one's cut (`Failover.firstMissed`).
+The leader has no earlier ends of that generation, so records that it had yet to read below that cut are still skipped. So are those before the second of three such failovers.
+
+## Test
+
+`by-hand/busy_through_two_failovers.py`.
+
+## Cost
+
+A member that did begin within the second loss also gets what was written since the first, five minutes at most.
