@@ -18,6 +18,7 @@ import io.twinlog.lab.drill.record.Event.Replayed;
 import io.twinlog.lab.drill.record.Event.Sent;
 import io.twinlog.lab.drill.record.Timeline.Fault;
 import io.twinlog.lab.drill.record.Timeline.Flip;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -45,7 +46,9 @@ final class BooksCheck implements Check {
 
     BooksCheck(Evidence evidence) {
         this.evidence = evidence;
-        accounts = evidence.general(Accounted.class).toList();
+        accounts = evidence.general(Accounted.class)
+                .sorted(Comparator.comparingInt(Accounted::flip))
+                .toList();
         replay = evidence.general(Replayed.class).findAny();
         leftOut = evidence.general(LeftOut.class).map(LeftOut::producer).collect(Collectors.toSet());
     }
@@ -54,11 +57,15 @@ final class BooksCheck implements Check {
     public void examine(PartitionHistory partition) {
         Set<Long> kept = partition.visible.records().stream().map(Read::id).collect(Collectors.toSet());
         Set<Long> copies = copies(partition, kept);
+        // An old writer may acknowledge a commit while its failover runs. The next one does not lose that again.
+        Set<Long> charged = new HashSet<>();
         for (Accounted account : accounts) {
             Flip flip = evidence.timeline().flips().get(account.flip());
             Set<Long> named = named(partition, account, kept);
             for (Sent sent : partition.sent.values()) {
-                if (!kept.contains(sent.id()) && tookEffectAndWasLost(partition, flip, sent)) {
+                if (!kept.contains(sent.id())
+                        && tookEffectAndWasLost(partition, flip, sent)
+                        && charged.add(sent.id())) {
                     requireInBooks(partition, account, sent, named, copies);
                 }
             }

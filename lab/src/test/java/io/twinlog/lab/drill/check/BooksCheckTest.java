@@ -4,6 +4,7 @@ import static io.twinlog.lab.drill.check.Story.CUT;
 import static io.twinlog.lab.drill.check.Story.DEBITS;
 import static io.twinlog.lab.drill.check.Story.PLAIN;
 import static io.twinlog.lab.drill.check.Story.us;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.lab.drill.plan.Client;
 import io.twinlog.lab.drill.plan.Client.Role;
@@ -19,6 +20,7 @@ import io.twinlog.lab.drill.record.Event.Replayed;
 import io.twinlog.lab.drill.record.Event.Sent;
 import io.twinlog.lab.drill.record.Event.Started;
 import io.twinlog.lab.drill.record.Timeline.Fault;
+import io.twinlog.lab.drill.record.Timeline.Flip;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -64,6 +66,20 @@ class BooksCheckTest {
     void lostNamesACommitThatTheCutUndid() throws IOException {
         story.retell(new Ended(Story.OPEN, 2, Outcome.COMMITTED, us(38), us(39), us(39)));
         story.assertBroken(Rule.LOSS_ACCOUNTED, "transactor-0");
+    }
+
+    @Test
+    void aCommitThatWasAcknowledgedDuringAFailoverIsNotOwedByTheNextToo() throws IOException {
+        story.retell(new Ended(Story.OPEN, 2, Outcome.COMMITTED, us(38), us(41), us(41)));
+        story.laterFlips.add(new Flip(Step.FAILOVER, Site.EAST, us(80), us(85), story.cuts, Map.of(), Map.of()));
+        story.events.add(new Accounted(1, us(95), us(79), ""));
+
+        assertThat(story.check().violations())
+                .filteredOn(violation -> violation.rule().equals(Rule.LOSS_ACCOUNTED.toString()))
+                .flatExtracting(violation -> violation.examples())
+                .filteredOn(example -> example.contains("transactor-0"))
+                .hasSize(2)
+                .allMatch(example -> example.contains("failover to west"));
     }
 
     @Test

@@ -74,6 +74,7 @@ final class Story implements Recording {
     final Map<Integer, Set<Long>> undone = new HashMap<>();
     final Map<Integer, Suffix> suffixes = new HashMap<>();
     final Map<Integer, Suffix> dropped = new HashMap<>();
+    final List<Flip> laterFlips = new ArrayList<>();
     final List<Fault> faults = new ArrayList<>();
     final List<Path> logs = new ArrayList<>();
     long endUs = us(100);
@@ -259,7 +260,10 @@ final class Story implements Recording {
         Timeline timeline = new Timeline(
                 0,
                 endUs,
-                List.of(new Flip(step, Site.WEST, us(40), us(45), cuts, aborted, dropped)),
+                Stream.concat(
+                                Stream.of(new Flip(step, Site.WEST, us(40), us(45), cuts, aborted, dropped)),
+                                laterFlips.stream())
+                        .toList(),
                 step == Step.SWITCHOVER ? List.of() : List.of(new Rejoin(Site.EAST, us(60), us(65), suffixes, undone)),
                 faults,
                 List.of());
