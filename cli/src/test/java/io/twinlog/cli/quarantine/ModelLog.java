@@ -158,6 +158,21 @@ final class ModelLog {
         return records(range.reader()).stream().map(judge(range)::fate).toList();
     }
 
+    /** With the note of another range's replay. */
+    List<Fate> fates(Range range, Range noted) {
+        RangeReplay judged = judge(range);
+        judged.believe(new RangeReplay(noted.reader()));
+        return records(range.reader()).stream().map(judged::fate).toList();
+    }
+
+    /** The runs of offsets that a replay would note as done now. */
+    List<Long> done(Range range) {
+        return judge(range)
+                .noted(new WriterLogs.Extent(TOPIC, start, end, generation), false)
+                .replay()
+                .done();
+    }
+
     List<String> doubtful(Range range) {
         RangeReplay judged = judge(range);
         return values(records(range.reader()).stream().filter(record -> judged.fate(record) == Fate.DOUBTFUL));

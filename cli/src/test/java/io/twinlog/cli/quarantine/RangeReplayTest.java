@@ -149,6 +149,36 @@ class RangeReplayTest {
     }
 
     @Test
+    void whatWasReplayedFromTheOtherClustersCopyIsLeftOutAndNoted() {
+        ModelLog log = new ModelLog(false);
+        Stream.of("a", "b", "c", "d").forEach(value -> log.send(NOBODY, 0, 0, TIME, value));
+        ModelLog.Range suffix = log.failOver(0);
+        log.replay(suffix.twin(2), true);
+        assertThat(log.done(suffix)).containsExactly(0L, 2L);
+
+        log.replay(suffix, true);
+
+        assertThat(log.committed()).containsExactly("a", "b", "c", "d");
+        assertThat(log.done(suffix)).containsExactly(0L, 4L);
+    }
+
+    @Test
+    void anotherRangesNoteCountsOnlyForTheSameRecords() {
+        ModelLog log = new ModelLog(false);
+        Replay firstTwo = new Replay(List.of(0L, 2L), null);
+        Stream.of("b", "a").forEach(value -> log.send(NOBODY, 0, 0, TIME, value));
+        ModelLog.Range earlier = log.failOver(0);
+        Stream.of("a", "b", "c", "d").forEach(value -> log.send(NOBODY, 0, 0, TIME, value));
+        ModelLog.Range suffix = log.failOver(0);
+        log.send(NOBODY, 0, 0, TIME, "later");
+        log.deleteAll();
+
+        assertThat(log.fates(suffix, suffix.twin(3).with(firstTwo)))
+                .containsExactly(Fate.REPLAYED, Fate.REPLAYED, Fate.DOUBTFUL, Fate.DOUBTFUL);
+        assertThat(log.fates(suffix, earlier.with(firstTwo))).containsOnly(Fate.DOUBTFUL);
+    }
+
+    @Test
     void compactionLeavesDoubtAboutTheKeysThatItMayHaveTaken() {
         ModelLog log = new ModelLog(false);
         Stream.of("a=1", "b=1").forEach(value -> log.send(NOBODY, 0, 0, TIME, value));
