@@ -3,6 +3,8 @@
 - `refunds` never crossed, so the dry run and the rejoin list it whole;
 - the new writer deletes `orders` before the rejoin, and its lost records are reported and do not come back;
 - the new writer makes `scratch` and deletes it while the rejoin copies it, which neither hangs nor counts as a loss.
+
+Kafka removes the offsets of the first two with them, and their readers must still be known.
 """
 
 import os
@@ -12,6 +14,7 @@ from confluent_kafka.admin import NewTopic
 
 from books import answer, create, fail_over, settle, stop_mirroring
 from lib import TWINLOG, admin, attempt, create_topic, main, named, need, pair, read, until, write
+from logs import commit
 
 LOST = [("orders", 100, 130), ("refunds", 0, 20)]
 
@@ -40,6 +43,8 @@ def check():
         make(east, "refunds")
         write(p.east, "refunds", named("lost", 0, 20))
         write(p.east, "orders", named("lost", 0, 30))
+        commit(p.east, "clerks", "refunds", 15)
+        commit(p.east, "packers", "orders", 110)
         fail_over(p, "east")
         west.delete_topics(["orders"])["orders"].result(30)
         make(west, "scratch")
@@ -73,6 +78,9 @@ def check():
         exported = attempt("quarantine", "export", "--bootstrap-server", p.east).stdout.splitlines()
         if len(exported) != 50:
             wrong.append(f"the quarantine has {len(exported)} records, not 50")
+        groups = p.command("quarantine list", p.east, "--by", "group")["records"]
+        if groups != {"clerks": 15, "packers": 10}:
+            wrong.append(f"the groups that had read lost records are {groups}")
         kept = sorted(copy["topic"] for copy in p.command("link deleted-topics", p.east)["topics"])
         if kept != ["orders", "scratch"]:
             wrong.append(f"the kept copies are {kept}")

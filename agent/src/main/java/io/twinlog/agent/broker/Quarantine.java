@@ -26,8 +26,8 @@ public interface Quarantine {
      */
     boolean mayHoldLostCommit(Link link, UnifiedLog log);
 
-    /** Blocks until it is stored, in place of what this coordinator noted for the same generation. */
-    void noteReads(int coordinator, Quarantined.Reads reads);
+    /** Blocks until it is stored, in place of what was noted under that name for the same generation. */
+    void noteReads(String name, Quarantined.Reads reads);
 
     /** Blocks. What was saved while the link was in a generation. */
     List<Suffix> saved(String link, int generation);

@@ -233,8 +233,8 @@ final class QuarantineStore implements Quarantine {
     }
 
     @Override
-    public void noteReads(int coordinator, Quarantined.Reads reads) {
-        index.put(READS + reads.link() + "/" + reads.generation() + "/" + coordinator, reads);
+    public void noteReads(String name, Quarantined.Reads reads) {
+        index.put(READS + reads.link() + "/" + reads.generation() + "/" + name, reads);
     }
 
     private List<Saved> all(Predicate<Saved> wanted) {

@@ -6,6 +6,7 @@ import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.broker.Quarantine;
 import io.twinlog.agent.call.Access;
 import io.twinlog.agent.controller.ControllerCalls;
+import io.twinlog.agent.groups.LostReads;
 import io.twinlog.agent.mirror.DeletedSuffixes;
 import io.twinlog.agent.mirror.OldWriters;
 import io.twinlog.core.Futures;
@@ -103,6 +104,7 @@ final class Orphans {
                     "The writer does not have " + what + "; what only this cluster had is in quarantine.",
                     byTopic.getOrDefault(topic.name(), List.of()));
         }
+        noteReads(link, dropped);
         metadata.change(new ControllerCalls.DropTopics(
                 link.at(), dropped.stream().map(TopicSpec::id).toList()));
         if (dropped.stream()
@@ -124,8 +126,16 @@ final class Orphans {
                 || !(link.phase() == Phase.DEPOSED || (order != null && order.kind() == FlipReport.Kind.REJOIN))) {
             return List.of();
         }
+        if (!dryRun) {
+            noteReads(link, deleted);
+        }
         return everywhere(
                 new DeletedSuffixes.DropSuffixes(link.at(), partitions, writer.deletedCuts(), dryRun), partitions);
+    }
+
+    private void noteReads(Link link, List<TopicSpec> topics) {
+        LostReads.noteBeforeRemoval(
+                broker, link, topics.stream().map(TopicSpec::name).collect(Collectors.toSet()));
     }
 
     private List<Suffix> everywhere(Call<Steps.Reconciled> call, Set<PartitionId> needed) {
