@@ -2,7 +2,8 @@
 
 - `refunds` never crossed, so the dry run and the rejoin list it whole;
 - the new writer deletes `orders` before the rejoin, and its lost records are reported and do not come back;
-- the new writer makes `scratch` and deletes it while the rejoin copies it, which neither hangs nor counts as a loss.
+- the new writer makes `scratch` and deletes it while the rejoin copies it, which neither hangs nor counts as a loss;
+- the old writer deletes `credits` behind the cut, so a transaction that wrote it is not replayed.
 
 Kafka removes the offsets of the first two with them, and their readers must still be known.
 """
@@ -12,11 +13,11 @@ import subprocess
 
 from confluent_kafka.admin import NewTopic
 
-from books import answer, create, fail_over, settle, stop_mirroring
+from books import answer, create, fail_over, lost, replay, settle, stop_mirroring, transact
 from lib import TWINLOG, admin, attempt, create_topic, main, named, need, pair, read, until, write
 from logs import commit
 
-LOST = [("orders", 100, 130), ("refunds", 0, 20)]
+LOST = [("debits", 0, 2), ("orders", 100, 130), ("refunds", 0, 20)]
 
 
 def ranges(report):
@@ -36,7 +37,8 @@ def has_begun(cluster, topic):
 def check():
     with pair() as p:
         east, west = admin(p.east), admin(p.west)
-        create(p, "orders")
+        for topic in ("orders", "debits", "credits"):
+            create(p, topic)
         write(p.east, "orders", named("kept", 0, 100))
         settle(p, "west")
         stop_mirroring(p, "east")
@@ -45,6 +47,9 @@ def check():
         write(p.east, "orders", named("lost", 0, 30))
         commit(p.east, "clerks", "refunds", 15)
         commit(p.east, "packers", "orders", 110)
+        transact(p.east, "payer", ["debits", "credits"], ["100"])
+        until(lambda: read(p.east, "debits") and read(p.east, "credits"), "the commit's markers")
+        east.delete_topics(["credits"])["credits"].result(30)
         fail_over(p, "east")
         west.delete_topics(["orders"])["orders"].result(30)
         make(west, "scratch")
@@ -76,11 +81,17 @@ def check():
         if reported != LOST:
             wrong.append(f"the rejoin reports {reported}")
         exported = attempt("quarantine", "export", "--bootstrap-server", p.east).stdout.splitlines()
-        if len(exported) != 50:
-            wrong.append(f"the quarantine has {len(exported)} records, not 50")
+        if len(exported) != 51:
+            wrong.append(f"the quarantine has {len(exported)} records, not 51")
         groups = p.command("quarantine list", p.east, "--by", "group")["records"]
         if groups != {"clerks": 15, "packers": 10}:
             wrong.append(f"the groups that had read lost records are {groups}")
+        unknown = str(lost(p, "west")[1].get("unknown"))
+        if "(in 1 partition, such as credits-0)" not in unknown:
+            wrong.append(f"lost does not miss credits: {unknown}")
+        code, sums = replay(p, "east", "west", "--transactional-id", "payer")
+        if (code, sums) != (1, {"not_whole": 1, "not_chosen": 50}):
+            wrong.append(f"the replay of half a transaction exits {code} with {sums}")
         kept = sorted(copy["topic"] for copy in p.command("link deleted-topics", p.east)["topics"])
         if kept != ["orders", "scratch"]:
             wrong.append(f"the kept copies are {kept}")

@@ -124,7 +124,8 @@ public final class LostReads {
         return order != null && order.kind() == FlipReport.Kind.REJOIN;
     }
 
-    private static @Nullable Cuts failoversCuts(Broker broker, Link link) {
+    /** Blocks. Null unless a failover began the link's generation. */
+    public static @Nullable Cuts failoversCuts(Broker broker, Link link) {
         try {
             Cuts cuts = broker.network()
                     .await(Address.peer(link.spec()), new ReadCuts(link.name()), TIMEOUT)

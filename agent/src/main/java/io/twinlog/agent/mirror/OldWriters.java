@@ -3,8 +3,10 @@ package io.twinlog.agent.mirror;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.core.Futures;
 import io.twinlog.core.call.ProtocolVersion;
+import io.twinlog.core.link.Cuts;
 import io.twinlog.core.link.EpochBands;
 import io.twinlog.core.link.Link;
+import io.twinlog.core.mirror.Lineage;
 import io.twinlog.core.report.Event;
 import io.twinlog.core.report.Suffix;
 import java.util.ArrayList;
@@ -85,11 +87,22 @@ public final class OldWriters {
         return new Suffix(name.topic(), name.partition(), cut, start > cut ? start : log.logEndOffset());
     }
 
-    private static long cut(Link link, Plan plan) {
-        return Reconciler.past(plan.source(), link.generation()).end();
+    /** A deposed writer that took the link back without a rejoin has records below its cut that were never here. */
+    private long cut(Link link, Plan plan) {
+        Lineage past = Reconciler.past(plan.source(), link.generation());
+        int own = link.generation() - 1;
+        if (past.belowBand(own).end() < past.end()) {
+            return past.end();
+        }
+        return broker.view()
+                .attachment(link.name(), Cuts.KEY, Cuts.class)
+                .filter(cuts -> cuts.generation() == own)
+                .map(cuts -> cuts.positions().get(plan.copy().leader.id()))
+                .map(began -> Math.min(began.offset(), past.end()))
+                .orElse(past.end());
     }
 
-    private static boolean isShort(Link link, Plan plan) {
+    private boolean isShort(Link link, Plan plan) {
         return plan.own().end() < cut(link, plan);
     }
 

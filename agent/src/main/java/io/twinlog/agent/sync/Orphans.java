@@ -15,6 +15,7 @@ import io.twinlog.core.call.Loop;
 import io.twinlog.core.call.NoAnswer;
 import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.core.call.Steps;
+import io.twinlog.core.link.Cuts;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkVersion;
 import io.twinlog.core.link.Order;
@@ -133,6 +134,48 @@ final class Orphans {
                 new DeletedSuffixes.DropSuffixes(link.at(), partitions, writer.deletedCuts(), dryRun), partitions);
     }
 
+    /** On an old writer, before it copies any topic. What it wrote beyond the cut of one that it no longer has is gone. */
+    void noteMissing(Link link, WriterCatalog.Offer writer) {
+        var own = metadata.seen().image().topics();
+        List<TopicSpec> missing = writer.catalog().topics().stream()
+                .filter(topic -> own.getTopic(LinkView.kafkaId(topic.id())) == null)
+                .toList();
+        Cuts cuts = missing.isEmpty() ? null : LostReads.failoversCuts(broker, link);
+        if (cuts == null) {
+            return;
+        }
+        History history = broker.service(History.class);
+        Set<String> removedByRejoin = history.events(link.name(), "truncation").stream()
+                .map(Event::id)
+                .collect(Collectors.toSet());
+        List<Suffix> gone = new ArrayList<>();
+        for (TopicSpec topic : missing) {
+            for (int index = 0; index < topic.partitions(); index++) {
+                PartitionId id = new PartitionId(topic.id(), index);
+                if ((cuts.positions().get(id) != null || cuts.pending().contains(id))
+                        && !removedByRejoin.contains(eventId(link, "truncation") + "/" + topic.id())) {
+                    gone.add(new Suffix(topic.name(), index, 0, 0));
+                }
+            }
+        }
+        if (!gone.isEmpty()) {
+            String summary = "No longer had topics that the failover kept, so what it lost of them is not known.";
+            Futures.await(history.record(new Event(
+                    eventId(link, "missing"),
+                    System.currentTimeMillis(),
+                    link.name(),
+                    link.generation(),
+                    "missing",
+                    summary,
+                    gone,
+                    null)));
+        }
+    }
+
+    private static String eventId(Link link, String kind) {
+        return kind + "/" + link.spec().id() + "/" + link.generation();
+    }
+
     private void noteReads(Link link, List<TopicSpec> topics) {
         LostReads.noteBeforeRemoval(
                 broker, link, topics.stream().map(TopicSpec::name).collect(Collectors.toSet()));
@@ -152,7 +195,7 @@ final class Orphans {
     }
 
     void record(Link link, String kind, TopicSpec topic, String summary, List<Suffix> ranges) {
-        String id = kind + "/" + link.spec().id() + "/" + link.generation() + "/" + topic.id();
+        String id = eventId(link, kind) + "/" + topic.id();
         Futures.await(broker.service(History.class)
                 .record(new Event(
                         id, System.currentTimeMillis(), link.name(), link.generation(), kind, summary, ranges, null)));

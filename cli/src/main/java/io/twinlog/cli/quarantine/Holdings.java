@@ -145,6 +145,11 @@ final class Holdings {
         return partitionsOf("expired", name, generation);
     }
 
+    /** The partitions of the topics that this old writer no longer had at its rejoin. */
+    Set<TopicPartition> missingIn(String name, int generation) {
+        return partitionsOf("missing", name, generation);
+    }
+
     /** Where a range would begin had nothing been deleted from it. */
     long cutOf(Saved saved) {
         return rangesOf("expired", saved.link(), saved.generation())
@@ -170,6 +175,7 @@ final class Holdings {
         };
         add.accept("unsynced", "lost the end of its logs, or may have, as in a power failure or a restore");
         add.accept("expired", "had deleted or compacted records that never crossed");
+        add.accept("missing", "no longer had topics that the failover kept");
         if (!notedProducers(name, generation).allMatch(Quarantined.Producers::seesPowerFailures)) {
             reasons.add("the old writer rejoined while it had a node of release 0.3.0, which does not note what a"
                     + " deletion or a power failure had taken");

@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.KafkaException;
 import org.jspecify.annotations.Nullable;
@@ -267,8 +268,7 @@ final class ReplayCommand extends ClusterCommand {
                 continue;
             }
             Set<String> deletedFrom = deletions.computeIfAbsent(
-                    new Loss(unit.key.link(), unit.key.generation()),
-                    loss -> logs.thatMayDelete(holder.expiredIn(loss.link(), loss.generation())));
+                    new Loss(unit.key.link(), unit.key.generation()), loss -> deletedFrom(holder, logs, loss));
             Optional.of("its transactional ID is no longer known, and may be a chosen one; choose it by --producer-id")
                     .filter(reason -> mayBeChosen)
                     .or(() -> survey.flaw(unit, holder, deletedFrom))
@@ -285,6 +285,12 @@ final class ReplayCommand extends ClusterCommand {
                             () -> whole.add(unit));
         }
         return whole;
+    }
+
+    private static Set<String> deletedFrom(Holdings holder, WriterLogs logs, Loss loss) {
+        Set<String> partitions = new TreeSet<>(logs.thatMayDelete(holder.expiredIn(loss.link(), loss.generation())));
+        holder.missingIn(loss.link(), loss.generation()).forEach(partition -> partitions.add(partition.toString()));
+        return partitions;
     }
 
     /** An old writer saves nothing until it rejoins, and its successor writes alone until then. */
