@@ -71,6 +71,7 @@ public final class QuarantineCommands {
         protected void run(Remote cluster) {
             selection.requireChoice(all);
             List<Saved> ranges = selection.of(new Holdings(cluster, options.link()), output);
+            selection.requireOneLoss(ranges);
             for (Saved saved : ranges) {
                 if (saved.replayUnfinished() && !abandonReplay) {
                     throw new Refusal("Nothing was purged, since a replay of " + saved.id()

@@ -6,6 +6,7 @@ import io.twinlog.core.Spelling;
 import io.twinlog.core.call.Operator;
 import io.twinlog.core.call.Quarantined.Saved;
 import io.twinlog.core.link.Link;
+import io.twinlog.core.sync.Names;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -104,6 +105,16 @@ final class Selection {
                 throw new Refusal("No linked or quarantined topic is called '" + topic
                         + (known.isEmpty() ? "'." : "'; did you mean '" + Spelling.nearest(topic, known) + "'?"));
             }
+        }
+    }
+
+    /** Each link counts its own generations, so equal numbers may be unrelated failovers. */
+    void requireOneLoss(List<Saved> chosen) {
+        List<String> links =
+                chosen.stream().map(Saved::link).distinct().sorted().toList();
+        if (generation != null && ids.isEmpty() && topics.isEmpty() && links.size() > 1) {
+            throw new Refusal("Links " + Names.some(links) + " each have a generation " + generation
+                    + "; choose one with --link.");
         }
     }
 
