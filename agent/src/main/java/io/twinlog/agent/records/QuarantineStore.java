@@ -117,7 +117,7 @@ final class QuarantineStore implements Quarantine {
             return range;
         }
         UUID topicId = LinkView.id(log.topicId().orElseThrow());
-        String id = id(topicId, range, last.epoch());
+        String id = id(topicId, range, start < end ? last.fingerprint(log) : String.valueOf(last.epoch()));
         if (parts == null && ranges.get(id).isEmpty() && held.hold(link, id, log, range)) {
             return range;
         }
@@ -208,10 +208,10 @@ final class QuarantineStore implements Quarantine {
                         range -> range.topic().equals(partition.topic()) && range.partition() == partition.partition());
     }
 
-    /** The same for the same records, whichever replica saves them: offsets and an epoch name records for good. */
-    private static String id(UUID topicId, Suffix range, int epoch) {
+    /** The same for the same records, whichever replica saves them. */
+    private static String id(UUID topicId, Suffix range, String ending) {
         CRC32C hash = new CRC32C();
-        hash.update((topicId + "/" + range.suffixEnd() + "/" + epoch).getBytes(StandardCharsets.UTF_8));
+        hash.update((topicId + "/" + range.suffixEnd() + "/" + ending).getBytes(StandardCharsets.UTF_8));
         return String.format(
                 Locale.ROOT, "%s-%d@%d.%08x", range.topic(), range.partition(), range.suffixStart(), hash.getValue());
     }

@@ -34,6 +34,19 @@ class RangeEndTest extends WithLog {
         assertThat(end.standsIn(log)).isTrue();
     }
 
+    @Test
+    void otherRecordsAtTheSameOffsetsAndEpochHaveAnotherFingerprint() throws IOException {
+        append(3, 1);
+        String first = RangeEnd.of(log, 3).fingerprint(log);
+        append(1, 1);
+        assertThat(RangeEnd.of(log, 3).fingerprint(log)).isEqualTo(first);
+
+        log.truncateTo(2);
+        log.appendAsFollower(MemoryRecords.withRecords(2L, Compression.NONE, 1, new SimpleRecord(new byte[] {1})), 1);
+
+        assertThat(RangeEnd.of(log, 3).fingerprint(log)).isNotEqualTo(first);
+    }
+
     private void append(int records, int epoch) {
         for (int i = 0; i < records; i++) {
             log.appendAsFollower(
