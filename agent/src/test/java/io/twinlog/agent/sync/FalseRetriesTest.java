@@ -12,6 +12,7 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.storage.internals.log.BatchMetadata;
+import org.apache.kafka.storage.internals.log.LogStartOffsetIncrementReason;
 import org.junit.jupiter.api.Test;
 
 class FalseRetriesTest extends WithLog {
@@ -44,6 +45,62 @@ class FalseRetriesTest extends WithLog {
         assertThat(FalseRetries.isSame(log, stored, sentAt(TIME + 1)))
                 .as("another producer's batch")
                 .isFalse();
+    }
+
+    @Test
+    void aRetryHasTheSameRecordsAndTimesWhateverItsCompression() throws IOException {
+        log.appendAsFollower(batch(Compression.gzip().build(), TimestampType.CREATE_TIME, 100, 1), 0);
+
+        assertThat(isRetry(TimestampType.CREATE_TIME, 100, 1)).isTrue();
+        assertThat(isRetry(TimestampType.CREATE_TIME, 101, 1)).isFalse();
+        assertThat(isRetry(TimestampType.CREATE_TIME, 100, 2)).isFalse();
+    }
+
+    @Test
+    void theBrokersOwnTimeDoesNotCount() throws IOException {
+        log.appendAsFollower(batch(Compression.NONE, TimestampType.LOG_APPEND_TIME, 100, 1), 0);
+
+        assertThat(isRetry(TimestampType.LOG_APPEND_TIME, 200, 1)).isTrue();
+        assertThat(isRetry(TimestampType.LOG_APPEND_TIME, 200, 2)).isFalse();
+    }
+
+    @Test
+    void onceTheRecordsHaveExpiredTheirTimeStillTells() throws IOException {
+        log.appendAsFollower(batch(Compression.NONE, TimestampType.CREATE_TIME, 100, 1), 0);
+        log.updateHighWatermark(2);
+        log.maybeIncrementLogStartOffset(2, LogStartOffsetIncrementReason.SegmentDeletion);
+
+        assertThat(isRetry(TimestampType.CREATE_TIME, 100, 1)).isTrue();
+        assertThat(isRetry(TimestampType.CREATE_TIME, 101, 1)).isFalse();
+    }
+
+    private boolean isRetry(TimestampType type, long time, int value) throws IOException {
+        var stored = log.producerStateManager()
+                .lastEntry(PRODUCER)
+                .orElseThrow()
+                .batchMetadata()
+                .iterator()
+                .next();
+        return FalseRetries.isSame(
+                log, stored, batch(Compression.NONE, type, time, value).firstBatch());
+    }
+
+    private static MemoryRecords batch(Compression compression, TimestampType type, long time, int value) {
+        var builder = MemoryRecords.builder(
+                ByteBuffer.allocate(256),
+                RecordBatch.CURRENT_MAGIC_VALUE,
+                compression,
+                type,
+                0,
+                time,
+                PRODUCER,
+                (short) 0,
+                0,
+                false,
+                0);
+        builder.append(time, null, new byte[] {0});
+        builder.append(time, null, new byte[] {(byte) value});
+        return builder.build();
     }
 
     private static RecordBatch sentAt(long timestamp) {
