@@ -19,6 +19,8 @@ But one old answer that was still on its way reset it, fetches do not make the w
 The standby times the writer's wait as a lease (`CleaningHold`), from the requests that begin and prolong it. Once that has lapsed, a gap causes an alignment.
 If that alignment does not make the writer wait again, any further gap causes a new copy.
 
+The first attempt asked about the lapse before it noted a gap as new. After a standby leader's restart, a copy then stood still at a gap of a source with no cleaner checkpoint (blog5-1, and seed 5103833, now in the test).
+
 ## Test
 
 The scene `ANSWER_A_COPY_LATE` of `LogSimulationTest`, which failed before the fix, and `CleaningHoldTest`. The deletion of the groups was not staged again.

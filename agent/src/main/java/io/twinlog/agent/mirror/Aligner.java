@@ -173,7 +173,7 @@ final class Aligner {
         Lineage own = Logs.lineage(copy.leader.log());
         if (Cleaning.awaits(own.isEmpty() ? 0 : own.end(), source.log().cleanedBelow())) {
             copy.hold.begin(askedNanos);
-        } else if (copy.isCompacted() && copy.hold.hasLapsed(System.nanoTime())) {
+        } else if (copy.mayMeetNewGaps()) {
             copy.compaction.forgetOrigin();
         }
     }

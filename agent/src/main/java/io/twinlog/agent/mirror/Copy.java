@@ -51,6 +51,7 @@ final class Copy {
     private volatile @Nullable Trouble trouble;
     private volatile long sourceEnd;
     private volatile long sourceStart;
+    private volatile @Nullable Long levelSinceNanos;
     private volatile LagClock lagClock = new LagClock(0, System.nanoTime());
 
     private volatile long retryAtNanos = System.nanoTime();
@@ -100,6 +101,11 @@ final class Copy {
 
     boolean isCompacted() {
         return shadow != null || leader.log().config().compact;
+    }
+
+    /** Once the writer may have stopped waiting and compacted again, a gap need not be one that the alignment saw. */
+    boolean mayMeetNewGaps() {
+        return isCompacted() && hold.hasLapsed(System.nanoTime());
     }
 
     State state() {
@@ -197,6 +203,7 @@ final class Copy {
 
     private void retry(@Nullable Trouble why) {
         trouble = why;
+        levelSinceNanos = null;
         state = State.WAITING;
         owner.unsettle();
         retryAtNanos =
@@ -214,6 +221,17 @@ final class Copy {
         lagClock.heard(leader.log().logEndOffset(), highWatermark, System.nanoTime());
         sourceStart = start;
         sourceEnd = highWatermark;
+        if (isBehind()) {
+            levelSinceNanos = null;
+        } else if (levelSinceNanos == null) {
+            levelSinceNanos = System.nanoTime();
+        }
+    }
+
+    /** Whether it has been fetched, and has had all that its source told of, ever since a time. */
+    boolean isLevelSince(long nanos) {
+        Long since = levelSinceNanos;
+        return since != null && nanos - since > 0;
     }
 
     long sourceEnd() {

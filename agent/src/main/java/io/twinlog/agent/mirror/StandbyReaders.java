@@ -75,7 +75,8 @@ final class StandbyReaders {
                         && asked.fetchOffset() < led.log().logStartOffset());
         return !deleted
                 && copies.apply(led.link(), LinkView.id(led.log()))
-                        .filter(copy -> copy.state() == Copy.State.FETCHING && !copy.isBehind())
+                        // It may have caught up just after Kafka looked.
+                        .filter(copy -> copy.isLevelSince(request.startTimeNanos()))
                         .isEmpty();
     }
 

@@ -93,7 +93,7 @@ final class Tap {
         long base = -1;
         long next = copy.leader.log().logEndOffset();
         boolean whole = true;
-        boolean stale = mayHaveNewGaps();
+        boolean stale = copy.mayMeetNewGaps();
         Iterator<? extends RecordBatch> batches = records.batches().iterator();
         RecordBatch following = batches.hasNext() ? batches.next() : null;
         while (following != null) {
@@ -103,8 +103,8 @@ final class Tap {
             // before it reads up to the latest one, so a batch that follows on is sound beyond it too.
             if ((batch.lastOffset() >= highWatermark && batch.baseOffset() != next)
                     || (following != null && !BatchHeaders.inOrder(batch, following))
-                    || (stale && Logs.holeEnd(batch) > next)
-                    || copy.compaction.overtakes(next, Logs.holeEnd(batch))) {
+                    || copy.compaction.overtakes(next, Logs.holeEnd(batch))
+                    || (stale && Logs.holeEnd(batch) > next)) {
                 whole = false;
                 break;
             }
@@ -121,11 +121,6 @@ final class Tap {
             next = batch.nextOffset();
         }
         return (to == from || appendChunk(records.slice(from, to - from), next)) && whole;
-    }
-
-    /** Once the writer may have stopped waiting and compacted again, a gap need not be one that the alignment saw. */
-    private boolean mayHaveNewGaps() {
-        return copy.hold.hasLapsed(System.nanoTime());
     }
 
     private boolean appendChunk(MemoryRecords chunk, long next) {

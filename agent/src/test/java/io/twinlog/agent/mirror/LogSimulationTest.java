@@ -149,7 +149,7 @@ class LogSimulationTest {
     @Test
     void promisesHoldAfterALongOutage() throws Exception {
         try (LogSimulation simulation = new LogSimulation(SimWeakening.NONE)) {
-            assertThat(LongStream.of(2013696, 2009449, 2017761, 3014407, 4000796)
+            assertThat(LongStream.of(2013696, 2009449, 2017761, 3014407, 4000796, 5103833)
                             .mapToObj(simulation::run))
                     .allMatch(Optional::isEmpty);
         }

@@ -62,7 +62,7 @@ enum SimWeakening {
     OLD_TIMESTAMPS_EMPTY_A_REPLICA("CompactedFollowers.isRecent"),
     DELETED_RECORDS_STAY_UNCOMPARED("Aligner.dropDeleted"),
     ABSENT_REPLICA_OUTLIVES_A_RESTORE("Aligner.distrustAbsent"),
-    LATER_GAP_PASSES_FOR_AN_OLD_ONE("Tap.mayHaveNewGaps"),
+    LATER_GAP_PASSES_FOR_AN_OLD_ONE("Copy.mayMeetNewGaps"),
     SHORT_COPY_IS_PUT_BACK("!Cutter.wouldOpen"),
     A_HOLE_HIDES_A_RESTORE("SharedPrefixes.unvouched");
 
