@@ -42,6 +42,13 @@ final class Specs {
                 spec, new Operator.AlterLink(spec.name(), topics, null, null, null, null, null, null, null, null));
     }
 
+    static LinkSpec withMembersOf(LinkSpec spec, LinkSpec other) {
+        return altered(
+                spec,
+                new Operator.AlterLink(
+                        spec.name(), other.topics(), other.groups(), null, null, null, null, null, null, null));
+    }
+
     /** The writer's settings, before the standby has said who it is. */
     static LinkSpec created(Operator.CreateLink create, UUID id) {
         if (!create.name().matches(NAME)) {

@@ -75,6 +75,26 @@ class TransitionsTest {
     }
 
     @Test
+    void aStandbyThatMissedAFlipFirstCutsTheCopiesThatHaveLeft() {
+        Link writer = link(Phase.WRITING, 7, 0, Arming.ARMED);
+        Link narrowed = new Link(
+                Specs.withTopics(writer.spec(), new NameFilter(List.of(".*"), List.of("left"))), writer.state());
+
+        Link releasing = Transitions.react(link(Phase.FOLLOWING, 5, 0, Arming.ARMED), narrowed, Ticket.LOWEST)
+                .orElseThrow()
+                .to();
+
+        assertThat(releasing.releases("left")).isTrue();
+        assertThat(react(
+                        Transitions.released(releasing, releasing.state().change())
+                                .to(),
+                        narrowed))
+                .get()
+                .extracting(LinkState::generation)
+                .isEqualTo(7);
+    }
+
+    @Test
     void aMoveThatTheTableLacksIsAnError() {
         assertThatThrownBy(() -> Transitions.reopen(link(Phase.REJOINING, 5, 0, Arming.SOLO), ""))
                 .isInstanceOf(IllegalStateException.class);

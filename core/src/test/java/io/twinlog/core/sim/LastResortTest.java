@@ -8,6 +8,7 @@ import io.twinlog.core.call.Done;
 import io.twinlog.core.call.Operator;
 import io.twinlog.core.call.Steps;
 import io.twinlog.core.flip.DriverCalls;
+import io.twinlog.core.link.NameFilter;
 import io.twinlog.core.link.Phase;
 import io.twinlog.core.link.Stamps;
 import io.twinlog.core.report.FlipReport.Kind;
@@ -20,6 +21,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Stories of what an operator can do, and is told, when little is left. */
 class LastResortTest extends Stories {
+    private static final NameFilter NARROW = new NameFilter(List.of(".*"), List.of("later"));
     private static final Operator.StartFlip VOUCHED = new Operator.StartFlip(null, Kind.FAILOVER, false, 0, true);
 
     @Test
@@ -158,6 +160,28 @@ class LastResortTest extends Stories {
         assertThat(world.east.link().spec().throttleBytesPerSecond()).isEqualTo(1000);
         assertThat(world.west.link().spec().throttleBytesPerSecond()).isEqualTo(1000);
         assertThat(world.west.link().spec().paused()).isFalse();
+    }
+
+    @Test
+    void aDeposedBackupClosesWhatTheLinkHasGainedSince() {
+        changeTopics(NARROW);
+        Image backup = world.east.image;
+        changeTopics(NameFilter.ALL);
+        world.faults.kill(world.east);
+        timeUntilOpen(Kind.FAILOVER);
+        world.east.returnTo(backup);
+        world.faults.revive(world.east);
+        world.clock.runFor(10_000);
+
+        assertThat(world.east.link().phase()).isEqualTo(Phase.DEPOSED);
+        assertThat(world.east.link().spec().topics()).isEqualTo(NameFilter.ALL);
+    }
+
+    private void changeTopics(NameFilter topics) {
+        var alter = new Operator.AlterLink("main", topics, null, null, null, null, null, null, null, null);
+        world.network.enter(world.east, alter, (ok, no) -> {});
+        runUntil(() -> world.west.link().spec().topics().equals(topics)
+                && world.west.link().state().promotable());
     }
 
     private void tune(Long throttle, Boolean paused) {

@@ -1,0 +1,31 @@
+# A backup from before a change of topics went by the old ones
+
+IDs: op5-3, hist5-5
+State: fixed
+Found by: a model testing the operator's tools, and one testing histories of clients' requests
+
+## How it showed
+
+After a failover, the old writer was restored from before `link alter` had added a topic. It was deposed and in touch with the new writer, and both clusters acknowledged writes to that topic.
+`rejoin --dry-run` named none of them (op5-3).
+
+A standby was restored from before a topic left the link and two switchovers. Its copy of that topic was never cut, so a transaction hung in it (hist5-5).
+
+## Cause
+
+`Transitions.react` compared the topics only within one generation. A deposed cluster kept its own until the rejoin, and a standby took those of a later generation without a release.
+
+## Fix
+
+A deposed cluster takes the new writer's topics and groups as soon as it hears of them. A standby releases the copies that have left before it takes a later generation.
+
+Until it hears of the other cluster, such a backup still takes writes to the added topic, as one from [before the link](backups-older-than-the-link.md) does to all.
+
+## Test
+
+`LastResortTest.aDeposedBackupClosesWhatTheLinkHasGainedSince` in the simulation, `TransitionsTest.aStandbyThatMissedAFlipFirstCutsTheCopiesThatHaveLeft`, and
+`cases/links/backup_before_an_added_topic.py`. Each fails without the fix. The script of hist5-5 passes.
+
+## Cost
+
+None.
