@@ -1,7 +1,7 @@
 # `lost` was complete after a restore from a backup taken behind a cut line
 
 IDs: op3-2
-State: fixed; open if the witness has forgotten
+State: fixed; open for a backup from the cut's first four seconds if the witness has forgotten, and with a witness of 0.3.0
 Found by: a model testing the operator's tools
 
 ## How it showed
@@ -17,13 +17,14 @@ A restore was known by a log below its cut or by the stamp, which stands still w
 While the stamp stands still, each broker with a lease raises a number on its disks once a second, and then tells the witness. At its start it compares the two.
 If its disks have less, the rejoin records that as it does a power failure.
 
-The witness keeps nothing on disk. If it was restarted, or does not answer at the rejoin, the backup holds exactly what a writer that died at that moment would, and `lost` is complete.
-The new writer could fetch the numbers at the failover and store them; that was not built.
+The witness keeps nothing on disk, and without its word the backup holds exactly what a writer that died at that moment would. So the disks also say at which stamp the witness last heard them.
+If that is still the stamp, and the witness has forgotten or is silent for 5 s at the rejoin, a restarted broker counts as a backup.
 
 ## Test
 
-`cases/replay/backup_behind_a_cut_line.py`. `WitnessLedgerTest.aRestartForgetsThePulses` shows what is open.
+`cases/replay/backup_behind_a_cut_line.py`. `by-hand/backup_that_the_witness_forgot.py` has a witness that has restarted, and one that is down.
 
 ## Cost
 
 While the standby is away, a small synced file and a call to the witness each second, for each broker and link. One broker on an old disk makes `lost` incomplete too, though its replicas may have it all.
+So does a writer that only died behind a cut line, if the witness has restarted or is down.

@@ -121,10 +121,10 @@ final class Reboots {
                 .forEach(link -> copies.add(link.spec().id()));
     }
 
-    /** Its disks are a backup, which lacks the end of its logs too. */
+    /** Its disks are a backup, or may be one, which lacks the end of its logs too. */
     private synchronized void suspect(Link link) {
         if (holdsOnlyCopy(link)) {
-            LOG.warn("This broker's disks are older than its last word to the witness of link {}", link.name());
+            LOG.warn("This broker's disks may be older than its last word to the witness of link {}", link.name());
             stamps.put(link.spec().id(), Restores.stamp(broker.view(), link));
             store();
         }
@@ -185,7 +185,7 @@ final class Reboots {
                 link.generation(),
                 "unsynced",
                 "Broker " + broker.brokerId()
-                        + " went down with its machine or came back from a backup, so it may have lost the end of its logs.",
+                        + " went down with its machine, or came back from a backup or on disks that the witness could not tell from one, so it may have lost the end of its logs.",
                 partitions,
                 null);
         journal.put(RecordKeeper.key(event), event);
