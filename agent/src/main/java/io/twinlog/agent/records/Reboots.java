@@ -3,6 +3,8 @@ package io.twinlog.agent.records;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.mirror.Restores;
 import io.twinlog.agent.point.PowerLosses;
+import io.twinlog.core.beat.KeptUntil;
+import io.twinlog.core.call.Address;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.Order;
 import io.twinlog.core.report.Event;
@@ -23,6 +25,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.utils.Utils;
 import org.apache.kafka.image.TopicImage;
 import org.apache.kafka.metadata.Replicas;
@@ -39,6 +43,7 @@ final class Reboots {
     static final Duration EVERY = Duration.ofSeconds(1);
 
     private static final Logger LOG = LoggerFactory.getLogger(Reboots.class);
+    private static final Duration ASK_TIMEOUT = Duration.ofSeconds(3);
     private static final String BOOT = "twinlog-boot";
     private static final String UNSYNCED = "twinlog-unsynced";
 
@@ -49,6 +54,8 @@ final class Reboots {
     private final Map<UUID, Long> stamps = new HashMap<>();
 
     private final Set<UUID> copies = new HashSet<>();
+    private final Set<UUID> caughtUp = ConcurrentHashMap.newKeySet();
+    private final long startedNanos = System.nanoTime();
 
     /**
      * @param stamps the links that may have lost records, each with its {@linkplain Restores stamp} at the next start
@@ -150,7 +157,7 @@ final class Reboots {
         return order != null && order.kind() == FlipReport.Kind.REJOIN;
     }
 
-    /** Blocks. Once its standby is back, a writer that went on has lost nothing that a failover must answer for. */
+    /** Blocks. Once its standby has caught up, a writer that went on has lost nothing that a failover must answer for. */
     synchronized void tend() {
         if (stamps.isEmpty()) {
             return;
@@ -160,13 +167,34 @@ final class Reboots {
             Long stamp = stamps.get(link.spec().id());
             if (stamp != null && rejoins(link)) {
                 record(link);
-            } else if (stamp != null && holdsOnlyCopy(link) && Restores.stamp(broker.view(), link) <= stamp) {
+            } else if (stamp != null
+                    && holdsOnlyCopy(link)
+                    && (!hasCaughtUp(link) || Restores.stamp(broker.view(), link) <= stamp)) {
                 open.add(link.spec().id());
             }
         }
         if (stamps.keySet().retainAll(open)) {
             store();
         }
+    }
+
+    /**
+     * Whether the standby was heard to keep all from before this start. Until then a failover could put a transaction that
+     * the loss has torn in the quarantine. It asks without waiting.
+     */
+    private boolean hasCaughtUp(Link link) {
+        UUID id = link.spec().id();
+        if (!caughtUp.contains(id) && link.state().inOffice()) {
+            long runningMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startedNanos);
+            broker.network()
+                    .call(Address.peer(link.spec()), new KeptUntil.AskKeptUntil(link.name()), ASK_TIMEOUT)
+                    .thenAccept(kept -> {
+                        if (kept.ageMs() != null && kept.ageMs() < runningMs) {
+                            caughtUp.add(id);
+                        }
+                    });
+        }
+        return caughtUp.contains(id);
     }
 
     private void record(Link link) {
