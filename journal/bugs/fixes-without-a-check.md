@@ -32,7 +32,9 @@ None.
 
 ## What an independent reading found loose
 
-- `shared_producer_id` asks for the idle producer's epoch only after `link delete`, and `start_behind_the_records` always restarts the standby. Each should also run the plainer form.
-- Nothing runs `results_lost_with_power` with a group that is seconds old. `results_lost_with_their_start` and `results_on_an_absent_broker` can pass without reaching their fault.
-- The expected failures of `own_positions` and `connect_source` excuse more than their bugs. No case guards blink3-2, and none expects blink3-1.
+- The suite runs `start_behind_the_records` only with a restart of the standby, and `results_lost_with_power` only with an old group. `NO_RESTART=1` and `YOUNG=1` give the other forms, which each passed one run by hand.
+- `results_lost_with_their_start` and `results_on_an_absent_broker` can pass without reaching their fault.
+- The expected failure of `own_positions` excuses more than its bug. No case guards blink3-2, and none expects blink3-1.
 - `commit_in_flight` and `SessionsIT`'s heartbeat in a fence pass with their rules taken out.
+
+Since that reading, `shared_producer_id` asks for the idle producer's epoch with the link too, and `connect_source` excuses no skipped or repeated record.
