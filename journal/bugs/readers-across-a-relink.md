@@ -23,12 +23,15 @@ records at those offsets. It had also passed over the transactions that the copy
 Until a copy is level, its leader tells such a consumer to try again, and during a new copy it answers no check of a position (`StandbyReaders`). Before a copy drops what it got outside the link, it stores
 where that began, or the first transaction that it aborted. A consumer with one of those epochs is sent back there (`ReaderRewinds`).
 
+The first attempt had two faults. A note also matched the writer's own epochs, so a later truncation sent consumers back to the relink (blog5-2). And a Java consumer below the log's start waited too, since its
+session named no offset (blog5-3). It is now made to begin a new session.
+
 Left over, and not staged: other clients still follow their reset policy, since they notice a truncation in no other way. And a consumer that had passed an aborted transaction's records but not yet its marker
 has the writer's epoch, so it is not sent back for them.
 
 ## Test
 
-The case `readers_across_a_relink`.
+The case `readers_across_a_relink`, and `stale_rewind.py` and `reader_below_a_gap.py` in `by-hand`.
 
 ## Cost
 

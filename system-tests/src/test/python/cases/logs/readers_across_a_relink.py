@@ -35,6 +35,7 @@ def check():
             until(lambda: all(value in seen for name, seen in readers.items() if name[0] in topics), value, 120)
 
         await_readers("old19", *TOPICS)
+        trim(p.east, "written", 5)
         payer = Producer(
             {"bootstrap.servers": p.east, "transactional.id": "payer", "transaction.timeout.ms": 600_000, **QUIET}
         )

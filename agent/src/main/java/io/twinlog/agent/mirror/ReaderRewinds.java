@@ -55,7 +55,9 @@ final class ReaderRewinds {
         long offset = Long.MAX_VALUE;
         for (Stored stored : stored(link).values()) {
             Position place = stored.places().get(id);
-            if (place != null && epoch <= place.leaderEpoch()) {
+            if (place != null
+                    && epoch <= place.leaderEpoch()
+                    && EpochBands.bandOf(epoch) == EpochBands.bandOf(place.leaderEpoch())) {
                 offset = Math.min(offset, place.offset());
             }
         }

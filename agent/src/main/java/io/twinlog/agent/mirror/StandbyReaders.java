@@ -8,6 +8,7 @@ import io.twinlog.core.link.PartitionId;
 import java.util.Optional;
 import java.util.function.BiFunction;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData.EpochEndOffset;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
@@ -46,8 +47,8 @@ final class StandbyReaders {
                     var topics = broker.view().image().topics();
                     TopicImage image = topics.getTopic(topic.topicId());
                     image = image != null || topic.topic() == null ? image : topics.getTopic(topic.topic());
-                    if (image != null && mayComeInRange(request, image, answer.partitionIndex())) {
-                        answer.setErrorCode(Errors.OFFSET_NOT_AVAILABLE.code());
+                    if (image != null) {
+                        postpone(request, ((FetchResponse) response).data(), image, answer);
                     }
                 }
             }
@@ -61,23 +62,31 @@ final class StandbyReaders {
                 && (SequenceGaps.isJava(request.context()) || SequenceGaps.isLibrdkafka(request.context()));
     }
 
-    private boolean mayComeInRange(Request request, TopicImage topic, int index) {
-        Mirrored led = led(topic.name(), index).orElse(null);
-        if (led == null) {
-            return false;
+    /** Has the consumer ask again, unless its offset is deleted or the copy is level. */
+    private void postpone(
+            Request request, FetchResponseData response, TopicImage topic, FetchResponseData.PartitionData answer) {
+        Mirrored led = led(topic.name(), answer.partitionIndex()).orElse(null);
+        // It may have caught up just after Kafka looked.
+        if (led == null
+                || copies.apply(led.link(), LinkView.id(led.log()))
+                        .filter(copy -> copy.isLevelSince(request.startTimeNanos()))
+                        .isPresent()) {
+            return;
         }
-        // A session names only the offsets that have changed.
-        boolean deleted = request.body(FetchRequest.class).data().topics().stream()
+        long start = led.log().logStartOffset();
+        Optional<Long> offset = request.body(FetchRequest.class).data().topics().stream()
                 .filter(asked ->
                         topic.id().equals(asked.topicId()) || topic.name().equals(asked.topic()))
                 .flatMap(asked -> asked.partitions().stream())
-                .anyMatch(asked -> asked.partition() == index
-                        && asked.fetchOffset() < led.log().logStartOffset());
-        return !deleted
-                && copies.apply(led.link(), LinkView.id(led.log()))
-                        // It may have caught up just after Kafka looked.
-                        .filter(copy -> copy.isLevelSince(request.startTimeNanos()))
-                        .isEmpty();
+                .filter(asked -> asked.partition() == answer.partitionIndex())
+                .map(asked -> asked.fetchOffset())
+                .findAny();
+        if (offset.isEmpty() && start > 0) {
+            // A session names only the offsets that have changed, and a new one names all.
+            response.setErrorCode(Errors.INVALID_FETCH_SESSION_EPOCH.code());
+        } else if (offset.orElse(start) >= start) {
+            answer.setErrorCode(Errors.OFFSET_NOT_AVAILABLE.code());
+        }
     }
 
     private AbstractResponse checked(Request request, AbstractResponse response) {
