@@ -1,6 +1,6 @@
 # An old disk in a writer's broker brought a dropped suffix back
 
-IDs: hist5-3
+IDs: hist5-3, blog5-4
 State: fixed for the suffix; open for the standby's copy
 Found by: a model testing histories of clients' requests
 
@@ -16,7 +16,8 @@ without their controllers passes for a loss of power.
 
 ## Fix
 
-A new leader of the writer whose log lacks its generation's cut drops what `DroppedSuffixes` knows as a suffix.
+A new leader of the writer whose log ends in an earlier generation, and not at the cut, drops what `DroppedSuffixes` knows as a suffix. The first version asked that the log lack the cut, and so
+missed a partition that the other cluster had never written (blog5-4, found by a model testing the fix).
 
 Open: the standby still follows the old disk, as it does after any unclean election, and the rest of its copy goes to quarantine. To ask the operator instead, the writer must close that partition
 and tell the standby, as it does for a stamp. That was not built.

@@ -10,11 +10,13 @@ EARLY, LATER = named("early", 0, 10), named("new", 0, 100) + named("back", 0, 10
 
 def check():
     with pair() as p:
-        p.topics(pay=1)
+        p.topics(pay=1, idle=1)
         write(p.east, "pay", EARLY)
+        write(p.east, "idle", EARLY)
         p.settle()
         p.lag()
         write(p.east, "pay", named("suffix", 0, 20))
+        write(p.east, "idle", named("suffix", 0, 20))
         p.fail_over()
         p.act("backup", "east/101")
         write(p.west, "pay", LATER[:100])
@@ -28,7 +30,7 @@ def check():
         until(lambda: "last" in values(p.west, "pay"), "the standby's copy")
         log = values(p.west, "pay")
         need(log == values(p.east, "pay"), "the copies differ")
-        back = [value for value in log if value.startswith("suffix")]
+        back = [value for value in log + values(p.east, "idle") if value.startswith("suffix")]
         need(not back, f"{len(back)} records of the suffix are back")
         need(set(EARLY + LATER) <= {*log, *exported(p.west)}, "records are in no log and no quarantine")
         need(set(LATER) <= set(log), "the standby gave up its copy for the old disk")

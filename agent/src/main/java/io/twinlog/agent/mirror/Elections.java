@@ -5,6 +5,7 @@ import io.twinlog.agent.broker.Leases;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.broker.Openings;
 import io.twinlog.core.link.Cuts;
+import io.twinlog.core.link.EpochBands;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.Position;
 import io.twinlog.core.mirror.Lineage;
@@ -99,7 +100,7 @@ final class Elections {
                 || broker.service(Openings.class).awaitsCut(log);
     }
 
-    /** An old disk was not absent at the rejoin, so it has no note. A log that holds its generation's cut is left whole. */
+    /** An old disk was not absent at the rejoin, so it has no note. A log that holds its generation's cut keeps all below it. */
     private long droppedSuffixStart(UnifiedLog log) {
         Link link = broker.view().linkOfTopic(log.topicPartition().topic());
         Position cut = link == null || !link.state().inOffice()
@@ -112,9 +113,12 @@ final class Elections {
             return log.logEndOffset();
         }
         Lineage lineage = Logs.lineage(log);
-        return lineage.lacks(cut)
-                ? broker.service(Mirror.class).dropped.startIn(link, LinkView.id(log), lineage, cut)
-                : log.logEndOffset();
+        Position end = lineage.position(lineage.end());
+        if (end.equals(cut) || end.leaderEpoch() < 0 || EpochBands.bandOf(end.leaderEpoch()) >= link.generation()) {
+            return lineage.end();
+        }
+        long start = broker.service(Mirror.class).dropped.startIn(link, LinkView.id(log), lineage, cut);
+        return lineage.lacks(cut) ? start : Math.max(start, cut.offset());
     }
 
     /** A note takes only records. An empty log may have no epoch to show that it has followed since, but a clean election does. */
