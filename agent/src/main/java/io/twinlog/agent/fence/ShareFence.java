@@ -2,14 +2,17 @@ package io.twinlog.agent.fence;
 
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.core.link.Link;
+import java.util.Set;
 import java.util.function.Function;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AbstractRequest;
+import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.AlterShareGroupOffsetsRequest;
 import org.apache.kafka.common.requests.DeleteShareGroupOffsetsRequest;
 import org.apache.kafka.common.requests.ShareAcknowledgeRequest;
 import org.apache.kafka.common.requests.ShareFetchRequest;
+import org.apache.kafka.common.requests.ShareFetchResponse;
 import org.apache.kafka.common.requests.ShareGroupHeartbeatRequest;
 import org.jspecify.annotations.Nullable;
 
@@ -60,9 +63,24 @@ final class ShareFence {
         broker.requests()
                 .after(
                         api,
-                        (request, response) -> isClosed(group.apply(request.body()))
+                        (request, response) -> isClosed(group.apply(request.body())) && !sendsOn(response)
                                 ? request.body().getErrorResponse(0, error.exception())
                                 : response);
+    }
+
+    /** Only such refusals make a consumer look for another broker. They hand out and acknowledge nothing. */
+    private static boolean sendsOn(AbstractResponse response) {
+        if (response instanceof ShareFetchResponse fetch) {
+            short moved = Errors.NOT_LEADER_OR_FOLLOWER.code();
+            var partitions = fetch.data().responses().stream()
+                    .flatMap(topic -> topic.partitions().stream())
+                    .toList();
+            return partitions.isEmpty()
+                    ? fetch.error() == Errors.SHARE_SESSION_NOT_FOUND
+                    : partitions.stream()
+                            .allMatch(each -> each.errorCode() == moved && each.acknowledgeErrorCode() == moved);
+        }
+        return response.errorCounts().keySet().equals(Set.of(Errors.NOT_COORDINATOR));
     }
 
     /** A share group that reads the standby's copy is the standby's own. */
