@@ -1,6 +1,6 @@
 # A `latest` member that was busy through two failovers skipped what was written between them
 
-IDs: cli5-4
+IDs: cli5-4, bgrp6-1
 State: fixed
 Found by: a model testing clients and connectors
 
@@ -17,9 +17,11 @@ A returning member without a start was taken to have begun within the last loss.
 A failover's mark also names the one before it, if that was under five minutes earlier. Such a member is led back to that one's cut (`Failover.firstMissed`).
 The leader has no earlier ends of that generation, so records that it had yet to read below that cut are still skipped. So are those before the second of three such failovers.
 
+At first that also left `by_duration` with no time to count back from, and such a member skipped 100 of 100 (bgrp6-1, found by a model testing the fix). It counts from the last loss again.
+
 ## Test
 
-`by-hand/busy_through_two_failovers.py`.
+`by-hand/busy_through_two_failovers.py` and `by_duration_second_failover.py`.
 
 ## Cost
 

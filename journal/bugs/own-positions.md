@@ -1,6 +1,6 @@
 # Consumers that are not dismissed skip records, or results
 
-IDs: K3, history-5, bgrp3-2
+IDs: K3, history-5, bgrp3-2, bgrp6-2
 State: open for librdkafka, for pipelines, and for a Java consumer that has had no record of a partition and stays paused for five minutes
 Found by: a model testing consumers and groups
 
@@ -27,6 +27,7 @@ The limit now holds only for epochs that no failover has followed (`LastFailover
 Java checks nothing while its position has no epoch, so it skipped where its buffer held the first records since its start or a seek (bgrp3-2, found by a model testing the fix).
 That fetch is like the first of any consumer whose offset has no epoch. For five minutes after a failover, each of those now gets a new leader epoch too, if it lies past the cut, comes through a following listener,
 and is not at an offset that its connection has just listed (`FirstFetches`). A consumer that stays paused for longer still skips. Without that limit, every such seek would cause an election until the next flip.
+A service that sought again and again caused 143 elections, and the partition's mirror stood still for 37 s (bgrp6-2, found by a model testing the fix). Elections for refused fetches are now 3 s apart.
 
 A gap in the offsets after the cut mended K3 in a trial. But the rejoin then kept 300 lost records while `check` passed, an idle group lagged by 2^33, and what it stores is permanent. It does nothing for history-5.
 Refusing the pipeline's commit would not help, since its next one passes the same inputs.
@@ -49,4 +50,4 @@ The failover's runbook has the steps that keep these applications right.
 ## Cost
 
 One more leader epoch for each partition in which such a consumer has an old buffer, seeks past the cut before it fetches, or closes. After switchovers alone, closing costs one in five minutes at most.
-For five minutes after a failover, or a leader's restart in that generation, so does a Java consumer that starts past the cut from a seek or an offset without an epoch. It waits for that epoch, and so for the controller.
+For five minutes after a failover, or a leader's restart in that generation, so does a Java consumer that starts past the cut from a seek or an offset without an epoch. It waits up to 3 s for that epoch, and so for the controller.

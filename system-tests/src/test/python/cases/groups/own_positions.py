@@ -43,6 +43,10 @@ def check():
         log = [value for value in read(p.west, "t") if value != "end"]
         wrong = {name: missing(log, values) for name, values in seen.items()}
         wrong["pipeline"] = missing(orders, read(p.west, "pipeline"))
+        for name, values in seen.items():
+            need(not (gone := missing(named("new", 0, 1000), values)), f"{name} lacks new records: {gone}")
+        sound = orders[:20] + orders[50:]
+        need(not (gone := missing(sound, read(p.west, "pipeline"))), f"results from outside the loss are gone: {gone}")
         need(not any(wrong.values()), f"records are skipped: {wrong}")
         return "nothing skipped"
 

@@ -136,10 +136,15 @@ final class LostStarts {
                         : new OwedResets.Place(lost, ends.of(partition), ends.wallMs()));
     }
 
-    /** The earliest that such a member can have begun; 0 if that is not known. */
+    /** The earliest that such a member can have begun, by the samples of that generation or a later one; 0 if there are none. */
     long earliestMs(Link link, int generation) {
-        Ends ends = ends(link, generation);
-        return ends == null ? 0 : ends.wallMs();
+        for (int sampled = generation; sampled <= link.generation(); sampled++) {
+            Ends ends = ends(link, sampled);
+            if (ends != null) {
+                return ends.wallMs();
+            }
+        }
+        return 0;
     }
 
     private @Nullable Ends ends(Link link, int generation) {

@@ -40,6 +40,7 @@ final class OldBuffers {
     private static final Logger LOG = LoggerFactory.getLogger(OldBuffers.class);
     private static final Duration TIMEOUT = Duration.ofSeconds(5);
     private static final Duration SELDOM = Duration.ofMinutes(5);
+    private static final Duration APART = Duration.ofSeconds(3);
     private static final int MAX_REMEMBERED = 100_000;
 
     /**
@@ -171,7 +172,7 @@ final class OldBuffers {
                 var partition = topics.getPartition(LinkView.kafkaId(id.topic()), id.index());
                 if (partition == null || partition.leaderEpoch > check.leaderEpoch()) {
                     checks.remove(id, check);
-                } else if ((closed || check.overrun()) && isWritten(view, id) && isDue(id, check)) {
+                } else if ((closed || check.overrun()) && isWritten(view, id) && isDue(id, check, closed)) {
                     bumps.add(new Store.Bump(id, check.leaderEpoch()));
                 }
             });
@@ -183,13 +184,16 @@ final class OldBuffers {
         }
     }
 
-    /** Switchovers alone leave old epochs in idle groups' offsets, which a tool may check and hang up on again and again. */
-    private boolean isDue(PartitionId id, Check check) {
-        if (check.lossy() || check.overrun()) {
+    /**
+     * Switchovers alone leave old epochs in idle groups' offsets, which a tool may check and hang up on again and again.
+     * And a fetch that is being refused can wait a little, lest one seek after another keep the mirror from copying.
+     */
+    private boolean isDue(PartitionId id, Check check, boolean closed) {
+        if (closed && (check.lossy() || check.overrun())) {
             return true;
         }
         Raised last = raised.get(id);
-        if (last == null || System.nanoTime() - last.nanos() > SELDOM.toNanos()) {
+        if (last == null || System.nanoTime() - last.nanos() > (check.overrun() ? APART : SELDOM).toNanos()) {
             raised.put(id, new Raised(check.leaderEpoch(), System.nanoTime()));
             return true;
         }

@@ -249,8 +249,12 @@ public final class StaleDeletions implements Component {
         Survivors survivors = deletion.survivors();
         if (unplaced != null) {
             String reason = "group " + unplaced + " had begun, and has no offset" + where;
-            if ((recent && !deletion.direct()) || survivors != null) {
-                judged.unread().add(recent ? reason : reason + WAY_ON);
+            if (recent && !deletion.direct()) {
+                judged.unread().add(reason);
+            } else if (survivors != null) {
+                // Only a doubt, since a group that is gone has no offset to delete, and would hold up the others for
+                // days.
+                judged.doubts().add(new Doubt(deletion, reason));
             }
         }
         if (recent && survivors != null) {

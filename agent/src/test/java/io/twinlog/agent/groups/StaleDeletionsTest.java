@@ -51,7 +51,7 @@ class StaleDeletionsTest {
     @Test
     void aGroupThatHasGotAsFarDoesNotSpeakForOneThatIsStillAway() {
         assertThat(refusesLate(Map.of("away", 30L, "other", 80L), null)).isTrue();
-        assertThat(refusesLate(Map.of("other", 80L), "away")).isTrue();
+        assertThat(refusesLate(Map.of("other", 80L), "neverCommits")).isFalse();
         assertThat(refusesLate(Map.of("back", 51L, "other", 80L), null)).isFalse();
     }
 
