@@ -20,8 +20,10 @@ The controller answers before its brokers know. A client asks any broker, and `s
 | `Side.awaitTopic`, `TornFailoverIT` | Every broker has the topic, and not any one |
 | `Clients.createTopics`, `RestingLibrdkafkaIT` | Both clusters have the topics |
 | `MirroringIT`'s tombstone, `PermissionsIT`'s backup | The standby has the value, or the user |
-| `OutageIT`, `WholeTransactionsIT`, `CausesIT` | `status` shows the new copy, the records at risk, or all nine releases. Its first answer no longer has to |
+| `CausesIT` | `status` shows all nine releases |
 | Seven cases, and those that use `linking.create_topics` | A broker lists the new topic with its leaders |
+
+An independent reader found those as strict. Two more waits, in `OutageIT` and `WholeTransactionsIT`, would have let a wrong `status` pass for a while, and were taken back.
 
 `RunningClientsIT` once counted an unknown outcome for aiokafka at a switchover, with a `TimeoutError`. That is its application's own deadline of 20 s.
 Thirty such producers then ran through 20 switchovers with equal node IDs, at a load average near 200, and with brokers frozen in turn during the last 14.

@@ -149,9 +149,7 @@ class OutageIT {
             west.twinlog("link", "resume");
             // It has passed the recovery point, and holds no value of "a".
             eventually().until(() -> west.offset(large, OffsetSpec.latest()) > 2);
-            eventually()
-                    .untilAsserted(
-                            () -> assertThat(west.twinlog("status").toString()).contains("copying-again"));
+            assertThat(west.twinlog("status").toString()).contains("copying-again");
             // The earlier copy would rightly open until the point's next sweep, every ten seconds, has passed its end.
             List<Long> offered = new ArrayList<>();
             eventually().untilAsserted(() -> {

@@ -292,13 +292,11 @@ class WholeTransactionsIT {
                 Reader uncommitted = new Reader(sandbox, standby, topic, READ_UNCOMMITTED)) {
             committed.toEnd();
             uncommitted.toEnd();
-            Await.until(
-                    LIMIT,
-                    () -> sandbox.twinlog(standby, "status")
-                                    .at("/figures/records_at_risk")
-                                    .asLong()
-                            > 0,
-                    () -> "The status shows no records at risk.");
+            assertThat(sandbox.twinlog(standby, "status")
+                            .path("figures")
+                            .path("records_at_risk")
+                            .asLong())
+                    .isPositive();
 
             JsonNode report = sandbox.twinlog(standby, "failover");
 
