@@ -25,7 +25,7 @@ So there a deletion needs a group that has reached its offset, unless its connec
 On a direct listener a group without an offset no longer holds up a deletion, so an operator has a way on.
 
 After the five minutes, another group that had got as far at first let it pass. Now a group whose offset has yet to pass the cut holds it up regardless.
-At first one without an offset did too. A dead reader that never commits then held up every deletion, with no group to delete, so that was undone.
+At first one without an offset did too. By reading, a dead reader that never commits could then hold up deletions after Kafka had removed its group, so that was undone.
 
 A stale deletion still passes if its own group has no offset there, and another has reached its offset or the five minutes are over. It also does once the link is deleted.
 The request names no group, so it is the same as the other group's sound deletion. To refuse one is to refuse both.

@@ -170,6 +170,6 @@ class ClampTest {
 
         GroupMark back = GroupMark.settled(new Cuts(7, false, Positions.NONE, Set.of()), theirs, own, 2000);
 
-        assertThat(back.failover()).isEqualTo(new GroupMark.Failover(5, 1000));
+        assertThat(back.failover()).isEqualTo(new GroupMark.Failover(5, 1000, 2));
     }
 }
