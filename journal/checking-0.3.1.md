@@ -10,7 +10,10 @@ A model that wrote none of the product's fixes ran these, on seeds that were cho
 | `chaos-small`, secured | 9515 | 065599fb | 208, 376 | Failed `steps-done`, and so left out its last failover and switchover |
 | `main-job`, with librdkafka | 9502 | c6b02101 | 251, 419 | Passed |
 | `chaos-small` | 9512 | b03f22aa | 116, 173 | As 9511 |
+| `chaos-small`, secured | 9516 | 43909773 | 85, 149 | Failed `loss-accounted`, by [a new bug](bugs/lost-names-a-surviving-commit.md), and `no-fatal-error` |
 
 In 9515 a broker's disk was wiped during a rejoin, at a load average of 200 to 376. The rejoin went from step to step and ended by itself after about 137 s, and the drill allows 120.
+
+In 9516 one unclean election took 89 s, most of it in restarts of brokers. Kafka logged that it rolled back the four fenced producers' transactions for their timeout of 60 s. No stock control was run.
 
 Not run: `chaos-small` on 9513 and 9514, for lack of time, and anything with 2 x 10 brokers.
