@@ -30,6 +30,8 @@ Thirty such producers then ran through 20 switchovers with equal node IDs, at a 
 No transaction passed the deadline in the 16 whose command took 3 to 16 s. The other four took 21 to 33 s. In those, transactions passed it, or producers failed because a broker had closed the connection of their
 look-up, which [that library does not survive](clients-that-lose-their-coordinator.md). So a slow switchover is the likely cause. The failed run's logs are gone, and the test is unchanged.
 
+At a load average of 430, `OneWriterIT`'s sandbox did not start, since the first call to its witness timed out. The sandbox now tries `link create` once more after that refusal.
+
 ## Test
 
 Those tests.

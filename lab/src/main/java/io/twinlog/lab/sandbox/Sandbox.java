@@ -155,7 +155,16 @@ public final class Sandbox implements AutoCloseable {
     /** Links all topics as {@code main}, east writing, and waits until west is promotable. */
     public void link(String... moreArguments) {
         processes.of(WITNESS).forEach(JavaProcess::awaitServing);
-        createLink(LINK, EAST, concat(List.of("--follow-listener", Node.CLIENTS), moreArguments));
+        String[] arguments = concat(List.of("--follow-listener", Node.CLIENTS), moreArguments);
+        try {
+            createLink(LINK, EAST, arguments);
+        } catch (Refusal refusal) {
+            // On a busy machine, a new process can be too slow for its first call.
+            if (!String.valueOf(refusal.getMessage()).contains("cannot reach a witness")) {
+                throw refusal;
+            }
+            createLink(LINK, EAST, arguments);
+        }
         awaitPromotable(WEST);
     }
 
