@@ -20,6 +20,7 @@ A batch of such an ID that looks like a retry is compared with the stored one (`
 was acknowledged as the other's retry, and not stored. It now holds for every partition that has been through a flip.
 
 Compaction keeps a producer's last batch as an empty header, and with no record to compare, any batch passed for its retry. Its timestamp now decides, as after retention.
+At first it had to be the batch's latest, and a model testing the fix saw a true retry refused (bbook5-1): an earlier pass may have taken the latest record. Any record's now counts.
 
 Still open: nothing shows an idle producer without transactions, [and no answer gives it a new ID](../what-no-answer-can-tell.md), so its sends can fail. A batch is still taken for the other's retry if its sequence numbers,
 records and timestamps are all the same; under `LogAppendTime` the timestamps are not compared, so once the stored records are gone the sequence numbers alone decide. By its source, librdkafka also counts a batch that timed out as stored once the next one is, which the other's batch

@@ -1,7 +1,7 @@
 # A replay wrote half of each transaction after the old writer had deleted one of its topics
 
-IDs: op5-5
-State: fixed
+IDs: op5-5, bbook5-2
+State: fixed; open where the new writer lacks the topic too
 Found by: a model testing the operator's tools
 
 ## How it showed
@@ -16,9 +16,12 @@ Nothing noted that the old writer lacked a topic which the failover had kept. It
 
 Before it copies any topic, the rejoin puts those in the history as `missing` (`Orphans.noteMissing`). `lost` is then incomplete, and a replay treats them as partitions with deleted records.
 
+A model testing the fix found that it misses a topic which the new writer never got, or has deleted too. No fix was tried. Only the coordinator's list of partitions still names
+such a topic, and under transaction version 1 it does not say whether a lost transaction wrote it, or one from long before.
+
 ## Test
 
-`cases/replay/topics_around_a_rejoin.py`.
+`cases/replay/topics_around_a_rejoin.py`. `by-hand/deleted_on_both.py` is expected to fail.
 
 ## Cost
 

@@ -15,6 +15,7 @@ import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.Record;
 import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.utils.Utils;
 import org.apache.kafka.image.TopicImage;
 import org.apache.kafka.metadata.PartitionRegistration;
 import org.apache.kafka.server.storage.log.FetchIsolation;
@@ -78,8 +79,10 @@ public final class FalseRetries {
                 .iterator();
         RecordBatch kept = read.hasNext() ? read.next() : null;
         if (kept == null || kept.lastOffset() != stored.lastOffset() || Objects.equals(kept.countOrNull(), 0)) {
-            // Kafka remembers a producer for longer than its records. Compaction leaves its last batch empty.
-            return !hasOwnTime(sent) || sent.maxTimestamp() == stored.timestamp();
+            // Kafka remembers a producer for longer than its records. Compaction leaves its last batch empty,
+            // with the time of whichever record it took last.
+            return !hasOwnTime(sent)
+                    || Utils.toList(sent).stream().anyMatch(record -> record.timestamp() == stored.timestamp());
         }
         return hasSameRecords(kept, sent);
     }

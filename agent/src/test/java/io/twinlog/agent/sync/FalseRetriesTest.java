@@ -45,6 +45,16 @@ class FalseRetriesTest extends WithLog {
         assertThat(FalseRetries.isSame(log, stored, sentAt(TIME + 1)))
                 .as("another producer's batch")
                 .isFalse();
+        var two = MemoryRecords.withIdempotentRecords(
+                Compression.NONE,
+                PRODUCER,
+                EPOCH,
+                0,
+                new SimpleRecord(TIME, new byte[1]),
+                new SimpleRecord(TIME + 5, new byte[1]));
+        assertThat(FalseRetries.isSame(log, stored, two.firstBatch()))
+                .as("a retry whose later record an earlier compaction took")
+                .isTrue();
     }
 
     @Test

@@ -1,0 +1,26 @@
+"""The old writer deletes a topic behind the cut, and the new one deletes it too. A replay must not write the rest of a
+transaction that had written it. Run it with src/test/python/cases/run."""
+
+from books import come_back, create, fail_over, replay, settle, stop_mirroring, transact, values
+from lib import admin, main, need, pair, read, until
+
+
+def check():
+    with pair() as p:
+        east, west = admin(p.east), admin(p.west)
+        for topic in ("debits", "credits"):
+            create(p, topic)
+        settle(p, "west")
+        stop_mirroring(p, "east")
+        transact(p.east, "payer", ["debits", "credits"], ["100"])
+        until(lambda: read(p.east, "debits") and read(p.east, "credits"), "the commit's markers")
+        east.delete_topics(["credits"])["credits"].result(30)
+        fail_over(p, "east")
+        west.delete_topics(["credits"])["credits"].result(30)
+        come_back(p, "east")
+        outcome = replay(p, "east", "west", "--transactional-id", "payer")
+        need(not values(p.west, "debits"), f"the debit was replayed alone: {outcome}")
+        return "the transaction is left out"
+
+
+main(check, known="replayed alone")
