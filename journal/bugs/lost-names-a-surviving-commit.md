@@ -7,7 +7,7 @@ Found by: a model testing with a secured `chaos-small`, seed 9516
 ## How it showed
 
 The writer elected replicas that were behind, and died before the standby [had heard of it](election-never-heard-of.md). After the rejoin, `lost` named six records that
-read-committed consumers get from both clusters. The rejoin's report listed such transactions as aborted. The replay wrote none of them again. It showed once.
+read-committed consumers get from both clusters. The rejoin's report listed such transactions as aborted. The replay wrote none of them again.
 
 ## Cause
 
@@ -20,7 +20,7 @@ None was tried. Where a suffix begins below the cut, look for the named records 
 
 ## Test
 
-None of its own. The drill's `loss-accounted` finds it when `failover-unclean` happens to tear such a transaction.
+`by-hand/surviving_commit_is_lost.py` is the expected failure. The drill's `loss-accounted` finds it when `failover-unclean` happens to tear such a transaction.
 
 ## Cost
 
