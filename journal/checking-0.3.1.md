@@ -11,6 +11,8 @@ A model that wrote none of the product's fixes ran these, on seeds that were cho
 | `main-job`, with librdkafka | 9502 | c6b02101 | 251, 419 | Passed |
 | `chaos-small` | 9512 | b03f22aa | 116, 173 | As 9511 |
 | `chaos-small`, secured | 9516 | 43909773 | 85, 149 | Failed `loss-accounted`, by [a new bug](bugs/lost-names-a-surviving-commit.md), and `no-fatal-error` |
+| Upgrade from 0.3.0, plan `mixed` | | 364f21aa | 380, 452 | Passed: 59,978 records and 6,001 commits, over three failovers |
+| `main-job`, with librdkafka | 9503 | be013bfe | 281, 402 | Passed |
 
 In 9515 a broker's disk was wiped during a rejoin, at a load average of 200 to 376. The rejoin went from step to step and ended by itself after about 137 s, and the drill allows 120.
 
