@@ -11,13 +11,14 @@ import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.core.call.Unsupported;
 import io.twinlog.core.link.Change;
 import io.twinlog.core.link.Link;
+import io.twinlog.core.link.LinkSpec;
 import io.twinlog.core.link.LinkState;
 import io.twinlog.core.link.SpecChanges;
 import io.twinlog.core.store.Json;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /**
  * Ends a stored change of settings, once the standby cannot be promoted: it is applied or withdrawn. A link gains names
@@ -53,28 +54,35 @@ final class Alteration {
 
     static boolean gainsNames(Link link, Change change) {
         return !change.spec().topics().isWithin(link.spec().topics())
-                || !change.spec().groups().isWithin(link.spec().groups());
+                || !change.spec().groups().isWithin(link.spec().groups())
+                || gainsListeners(link, change);
+    }
+
+    static boolean gainsListeners(Link link, Change change) {
+        return !link.spec().followingListeners().containsAll(change.spec().followingListeners());
     }
 
     private CompletableFuture<Done> askStandby() {
+        return askStandby(site, link, change, claim -> job.call(Address.peer(link.spec()), claim, Site.LONG))
+                .exceptionallyCompose(failure -> failedFuture(
+                        job.contacts.peerLine.fails()
+                                ? new Refusal("The standby stopped answering; try again when it is back.")
+                                : failure));
+    }
+
+    static CompletableFuture<Done> askStandby(
+            Site site, Link link, Change change, Function<DriverCalls.ClaimNames, CompletableFuture<Done>> send) {
         int protocol = site.cluster.protocolWithPeer(link);
         if (protocol > 0 && protocol < ProtocolVersion.FOURTH) {
-            return withoutClaim();
+            return withoutClaim(site);
         }
-        return job.call(Address.peer(link.spec()), new DriverCalls.ClaimNames(link), Site.LONG)
-                .exceptionallyCompose(failure -> {
-                    if (Futures.cause(failure) instanceof Unsupported) {
-                        return withoutClaim();
-                    }
-                    return failedFuture(
-                            job.contacts.peerLine.fails()
-                                    ? new Refusal("The standby stopped answering; try again when it is back.")
-                                    : failure);
-                });
+        return send.apply(new DriverCalls.ClaimNames(link, change))
+                .exceptionallyCompose(failure ->
+                        Futures.cause(failure) instanceof Unsupported ? withoutClaim(site) : failedFuture(failure));
     }
 
     /** An earlier release stores no claim. This cluster's controller still decides among the links that it writes. */
-    private CompletableFuture<Done> withoutClaim() {
+    private static CompletableFuture<Done> withoutClaim(Site site) {
         return site.cluster.links().stream()
                 .filter(other -> !other.state().inOffice())
                 .findFirst()
@@ -110,8 +118,7 @@ final class Alteration {
     }
 
     /** On the standby. A call that comes late finds a later revision, or leaves a claim that the next one ends. */
-    static CompletableFuture<Done> claim(Site site, Link standby, Link writer) {
-        Change change = Objects.requireNonNull(writer.state().change());
+    static CompletableFuture<Done> claim(Site site, Link standby, Link writer, Change change) {
         return site.await(
                         () -> site.sees(standby.spec().id(), own -> mayClaim(own, writer.state())),
                         Site.LONG.dividedBy(3))
@@ -120,9 +127,20 @@ final class Alteration {
                             .filter(now -> mayClaim(now.state(), writer.state()))
                             .orElseThrow(() -> new Refusal(
                                     "The standby has not taken the link's last change; see 'twinlog status' there."));
+                    if (displacesClaim(own, change)) {
+                        throw new Refusal("Another change of the link is under way; try again when it has ended.");
+                    }
                     return site.commit(Transitions.claim(own, change));
                 })
                 .thenApply(stored -> Done.DONE);
+    }
+
+    /** Listeners are claimed with no stored change, so that call may arrive after the claim of one that was stored. */
+    static boolean displacesClaim(Link standby, Change change) {
+        LinkSpec held = standby.state().claim();
+        return held != null
+                && Specs.sameMembers(change.spec(), standby.spec())
+                && !Specs.sameMembers(held, standby.spec());
     }
 
     static boolean mayClaim(LinkState standby, LinkState writer) {

@@ -21,6 +21,7 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Serves link alter, pause, resume and delete. The writer decides them all, so the standby passes them on. */
@@ -82,10 +83,7 @@ final class LinkChanges {
         Change change = wanted(link, call, orderedBy);
         int revision = link.state().agreement().revision() + 1;
         return check(link, change)
-                .thenCompose(fit -> isHarmless(link, change)
-                        ? commit(Transitions.tune(link, change.spec(), orderedBy), orderedBy)
-                                .thenApply(stored -> Done.DONE)
-                        : change(link, change))
+                .thenCompose(fit -> isHarmless(link, change) ? tune(link, change) : change(link, change))
                 .thenCompose(done -> awaitCopy(link, revision));
     }
 
@@ -109,8 +107,7 @@ final class LinkChanges {
 
     /** Checks both clusters as for a new link, if the change needs that. */
     CompletableFuture<Optional<LinkCreation.Fit>> check(Link link, Change change) {
-        if (isHarmless(link, change)
-                && link.spec().followingListeners().containsAll(change.spec().followingListeners())) {
+        if (isHarmless(link, change) && !Alteration.gainsListeners(link, change)) {
             return completedFuture(Optional.empty());
         }
         if (!change.spec().topics().equals(link.spec().topics())) {
@@ -139,6 +136,23 @@ final class LinkChanges {
                     }
                     return Optional.of(fit);
                 });
+    }
+
+    /** The standby stays armed. Its controller must hold the claim to a new listener before this one is asked. */
+    private CompletableFuture<Done> tune(Link link, Change change) {
+        Supplier<CompletableFuture<Done>> store =
+                () -> commit(Transitions.tune(link, change.spec(), change.orderedBy()), change.orderedBy())
+                        .thenApply(stored -> Done.DONE);
+        if (!Alteration.gainsListeners(link, change)) {
+            return store.get();
+        }
+        return Alteration.askStandby(
+                        site, link, change, claim -> site.call(Address.peer(link.spec()), claim, Site.LONG))
+                .thenCompose(claimed -> store.get())
+                // A new revision of the same settings ends the claim.
+                .exceptionallyCompose(failure -> site.commit(Transitions.tune(link, link.spec(), change.orderedBy()))
+                        .handle((stored, overtaken) -> failure)
+                        .thenCompose(CompletableFuture::failedFuture));
     }
 
     /** The standby is disarmed while it is made. */

@@ -69,9 +69,11 @@ public record ClosedListeners(Set<String> names, Map<String, Set<String>> former
     }
 
     private static Set<String> following(Link link) {
-        return link.spec().followingListeners().stream()
-                .map(ClosedListeners::normal)
-                .collect(Collectors.toSet());
+        return following(link.spec());
+    }
+
+    public static Set<String> following(LinkSpec spec) {
+        return spec.followingListeners().stream().map(ClosedListeners::normal).collect(Collectors.toSet());
     }
 
     public static String normal(String listener) {

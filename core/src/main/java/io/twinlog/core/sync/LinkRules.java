@@ -2,6 +2,7 @@ package io.twinlog.core.sync;
 
 import io.twinlog.core.Refusal;
 import io.twinlog.core.call.LocalCluster;
+import io.twinlog.core.link.ClosedListeners;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkSpec;
 import io.twinlog.core.link.NameFilter;
@@ -10,6 +11,8 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -32,6 +35,35 @@ public final class LinkRules {
         if (current != null && !current.spec().topics().equals(next.spec().topics())) {
             checkOverlap(next.spec(), links, topics);
         }
+        checkListeners(current, next, links);
+    }
+
+    /** A standby has agreed by its claim, and must be able to copy whatever its writer has stored. */
+    private static void checkListeners(@Nullable Link current, Link next, Collection<Link> links) {
+        Set<String> gained = listeners(next);
+        if (current != null) {
+            gained.removeAll(listeners(current));
+            if (!current.state().inOffice()) {
+                gained.removeAll(ClosedListeners.following(next.spec()));
+            }
+        }
+        for (Link other : links) {
+            for (String listener : listeners(other)) {
+                if (gained.contains(listener)
+                        && !other.spec().id().equals(next.spec().id())) {
+                    throw new Refusal("Listener " + listener + " follows link '" + other.name()
+                            + "', or is being given to it; give each link a listener of its own."
+                            + " If that command was cut short, the link's next change or flip frees the listener.");
+                }
+            }
+        }
+    }
+
+    /** Those that follow a link, and those that it has claimed. */
+    private static Set<String> listeners(Link link) {
+        return Stream.concat(Stream.of(link.spec()), link.claims().stream())
+                .flatMap(spec -> ClosedListeners.following(spec).stream())
+                .collect(Collectors.toCollection(TreeSet::new));
     }
 
     /** The settings with more topics or groups that a link's next state is the first to ask for. */

@@ -4,6 +4,7 @@ import static io.twinlog.core.sync.Fixtures.only;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.core.Refusal;
+import io.twinlog.core.call.Operator;
 import io.twinlog.core.link.Agreement;
 import io.twinlog.core.link.Arming;
 import io.twinlog.core.link.Change;
@@ -46,11 +47,29 @@ class RacingChangesTest {
         REFUSAL_RETRIED
     }
 
-    private record Command(String link, String writer, String standby, boolean creates, boolean groups) {
+    private enum Name {
+        TOPIC,
+        GROUP,
+        LISTENER
+    }
+
+    private record Command(String link, String writer, String standby, boolean creates, Name name) {
+        boolean tunes() {
+            return name == Name.LISTENER && !creates;
+        }
+
         LinkSpec spec(String peer, boolean shared) {
             NameFilter own = only(link);
             NameFilter wanted = shared ? only(link, SHARED) : own;
-            return Fixtures.spec(link, peer, groups ? own : wanted, groups ? wanted : own, NameFilter.ALL);
+            List<String> listeners = shared && name == Name.LISTENER ? List.of(SHARED) : List.of();
+            return Specs.altered(
+                    Fixtures.spec(
+                            link,
+                            peer,
+                            name == Name.TOPIC ? wanted : own,
+                            name == Name.GROUP ? wanted : own,
+                            NameFilter.ALL),
+                    new Operator.AlterLink(link, null, null, null, listeners, null, null, null, null, null));
         }
     }
 
@@ -101,15 +120,28 @@ class RacingChangesTest {
         }
     }
 
+    @Test
+    void aLateClaimToAListenerDoesNotEndOneToTopics() {
+        LinkSpec narrow = Fixtures.spec("a", "west", only("a"), NameFilter.NONE, NameFilter.ALL);
+        Change sameTopics = new Change(Change.Kind.ALTER, narrow, "", "op");
+        Change wider = new Change(Change.Kind.ALTER, Specs.withTopics(narrow, only("a", SHARED)), "", "op");
+        Link standby = Fixtures.link(narrow, Phase.FOLLOWING);
+        assertThat(Alteration.displacesClaim(Transitions.claim(standby, wider).to(), sameTopics))
+                .isTrue();
+        assertThat(Alteration.displacesClaim(
+                        Transitions.claim(standby, sameTopics).to(), wider))
+                .isFalse();
+    }
+
     private Set<String> faults() {
         Set<String> faults = new TreeSet<>();
         for (List<String> second : SECOND_LINKS) {
-            for (int kind = 0; kind < 8; kind++) {
-                boolean groups = (kind & 4) != 0;
+            for (int kind = 0; kind < 4 * Name.values().length; kind++) {
+                Name name = Name.values()[kind / 4];
                 explore(
                         List.of(
-                                new Command("a", "east", "west", (kind & 1) != 0, groups),
-                                new Command("b", second.get(0), second.get(1), (kind & 2) != 0, groups)),
+                                new Command("a", "east", "west", (kind & 1) != 0, name),
+                                new Command("b", second.get(0), second.get(1), (kind & 2) != 0, name)),
                         faults);
             }
         }
@@ -154,7 +186,9 @@ class RacingChangesTest {
         return world.links.values().stream()
                 .filter(link ->
                         link.state().change() == null || link.state().change().kind() != Change.Kind.CREATE)
-                .filter(link -> link.spec().coversTopic(SHARED) || link.spec().coversGroup(SHARED))
+                .filter(link -> link.spec().coversTopic(SHARED)
+                        || link.spec().coversGroup(SHARED)
+                        || link.spec().followingListeners().contains(SHARED))
                 .map(Link::name)
                 .distinct()
                 .count();
@@ -182,6 +216,23 @@ class RacingChangesTest {
             unsent.remove(command);
             World sent = new World(world.links, unsent, world.news);
             LinkSpec wanted = command.spec(command.standby, true);
+            if (command.tunes()) {
+                boolean asks = weakening != Weakening.STANDBY_NOT_ASKED
+                        && standby.state().claim() == null;
+                Side side = asks ? there : here;
+                Link step = (asks
+                                ? Transitions.claim(standby, new Change(Change.Kind.ALTER, wanted, "", "op"))
+                                : Transitions.tune(link, wanted, "op"))
+                        .to();
+                assertThat(step.state().arming())
+                        .isEqualTo(world.links.get(side).state().arming());
+                if (accepts(world, side, step)) {
+                    next.accept(with(asks ? world : sent, side, step));
+                }
+                next.accept(with(
+                        sent, here, Transitions.tune(link, link.spec(), "op").to()));
+                return;
+            }
             Link asked = command.creates
                     ? Transitions.createWriter(
                             wanted, 1, new Change(Change.Kind.CREATE, command.spec(command.writer, true), "", "op"))
