@@ -26,9 +26,12 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.message.DescribeClusterRequestData;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.ApiVersionsRequest;
+import org.apache.kafka.common.requests.DescribeClusterRequest;
+import org.apache.kafka.common.requests.DescribeClusterResponse;
 import org.jspecify.annotations.Nullable;
 
 /** A cluster as the command line sees it. Its failures are sentences for the operator. */
@@ -40,6 +43,7 @@ public final class Remote implements AutoCloseable {
     private static final Duration RETRY_PAUSE = Duration.ofMillis(200);
     private static final Duration FIRST_REMINDER = Duration.ofMillis(2500);
     private static final Duration REMINDERS = Duration.ofSeconds(5);
+    private static final Duration RELEARN = Duration.ofSeconds(5);
     private static final int MOST_GREETINGS = 4;
     private static final String ASK_AGAIN = "try again, or look at its brokers' logs.";
 
@@ -48,6 +52,7 @@ public final class Remote implements AutoCloseable {
     private final Connections connections;
     private final ClusterClient client;
     private volatile boolean greeted;
+    private volatile long relearnNanos = System.nanoTime();
     private volatile ClusterNames.@Nullable Named names;
 
     Remote(List<String> bootstrap, @Nullable Path commandConfig) {
@@ -123,6 +128,22 @@ public final class Remote implements AutoCloseable {
                         broker -> connections.with(
                                 broker, QUESTION_LIMIT, connection -> connection.<T>call(request, QUESTION_LIMIT))),
                 ASK_AGAIN);
+    }
+
+    /** For a command that runs on: it can then outlive the brokers that it was given. Call it after each answer. */
+    void learnBrokers() {
+        if (System.nanoTime() - relearnNanos < 0) {
+            return;
+        }
+        try {
+            DescribeClusterResponse cluster =
+                    request(new DescribeClusterRequest.Builder(new DescribeClusterRequestData()));
+            client.knowBrokers(
+                    cluster.nodes().values().stream().map(Endpoint::of).toList());
+            relearnNanos = System.nanoTime() + RELEARN.toNanos();
+        } catch (NoAnswer | Refusal e) {
+            // Those that are known stay so, and the next question shows what is wrong.
+        }
     }
 
     /** Settings for one of Kafka's own clients of this cluster. */

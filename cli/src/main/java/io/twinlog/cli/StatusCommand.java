@@ -48,6 +48,9 @@ final class StatusCommand extends ClusterCommand {
 
     private void show(Remote cluster) {
         LinkStatuses statuses = LinkStatuses.ask(cluster, options.link());
+        if (watch) {
+            cluster.learnBrokers();
+        }
         clear();
         statuses.print(output, Json.TEXT::valueToTree, StatusText::of);
     }
