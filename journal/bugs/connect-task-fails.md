@@ -25,7 +25,7 @@ for `scheduled.rebalance.max.delay.ms`, five minutes.
 Only the default client IDs show a broker that a client is a task or a worker, and it is not told a worker's heartbeat interval. For other workers, the failover's runbook says to restart failed tasks.
 
 In 1 of 28 failovers of a live writer, a default worker found its coordinator all through the 10 s, and its tasks stayed FAILED. Probably the old writer named it, since only the new one's brokers hide it.
-Left to try: hide it there too, and look again afterwards.
+Left to try: hide it there too, and look again afterwards. By reading, that must replace the answer, since a following listener gives its own before `ConnectTasks` sees the request.
 
 ## Test
 

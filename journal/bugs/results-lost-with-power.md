@@ -39,5 +39,5 @@ The cases `results_lost_with_power`, `results_on_an_absent_broker` and `resets_a
 
 After such a failover plain groups read about 10 to 20 s again, also if only one broker had rebooted, or was killed with the only copy of a partition.
 If that partition had records without a mark, every plain group goes back to before them, and so by the broker's whole outage: 92 s in one run (blink3-1). Any later commit may rest on those records.
-The report does not show that.
+The report does not show that. Left to try: add the groups whose later commits were passed over to `rewound_groups`.
 A log start takes one more pass of the point to cross, and a round if a leader of the writer has changed. The metadata log gets one more record every 2 to 10 s.
