@@ -217,20 +217,7 @@ class RacingChangesTest {
             World sent = new World(world.links, unsent, world.news);
             LinkSpec wanted = command.spec(command.standby, true);
             if (command.tunes()) {
-                boolean asks = weakening != Weakening.STANDBY_NOT_ASKED
-                        && standby.state().claim() == null;
-                Side side = asks ? there : here;
-                Link step = (asks
-                                ? Transitions.claim(standby, new Change(Change.Kind.ALTER, wanted, "", "op"))
-                                : Transitions.tune(link, wanted, "op"))
-                        .to();
-                assertThat(step.state().arming())
-                        .isEqualTo(world.links.get(side).state().arming());
-                if (accepts(world, side, step)) {
-                    next.accept(with(asks ? world : sent, side, step));
-                }
-                next.accept(with(
-                        sent, here, Transitions.tune(link, link.spec(), "op").to()));
+                tuneSteps(world, sent, command, next);
                 return;
             }
             Link asked = command.creates
@@ -277,6 +264,27 @@ class RacingChangesTest {
                 next.accept(with(world, here, Transitions.withdrawChange(link).to()));
             }
         }
+    }
+
+    private void tuneSteps(World world, World sent, Command command, Consumer<World> next) {
+        Side here = new Side(command.writer, command.link);
+        Side there = new Side(command.standby, command.link);
+        Link link = world.links.get(here);
+        Link standby = world.links.get(there);
+        LinkSpec wanted = command.spec(command.standby, true);
+        boolean asks =
+                weakening != Weakening.STANDBY_NOT_ASKED && standby.state().claim() == null;
+        Side side = asks ? there : here;
+        Link step = (asks
+                        ? Transitions.claim(standby, new Change(Change.Kind.ALTER, wanted, "", "op"))
+                        : Transitions.tune(link, wanted, "op"))
+                .to();
+        assertThat(step.state().arming())
+                .isEqualTo(world.links.get(side).state().arming());
+        if (accepts(world, side, step)) {
+            next.accept(with(asks ? world : sent, side, step));
+        }
+        next.accept(with(sent, here, Transitions.tune(link, link.spec(), "op").to()));
     }
 
     private void standbySteps(World world, Command command, Consumer<World> next) {
