@@ -1,7 +1,7 @@
 # Consumers of the standby lost their place when a copy was truncated or made again
 
 IDs: hist4-2, hist4-3
-State: fixed for Java and librdkafka consumers; see the end of Fix
+State: fixed; open for what the README's known issues list
 Found by: a model testing histories of clients' requests
 
 ## How it showed

@@ -1,7 +1,7 @@
 # A switchover undid acknowledged resets and deletions of share groups
 
 IDs: cli5-2
-State: fixed
+State: fixed; open for what the README's known issues list
 Found by: a model testing clients and connectors
 
 ## How it showed
