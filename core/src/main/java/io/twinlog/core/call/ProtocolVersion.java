@@ -18,7 +18,10 @@ public record ProtocolVersion(int version, @Nullable String release) {
     /** Release 0.3.1. */
     public static final int FOURTH = 4;
 
-    public static final int LATEST = FOURTH;
+    /** Release 0.5.0. */
+    public static final int FIFTH = 5;
+
+    public static final int LATEST = FIFTH;
 
     public ProtocolVersion(int version) {
         this(version, null);
