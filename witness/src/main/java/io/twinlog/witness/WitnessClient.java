@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
@@ -50,10 +51,7 @@ public final class WitnessClient {
         HttpRequest.Builder request = HttpRequest.newBuilder(uri)
                 .POST(HttpRequest.BodyPublishers.ofByteArray(Packet.write(Envelope.of(call, timeout, null))));
         return windows.computeIfAbsent(uri, first -> new CallWindow())
-                .call(
-                        timeout,
-                        limit ->
-                                http.sendAsync(request.timeout(limit).build(), HttpResponse.BodyHandlers.ofByteArray()))
+                .call(timeout, limit -> exchange(request, limit))
                 .handle((response, failure) -> {
                     if (failure != null) {
                         throw new NoAnswer(
@@ -68,6 +66,17 @@ public final class WitnessClient {
                     }
                     return Packet.read(response.body(), Reply.class).open(call);
                 });
+    }
+
+    /** The request's own timeout ends with the answer's head, and would wait for its body for ever. */
+    private CompletableFuture<HttpResponse<byte[]>> exchange(HttpRequest.Builder request, Duration limit) {
+        CompletableFuture<HttpResponse<byte[]>> exchange =
+                http.sendAsync(request.timeout(limit).build(), HttpResponse.BodyHandlers.ofByteArray());
+        return exchange.copy().orTimeout(limit.toNanos(), TimeUnit.NANOSECONDS).whenComplete((answer, failure) -> {
+            if (failure != null) {
+                exchange.cancel(true);
+            }
+        });
     }
 
     static URI callUri(String url) {
