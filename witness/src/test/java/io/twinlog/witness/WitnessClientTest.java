@@ -26,12 +26,16 @@ class WitnessClientTest {
 
             try (Socket stalled = server.accept()) {
                 stalled.setSoTimeout(PATIENCE_MS);
-                assertThat(stalled.getInputStream().readNBytes(4)).asString(US_ASCII).isEqualTo("POST");
+                assertThat(stalled.getInputStream().readNBytes(4))
+                        .asString(US_ASCII)
+                        .isEqualTo("POST");
                 stalled.getOutputStream().write("HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\n".getBytes(US_ASCII));
                 client.call(witness, new ProtocolVersion.AskVersion(), Duration.ofMillis(PATIENCE_MS));
 
                 try (Socket next = server.accept()) {
-                    assertThat(next.getInputStream().readNBytes(4)).asString(US_ASCII).isEqualTo("POST");
+                    assertThat(next.getInputStream().readNBytes(4))
+                            .asString(US_ASCII)
+                            .isEqualTo("POST");
                 }
                 // Returns only once the client has hung up.
                 stalled.getInputStream().readAllBytes();

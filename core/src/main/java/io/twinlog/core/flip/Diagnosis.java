@@ -3,21 +3,16 @@ package io.twinlog.core.flip;
 import io.twinlog.core.call.Steps;
 import io.twinlog.core.lease.LeaseCalls.Standing;
 import io.twinlog.core.link.Arming;
-import io.twinlog.core.link.EpochBands;
 import io.twinlog.core.link.FailoverPolicy;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkState;
 import io.twinlog.core.report.Problem;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** The protocol's part of a status: what stands between a link and a safe failover. */
 final class Diagnosis {
-    /** At one flip a day, this is more than a year's notice. */
-    private static final int GENERATIONS_OF_NOTICE = 400;
-
     private final Site site;
     private final Link link;
     private final Contacts contacts;
@@ -43,7 +38,9 @@ final class Diagnosis {
         Renewals renewals = standby ? contacts.renewals() : null;
         return new Steps.ProtocolView(
                 link,
-                link.state().promotable() && !contacts.controllerLine.fails(),
+                link.state().promotable()
+                        && Generations.allowFailover(link.generation())
+                        && !contacts.controllerLine.fails(),
                 peer == null ? null : peer.state(),
                 List.of(contacts.peerLine.health("peer"), contacts.witnessLine.health("witness")),
                 diagnosis.problems,
@@ -189,15 +186,6 @@ final class Diagnosis {
         return peer != null && peer.phase().mirrors();
     }
 
-    static Optional<Problem> generationsLeft(int generation) {
-        int left = EpochBands.LAST_GENERATION - generation;
-        String text = "The link can flip only " + left + " more times.";
-        return left > GENERATIONS_OF_NOTICE
-                ? Optional.empty()
-                : Optional.of(
-                        new Problem("generations", left <= 0, text, "Move its traffic to new topics in a new link."));
-    }
-
     private void checkAutoFailover(@Nullable String withheld) {
         String ailment = link.state().inOffice()
                 ? contacts.ownAilment()
@@ -229,7 +217,7 @@ final class Diagnosis {
     }
 
     private void checkLimits() {
-        generationsLeft(link.generation()).ifPresent(problems::add);
+        Generations.problem(link.generation()).ifPresent(problems::add);
         Logbook.unfinishedCuts(site, link)
                 .ifPresent(cuts -> blocking(
                         "pending-cuts",

@@ -111,7 +111,7 @@ final class FailoverOrder {
 
     CompletableFuture<Progress> seal(Order order) {
         int sealed = link.phase() == Phase.DEPOSED ? successorsLastGeneration() : link.generation();
-        FlipOrders.checkGenerationsLeft(link, sealed);
+        Generations.checkFailover(link, sealed);
         Transitions.Move move = link.phase() == Phase.REJOINING || link.phase() == Phase.DEPOSED
                 ? Transitions.takeBack(link, order, sealed)
                 : Transitions.seal(link, order);

@@ -45,7 +45,7 @@ final class Hold {
     }
 
     static CompletableFuture<Link> begin(Job job) {
-        FlipOrders.checkGenerationsLeft(job.link, job.link.generation());
+        Generations.checkFailover(job.link, job.link.generation());
         return job.site.commit(Transitions.hold(job.link, job.site.randomIds.get()));
     }
 

@@ -10,6 +10,12 @@ public final class EpochBands {
     /** The standby of the last generation needs the band after it, below the shadows'. */
     public static final int LAST_GENERATION = SHADOW_BAND - 2;
 
+    /** No switchover passes this one, so that those after it are left for failovers. */
+    public static final int LAST_PLANNED_GENERATION = LAST_GENERATION - 45;
+
+    /** At one flip a day, this is more than a year's notice. */
+    public static final int FIRST_WARNED_GENERATION = LAST_PLANNED_GENERATION - 400;
+
     private EpochBands() {}
 
     public static int firstEpoch(int band) {

@@ -123,7 +123,7 @@ class TransitionsTest {
     }
 
     private static List<Problem> problemsAt(int generation) {
-        return Diagnosis.generationsLeft(generation).stream().toList();
+        return Generations.problem(generation).stream().toList();
     }
 
     private static Optional<LinkState> react(Link own, Link peer) {
