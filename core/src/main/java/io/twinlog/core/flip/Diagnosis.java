@@ -47,7 +47,8 @@ final class Diagnosis {
                 pilot.activity(),
                 standby ? contacts.witnessQuietMs() : null,
                 renewals == null ? null : renewals.quietMs(),
-                renewals == null ? null : Math.max(0, -renewals.leftMs()));
+                renewals == null ? null : Math.max(0, -renewals.leftMs()),
+                link.spec().synchronous() ? "the standby is not level" : null);
     }
 
     private void checkJoining() {

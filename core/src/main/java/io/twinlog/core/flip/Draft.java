@@ -128,7 +128,9 @@ final class Draft {
                 change,
                 whole && phase == Phase.REJOINING,
                 hold,
-                undecided ? claim : null);
+                undecided ? claim : null,
+                from.state().protection(),
+                null);
         return new Transitions.Move(from, new Link(spec, state), reason, null);
     }
 }

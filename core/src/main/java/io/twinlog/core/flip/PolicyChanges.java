@@ -10,6 +10,7 @@ import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.core.link.FailoverPolicy;
 import io.twinlog.core.link.FailoverPolicy.SetFailoverPolicy;
 import io.twinlog.core.link.Link;
+import io.twinlog.core.link.LinkMode;
 import io.twinlog.core.link.Phase;
 import java.util.concurrent.CompletableFuture;
 
@@ -46,7 +47,7 @@ final class PolicyChanges {
         String summary = "The failover policy was set to " + describe(next) + " by " + orderedBy + ".";
         CompletableFuture<Link> stored = next.equals(before)
                 ? completedFuture(link)
-                : upgraded(link)
+                : upgraded(link, next.needsFifthProtocol() ? ProtocolVersion.FIFTH : ProtocolVersion.THIRD)
                         .thenCompose(all -> site.commit(
                                 Transitions.tune(link, link.spec().with(next), orderedBy),
                                 Logbook.note(site, link, "link-altered", summary)));
@@ -54,12 +55,13 @@ final class PolicyChanges {
     }
 
     /** A new link has yet to hear from everyone. */
-    private CompletableFuture<Done> upgraded(Link link) {
-        return site.await(() -> site.cluster.protocolWith(link) >= ProtocolVersion.THIRD, Site.LONG.dividedBy(3))
+    private CompletableFuture<Done> upgraded(Link link, int protocol) {
+        return site.await(() -> site.cluster.protocolWith(link) >= protocol, Site.LONG.dividedBy(3))
                 .thenApply(all -> {
                     if (!all) {
                         throw new Refusal(
-                                "These settings need release 0.3.0 or later on both clusters and the witness; "
+                                "These settings need release " + (protocol == ProtocolVersion.FIFTH ? "0.5.0" : "0.3.0")
+                                        + " or later on both clusters and the witness; "
                                         + "'twinlog status' shows which is older or silent.");
                     }
                     return Done.DONE;
@@ -85,6 +87,11 @@ final class PolicyChanges {
     private static String describe(FailoverPolicy policy) {
         return "automatic failover " + Words.of(policy.automatic())
                 + (policy.maxLossMs() == null ? "" : " within " + policy.maxLossMs() + " ms")
-                + " and a lease of " + policy.leaseMs() + " ms";
+                + " and a lease of " + policy.leaseMs() + " ms, in mode " + Words.of(policy.mode())
+                + (policy.mode() == LinkMode.ASYNC
+                        ? ""
+                        : policy.degrades()
+                                ? ", degrading after " + policy.degradeAfterMs() + " ms"
+                                : ", never degrading");
     }
 }

@@ -8,13 +8,20 @@ import io.twinlog.core.call.Operator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * How soon a silent writer stops, and whether the standby then takes over by itself.
+ * How soon a silent writer stops, and whether the standby then takes over by itself, and what that may lose.
  *
  * @param maxLossMs the longest span of acknowledged writes that an automatic failover may lose; null if never set
  * @param leaseMs each request names its lease, and a grantor that has forgotten assumes the longest. So the clusters
  *     need not agree on it, and it may change behind a cut line
+ * @param mode absent before release 0.5.0, whose links stay asynchronous
+ * @param degradeAfterMs how long a synchronous writer waits for a standby that makes no progress, or {@link #NEVER}
  */
-public record FailoverPolicy(Mode automatic, @Nullable Long maxLossMs, long leaseMs) {
+public record FailoverPolicy(
+        Mode automatic, @Nullable Long maxLossMs, long leaseMs, LinkMode mode, long degradeAfterMs) {
+    public static final long NEVER = -1;
+    /** Also the default. A shorter wait would end with any pause of a broker. */
+    public static final long SHORTEST_DEGRADE_AFTER_MS = 1000;
+
     public static final long SHORTEST_LEASE_MS = 2000;
     public static final long LONGEST_LEASE_MS = 4000;
 
@@ -22,7 +29,13 @@ public record FailoverPolicy(Mode automatic, @Nullable Long maxLossMs, long leas
      * Automatic failover ends an outage about 0.3 s after the lease. It is off because it gives up acknowledged records
      * unasked; turn it on once {@code observe} has shown no false alarm. See journal/automatic-failover.md.
      */
-    public static final FailoverPolicy DEFAULT = new FailoverPolicy(Mode.OFF, null, LONGEST_LEASE_MS);
+    public static final FailoverPolicy DEFAULT =
+            new FailoverPolicy(Mode.OFF, null, LONGEST_LEASE_MS, LinkMode.ASYNC, SHORTEST_DEGRADE_AFTER_MS);
+
+    public FailoverPolicy {
+        mode = requireNonNullElse(mode, LinkMode.ASYNC);
+        degradeAfterMs = degradeAfterMs == 0 ? SHORTEST_DEGRADE_AFTER_MS : degradeAfterMs;
+    }
 
     public enum Mode {
         ON,
@@ -35,17 +48,42 @@ public record FailoverPolicy(Mode automatic, @Nullable Long maxLossMs, long leas
             @Nullable String link,
             @Nullable Mode automatic,
             @Nullable Long maxLossMs,
-            @Nullable Long leaseMs) implements Call<Operator.LinkInfo> {}
+            @Nullable Long leaseMs,
+            @Nullable LinkMode mode,
+            @Nullable Long degradeAfterMs)
+            implements Call<Operator.LinkInfo> {
+        public SetFailoverPolicy(
+                @Nullable String link, @Nullable Mode automatic, @Nullable Long maxLossMs, @Nullable Long leaseMs) {
+            this(link, automatic, maxLossMs, leaseMs, null, null);
+        }
+    }
+
+    public boolean degrades() {
+        return degradeAfterMs != NEVER;
+    }
+
+    /** Whether a release before 0.5.0, which drops the fields that it does not know, would change these settings. */
+    public boolean needsFifthProtocol() {
+        return mode != LinkMode.ASYNC || degradeAfterMs != SHORTEST_DEGRADE_AFTER_MS;
+    }
 
     public FailoverPolicy with(SetFailoverPolicy change) {
+        long afterMs = requireNonNullElse(change.degradeAfterMs(), degradeAfterMs);
+        if (afterMs != NEVER && afterMs < SHORTEST_DEGRADE_AFTER_MS) {
+            throw new Refusal(
+                    "A writer cannot degrade after " + afterMs + " ms; give --degrade-after 1s or more, or 'never'.");
+        }
         FailoverPolicy next = new FailoverPolicy(
                 requireNonNullElse(change.automatic(), automatic),
                 change.maxLossMs() != null ? change.maxLossMs() : maxLossMs,
-                requireNonNullElse(change.leaseMs(), leaseMs));
+                requireNonNullElse(change.leaseMs(), leaseMs),
+                requireNonNullElse(change.mode(), mode),
+                afterMs);
         if (next.leaseMs < SHORTEST_LEASE_MS || next.leaseMs > LONGEST_LEASE_MS) {
             throw new Refusal("A lease cannot last " + next.leaseMs + " ms; give --lease from 2s to 4s.");
         }
-        if (next.maxLossMs == null ? next.automatic != Mode.OFF : next.maxLossMs < 0) {
+        boolean needsBound = next.automatic != Mode.OFF && next.mode == LinkMode.ASYNC;
+        if (next.maxLossMs == null ? needsBound : next.maxLossMs < 0) {
             throw new Refusal("Automatic failover needs a bound on what it may lose; give --max-loss, such as 10s.");
         }
         return next;

@@ -74,6 +74,10 @@ public record LinkSpec(
                 policy);
     }
 
+    public boolean synchronous() {
+        return failover.mode() == LinkMode.SYNC;
+    }
+
     public boolean coversAll() {
         return topics.equals(NameFilter.ALL) && groups.equals(NameFilter.ALL);
     }

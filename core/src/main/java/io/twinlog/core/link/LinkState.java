@@ -1,6 +1,7 @@
 package io.twinlog.core.link;
 
 import io.twinlog.core.report.FlipReport;
+import java.util.Objects;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param whole whether a standby that is joining again has followed this generation, and still holds what it did then
  * @param hold names a standby's pause in granting leases, in which it decides whether to fail over by itself
  * @param claim the settings that a standby has agreed to, until it hears how the writer's change ended
+ * @param awaited the failover of a synchronous link that the hold decides, with its verdict
  */
 public record LinkState(
         long version,
@@ -28,7 +30,13 @@ public record LinkState(
         @Nullable Change change,
         boolean whole,
         @Nullable UUID hold,
-        @Nullable LinkSpec claim) {
+        @Nullable LinkSpec claim,
+        Protection protection,
+        @Nullable Order awaited) {
+    public LinkState {
+        protection = Objects.requireNonNullElse(protection, Protection.NONE);
+    }
+
     public LinkState(
             long version,
             Phase phase,
@@ -38,7 +46,20 @@ public record LinkState(
             Agreement agreement,
             @Nullable Order order,
             @Nullable Change change) {
-        this(version, phase, generation, term, arming, agreement, order, change, false, null, null);
+        this(
+                version,
+                phase,
+                generation,
+                term,
+                arming,
+                agreement,
+                order,
+                change,
+                false,
+                null,
+                null,
+                Protection.NONE,
+                null);
     }
 
     /** A link at rest. */

@@ -353,7 +353,9 @@ class RacingChangesTest {
                             was.change(),
                             was.whole(),
                             was.hold(),
-                            was.claim()));
+                            was.claim(),
+                            was.protection(),
+                            null));
             links.put(side, stored);
             if (was.inOffice()) {
                 news.add(stored);

@@ -152,7 +152,8 @@ class StatusesTest {
                 null,
                 renewedMs,
                 renewedMs,
-                leaseEndedMs);
+                leaseEndedMs,
+                null);
         return Statuses.of("here", protocol, TOPICS, figure(KeptUntil.FIGURE, 60_000), null, Map.of());
     }
 

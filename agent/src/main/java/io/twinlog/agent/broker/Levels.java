@@ -1,0 +1,24 @@
+package io.twinlog.agent.broker;
+
+import io.twinlog.core.call.Done;
+import io.twinlog.core.link.Link;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** On the standby of a synchronous link: what ends its claim to hold all that the writer has acknowledged. */
+public interface Levels {
+    /**
+     * Must have ended before a copy or a shadow drops a record. It has ended already on an asynchronous link, and fails
+     * if it must be asked again, or the cluster is no longer a standby. The standby becomes level again by itself.
+     *
+     * @param why completes "since ...", for the history
+     */
+    CompletableFuture<Done> endLevel(Link link, String why);
+
+    /**
+     * Adds a reason for which the copies that this broker leads may lack what they had receipted. While any broker has one,
+     * the standby does not become level and no failover is lossless. It must be quick, and completes "since ...".
+     */
+    void doubtCopies(Function<Link, Optional<String>> doubt);
+}

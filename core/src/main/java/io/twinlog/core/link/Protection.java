@@ -1,0 +1,36 @@
+package io.twinlog.core.link;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where a cluster stands in the promise of a synchronous link. Within a term the writer only moves from RETURNING to
+ * HOLDING to DEGRADED, so one number tells whether it has let anything pass since the standby was level.
+ *
+ * @param sinceTerm the term in which the writer last began to hold answers
+ */
+public record Protection(Stage stage, int sinceTerm) {
+    /** No answer was ever held in this generation. */
+    public static final Protection NONE = new Protection(Stage.DEGRADED, -1);
+
+    public enum Stage {
+        /** A writer may go beyond its receipts, and a standby may lack what was acknowledged. Also an asynchronous link. */
+        DEGRADED,
+        /** A writer's brokers begin to hold every answer, each as it sees this state. */
+        RETURNING,
+        /** Every broker of a writer holds them, or has no lease. */
+        HOLDING,
+        /** A standby grants no degraded lease, and catches up. */
+        LEVELLING,
+        /** A standby has all that was acknowledged before its writer was HOLDING. */
+        LEVEL
+    }
+
+    public Protection at(Stage next) {
+        return new Protection(next, sinceTerm);
+    }
+
+    /** On a writer: the term since which its brokers hold every answer; null if they need not. */
+    public @Nullable Integer holdingSince() {
+        return stage == Stage.RETURNING || stage == Stage.HOLDING ? sinceTerm : null;
+    }
+}
