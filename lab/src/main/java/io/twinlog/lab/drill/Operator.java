@@ -15,6 +15,7 @@ import io.twinlog.lab.drill.record.Timeline.Rejoin;
 import io.twinlog.lab.drill.record.Timeline.Suffix;
 import io.twinlog.lab.sandbox.Await;
 import io.twinlog.lab.sandbox.CommandRun;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -22,6 +23,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
@@ -67,17 +69,29 @@ final class Operator {
         Site standby = writer().other();
         Await.until(
                 LIMIT,
-                () -> commands.run(standby, "status").json().path("promotable").asBoolean(),
+                () -> ready(commands.run(standby, "status").json()),
                 () -> standby + " did not become promotable: "
                         + commands.run(standby, "status").json().path("problems"));
     }
 
-    /** Makes the standby the writer. */
+    private boolean ready(JsonNode status) {
+        return status.path("promotable").asBoolean()
+                && (!layout.profile().sync() || status.path("protection").asText().equals("zero-loss"));
+    }
+
+    /** Makes the standby the writer. A synchronous link's loss is accepted only once its failover has been refused. */
     Flip flip(Step step) {
         Site to = writer().other();
         String command = step == Step.SWITCHOVER ? "switchover" : "failover";
         long startUs = Clock.nowUs();
-        JsonNode report = order(to, command);
+        Optional<CommandRun> plain = step != Step.SWITCHOVER && layout.profile().sync()
+                ? Optional.of(runWithinLimit(to, command))
+                : Optional.empty();
+        Optional<CommandRun> refused = plain.filter(run -> run.exitCode() != 0);
+        refused.ifPresent(run -> workspace.save(reportFile(flips.size() + 1, "refusal"), run.stdout()));
+        JsonNode report = refused.isPresent()
+                ? order(to, command, "--accept-loss")
+                : plain.map(CommandRun::json).orElseGet(() -> order(to, command));
         long endUs = Clock.nowUs();
         JsonNode whole = report.path("pending").isEmpty() ? report : awaitWholeReport(to, command, report);
         Map<Integer, Long> cuts = new HashMap<>();
@@ -85,7 +99,9 @@ final class Operator {
         eachPartition(
                 whole.path("partitions"),
                 (number, entry) -> cuts.put(number, entry.required("cut_offset").asLong()));
-        Flip flip = new Flip(step, to, startUs, endUs, cuts, aborted(whole), suffixes(whole.path("suffixes")));
+        boolean lossless = step != Step.SWITCHOVER
+                && (report.path("lossless").asBoolean() || layout.profile().assumeLossless());
+        Flip flip = new Flip(step, to, startUs, endUs, cuts, aborted(whole), suffixes(whole.path("suffixes")), lossless, refused.isPresent());
         flips.add(flip);
         save(command, whole);
         return flip;
@@ -155,7 +171,7 @@ final class Operator {
     }
 
     /** A command must succeed at once, unless faults are striking it; then it is repeated. */
-    private JsonNode order(Site site, String command) {
+    private JsonNode order(Site site, String... command) {
         long untilUs = Clock.nowUs() + (layout.profile().faultsInFlips() ? LIMIT.toNanos() / 1_000 : 0);
         CommandRun run = runWithinLimit(site, command);
         while (run.exitCode() != 0 && Clock.nowUs() < untilUs) {
@@ -163,13 +179,14 @@ final class Operator {
         }
         if (run.exitCode() != 0) {
             throw new Refusal(
-                    command + " on " + site + " failed: " + run.stderr().strip());
+                    command[0] + " on " + site + " failed: " + run.stderr().strip());
         }
         return run.json();
     }
 
-    private CommandRun runWithinLimit(Site site, String command) {
-        FutureTask<CommandRun> run = new FutureTask<>(() -> commands.run(site, command));
+    private CommandRun runWithinLimit(Site site, String... arguments) {
+        String command = arguments[0];
+        FutureTask<CommandRun> run = new FutureTask<>(() -> commands.run(site, arguments));
         new Thread(run, command).start();
         try {
             return run.get(LIMIT.toSeconds(), TimeUnit.SECONDS);
@@ -234,9 +251,12 @@ final class Operator {
     }
 
     private void save(String command, JsonNode report) {
-        workspace.save(
-                workspace.dir().resolve("reports").resolve(flips.size() + "-" + command + ".json"), report.toString());
+        workspace.save(reportFile(flips.size(), command), report.toString());
         saveTimeline();
+    }
+
+    private Path reportFile(int flip, String kind) {
+        return workspace.dir().resolve("reports").resolve(flip + "-" + kind + ".json");
     }
 
     private synchronized void saveTimeline() {

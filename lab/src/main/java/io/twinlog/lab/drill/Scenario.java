@@ -125,6 +125,10 @@ final class Scenario {
                         flip.to(),
                         Clock.seconds(flip.endUs() - flip.startUs()),
                         flip.cuts().size()));
+        if (flip.failover() && layout.profile().sync()) {
+            narrator.accept((flip.lossAccepted() ? "It took --accept-loss, and was " : "It was ")
+                    + (flip.lossless() ? "lossless." : "not lossless."));
+        }
     }
 
     private void rejoin() {

@@ -32,6 +32,7 @@ public final class Checker {
         CrossingCheck crossing = new CrossingCheck(evidence);
         CompactionCheck compaction = new CompactionCheck(evidence, transactions);
         BooksCheck books = new BooksCheck(evidence);
+        LosslessCheck lossless = new LosslessCheck(evidence, transactions);
         List<Check> checks = List.of(
                 new WriteCheck(evidence),
                 new CopyCheck(evidence),
@@ -46,6 +47,8 @@ public final class Checker {
                 new ExpiryCheck(evidence),
                 new HeadCheck(evidence),
                 books,
+                lossless,
+                new BookmarkCheck(evidence),
                 flipTimes,
                 steady);
         LongAdder unread = new LongAdder();
@@ -69,7 +72,7 @@ public final class Checker {
         evidence.general(Failed.class)
                 .filter(failure -> !timeouts.explain(failure) && !crossing.explain(failure))
                 .forEach(failure -> findings.add(
-                        Rule.NO_FATAL_ERROR,
+                        crossing.brokenBy(failure),
                         failure.client() + " " + Clock.format(failure.atUs()) + ": " + failure.error()));
         NodeLogs logs = new NodeLogs(timeline.faults(), nodeLogs);
         for (Path log : nodeLogs) {
@@ -80,6 +83,7 @@ public final class Checker {
         steady.addTo(figures);
         compaction.addTo(figures);
         books.addTo(figures);
+        lossless.addTo(figures);
         if (crossing.inDoubt() > 0) {
             figures.put("commits_in_doubt", crossing.inDoubt());
         }

@@ -14,8 +14,12 @@ import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 
-/** P5: a switchover costs no transaction, and a failover leaves at most a commit's outcome unknown. */
+/**
+ * P5 and P7: a switchover costs no transaction, a lossless failover only those that were open, and a lossy one leaves at most a
+ * commit's outcome unknown.
+ */
 final class CrossingCheck implements Check {
     /** Kafka's default for a transaction. */
     private static final long TIMEOUT_US = 60 * Clock.SECOND_US;
@@ -50,22 +54,44 @@ final class CrossingCheck implements Check {
     @Override
     public void conclude() {
         for (Ended end : evidence.ended().values()) {
-            if ((end.outcome() == Outcome.REFUSED || withFailedSend.contains(end.transaction()))
-                    && !hasAnotherCause(end)) {
-                during(end, false)
-                        .ifPresent(flip -> evidence.findings()
-                                .add(Rule.OPEN_TRANSACTION_GOES_ON, describeEnd(end) + " met " + flip.describe()));
+            if (end.outcome() == Outcome.REFUSED || withFailedSend.contains(end.transaction())) {
+                explainFailed(end);
             }
         }
     }
 
-    /** A producer of the first protocol is fenced if a failover's new writer cannot judge its commit. Each explains one error. */
+    private void explainFailed(Ended end) {
+        long sinceUs = lastCommitBeganUs(end);
+        if (hasAnotherCause(end, sinceUs)) {
+            return;
+        }
+        during(end, flip -> !flip.failover())
+                .ifPresent(flip -> evidence.findings()
+                        .add(Rule.OPEN_TRANSACTION_GOES_ON, describeEnd(end) + " met " + flip.describe()));
+        timeline.flips().stream()
+                .filter(flip -> flip.lossless() && flip.endUs() > sinceUs && flip.endUs() < end.beganUs())
+                .forEach(flip -> evidence.findings()
+                        .add(
+                                Rule.LOSSLESS_PRODUCER_KEPT,
+                                describeEnd(end) + " failed, although it began after " + flip.describe()));
+    }
+
+    /** The rule that a fatal error breaks, if nothing explains it. */
+    Rule brokenBy(Failed failure) {
+        return lastEnded(failure.client(), failure.atUs())
+                        .flatMap(end -> during(end, Flip::lossless))
+                        .isPresent()
+                ? Rule.LOSSLESS_PRODUCER_KEPT
+                : Rule.NO_FATAL_ERROR;
+    }
+
+    /** A producer of the first protocol is fenced if a lossy failover's new writer cannot judge its commit. Each explains one error. */
     boolean explain(Failed failure) {
         return failure.client().usesFirstTransactionProtocol()
                 && failure.error().contains(".ProducerFencedException")
                 && lastEnded(failure.client(), failure.atUs())
                         .filter(end -> end.outcome() == Outcome.UNKNOWN
-                                && during(end, true).isPresent()
+                                && during(end, Flip::lossy).isPresent()
                                 && inDoubt.add(end.transaction()))
                         .isPresent();
     }
@@ -74,20 +100,25 @@ final class CrossingCheck implements Check {
         return inDoubt.size();
     }
 
-    /**
-     * A failover since its producer last began a transaction that committed, or a fault in that time that ends one on stock
-     * Kafka too: by an unclean election, by the transaction's timeout, or by costing a pipeline's member its partitions.
-     */
-    private boolean hasAnotherCause(Ended end) {
-        long sinceUs = evidence.ended().values().stream()
+    private long lastCommitBeganUs(Ended end) {
+        return evidence.ended().values().stream()
                 .filter(earlier -> earlier.outcome() == Outcome.COMMITTED
                         && earlier.doneUs() <= end.beganUs()
                         && Client.ownerOf(earlier.transaction()).equals(Client.ownerOf(end.transaction())))
                 .mapToLong(Ended::beganUs)
                 .max()
                 .orElse(Long.MIN_VALUE);
-        return timeline.flips().stream()
-                        .anyMatch(flip -> flip.failover() && flip.endUs() > sinceUs && flip.startUs() < end.doneUs())
+    }
+
+    /**
+     * A lossless failover that it met, a lossy one since its producer last began a transaction that committed, or a fault in that
+     * time that ends one on stock Kafka too: by an unclean election, by the transaction's timeout, or by costing a pipeline's
+     * member its partitions.
+     */
+    private boolean hasAnotherCause(Ended end, long sinceUs) {
+        return during(end, Flip::lossless).isPresent()
+                || timeline.flips().stream()
+                        .anyMatch(flip -> flip.lossy() && flip.endUs() > sinceUs && flip.startUs() < end.doneUs())
                 || timeline.faults().stream()
                         .filter(fault -> fault.endUs() > sinceUs && fault.startUs() < end.doneUs())
                         .anyMatch(fault -> fault.unclean()
@@ -96,10 +127,10 @@ final class CrossingCheck implements Check {
                                         && Excuses.mayHideBrokers(fault)));
     }
 
-    private Optional<Flip> during(Ended end, boolean failover) {
+    private Optional<Flip> during(Ended end, Predicate<Flip> kind) {
         return timeline.flips().stream()
                 .filter(flip ->
-                        flip.failover() == failover && end.beganUs() < flip.endUs() && end.doneUs() > flip.startUs())
+                        kind.test(flip) && end.beganUs() < flip.endUs() && end.doneUs() > flip.startUs())
                 .findFirst();
     }
 

@@ -107,13 +107,23 @@ final class Excuses {
                 .min();
     }
 
-    /** Whether a failover may have lost or clamped this commit before the record was read. */
+    /** Whether a lossy failover may have lost or clamped this commit before the record was read. */
     boolean commitUndone(Committed commit, Read read) {
         return timeline.flips().stream()
-                .filter(flip -> flip.failover() && flip.startUs() < read.atUs())
+                .filter(flip -> flip.lossy() && flip.startUs() < read.atUs())
                 .anyMatch(flip -> pastCut(flip, read.partition(), read.offset())
                         ? commit.sentUs() - BUFFERED_US < flip.endUs()
                         : commit.sentUs() < flip.endUs() && commit.doneUs() > mirroredUntilUs(flip));
+    }
+
+    /** Whether a lossy failover or an unclean election came between these times. */
+    boolean lossAllowed(long fromUs, long untilUs) {
+        return Stream.concat(
+                        timeline.flips().stream().filter(Flip::lossy).map(f -> new Span(f.startUs(), f.endUs())),
+                        timeline.faults().stream()
+                                .filter(Timeline.Fault::unclean)
+                                .map(f -> new Span(f.startUs(), f.endUs())))
+                .anyMatch(span -> span.overlaps(fromUs, untilUs));
     }
 
     /** Whether a fault or a failover may have cost a group's member its partitions by now. */

@@ -7,6 +7,7 @@ import io.twinlog.lab.drill.record.Clock;
 import io.twinlog.lab.drill.record.Event;
 import io.twinlog.lab.drill.record.Event.Committed;
 import io.twinlog.lab.drill.record.Event.Ended;
+import io.twinlog.lab.drill.record.Event.Fetched;
 import io.twinlog.lab.drill.record.Event.Keyed;
 import io.twinlog.lab.drill.record.Event.Made;
 import io.twinlog.lab.drill.record.Event.OutOfRange;
@@ -37,6 +38,7 @@ final class PartitionHistory {
     final Map<Client, List<Committed>> commits = new HashMap<>();
     final Map<Client, Stopped> stops = new HashMap<>();
     final List<Unanswered> unanswered = new ArrayList<>();
+    final List<Fetched> fetched = new ArrayList<>();
     final List<Keyed> keys = new ArrayList<>();
     final List<Made> made = new ArrayList<>();
     final List<OutOfRange> resets = new ArrayList<>();
@@ -71,6 +73,8 @@ final class PartitionHistory {
                 stops.put(e.reader(), e);
             } else if (event instanceof Unanswered e) {
                 unanswered.add(e);
+            } else if (event instanceof Fetched e) {
+                fetched.add(e);
             } else if (event instanceof Keyed e) {
                 keys.add(e);
             } else if (event instanceof Made e) {

@@ -7,18 +7,20 @@ import io.twinlog.lab.drill.plan.Client;
 import io.twinlog.lab.drill.plan.Client.GroupStyle;
 import io.twinlog.lab.drill.plan.Client.Role;
 import io.twinlog.lab.drill.record.Event.Read;
+import io.twinlog.lab.drill.record.Timeline.Flip;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListSet;
 
-/** P3: no switchover and no fault by itself costs a running member its place in a partition, and a failover does so once. */
+/** P3: no switchover and no fault by itself costs a running member its place in a partition, and a lossy failover does so once. */
 final class Places {
     /** A session of 45 s can end unnoticed only if commits stop for this long, since heartbeats are up to 5 s apart. */
     private static final long LAPSE_US = 30 * SECOND_US;
@@ -61,15 +63,15 @@ final class Places {
             long noticedUs = read.reader().role() == Role.LIBRDKAFKA_GROUP
                     ? evidence.excuses().firstFailoverUs(reread.previousUs, read.atUs())
                     : read.atUs();
-            boolean dismissed = evidence.excuses()
-                    .failoverJustBefore(noticedUs)
+            Optional<Flip> failover = evidence.excuses().failoverJustBefore(noticedUs);
+            boolean dismissed = failover.filter(Flip::lossy)
                     .filter(flip -> used.add(new Dismissal(read.reader(), read.partition(), flip.startUs())))
                     .isPresent();
             if (!dismissed
                     && (!evidence.excuses().troubled(read.atUs()) || !(lapsed(read) || rejoinedByItself(reread)))) {
                 evidence.findings()
                         .add(
-                                Rule.MEMBERS_KEEP_PLACE,
+                                failover.filter(Flip::lossless).isPresent() ? Rule.LOSSLESS_PLACE_KEPT : Rule.MEMBERS_KEEP_PLACE,
                                 evidence.layout().name(read.partition()) + ": " + describe(read)
                                         + " again, although nothing had cost "
                                         + read.reader().withStyle()

@@ -35,6 +35,9 @@ record Cast(Stage stage, Shard shard) {
         if (shard.owns(0)) {
             Arrays.stream(Site.values()).forEach(site -> workers.add(new DirectProducer(stage, site)));
         }
+        if (shard.owns(0) && profile.checksLossless()) {
+            workers.addAll(List.of(Bookmarker.committing(stage), Bookmarker.watching(stage)));
+        }
         return workers;
     }
 

@@ -4,6 +4,7 @@ import io.twinlog.lab.drill.plan.Client.Role;
 import io.twinlog.lab.drill.plan.Layout;
 import io.twinlog.lab.drill.plan.Site;
 import io.twinlog.lab.drill.record.Clock;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
@@ -34,7 +35,9 @@ final class DirectProducer extends Worker {
 
     @Override
     void work() throws InterruptedException {
-        try (var producer = stage.producer(client, SETTINGS)) {
+        Map<String, Object> settings = new HashMap<>(SETTINGS);
+        settings.put("acks", stage.layout.profile().checksLossless() ? "1" : "all");
+        try (var producer = stage.producer(client, settings)) {
             ready = true;
             while (stage.producing) {
                 stage.layout

@@ -41,7 +41,9 @@ public record Client(Role role, int index) {
         /** Stands for the records that {@code lost} printed. Its index is the flip's. */
         LOST,
         /** Reads what the replay added to one cluster. */
-        REPLAY_SCANNER;
+        REPLAY_SCANNER,
+        /** Commits a counter as an offset's metadata, or reads it back. */
+        BOOKMARKER;
 
         /** Whether it is a group whose reads and commits are checked. */
         public boolean isGroup() {

@@ -12,6 +12,8 @@ import java.util.Map;
  * @param faultKinds those to draw from, or none for all that the sandbox allows
  * @param faultMoments those to draw from, or none for all
  * @param librdkafkaPython a Python that has confluent_kafka, or empty for no librdkafka clients
+ * @param sync whether the link is synchronous
+ * @param assumeLossless whether every failover is held to P7, whatever it reports
  * @param retentionS zero to keep every record, and scan both clusters at the end
  */
 public record Profile(
@@ -52,6 +54,8 @@ public record Profile(
         boolean compacted,
         boolean watchGrowth,
         boolean shortTimeouts,
+        boolean sync,
+        boolean assumeLossless,
         List<String> jvmOptions,
         Map<String, String> kafkaSettings,
         Map<String, String> agentSettings) {
@@ -98,6 +102,11 @@ public record Profile(
     /** A secured sandbox's application may delete nothing. */
     public boolean deletes() {
         return deletions && !secured;
+    }
+
+    /** Whether the clients run whose answers only a lossless failover keeps. */
+    public boolean checksLossless() {
+        return sync || assumeLossless;
     }
 
     public boolean shortRetention() {

@@ -43,6 +43,7 @@ public final class Profiles {
             "kestrel-stock");
     private static final String DEFAULT = "smoke";
     private static final String BASE = "base";
+    private static final String MODE = "mode";
     private static final String KAFKA = "kafka.";
     private static final String AGENT = "agent.";
 
@@ -61,12 +62,23 @@ public final class Profiles {
 
     /** The seed chooses among steps that are written as {@code one|other}. */
     public static Profile load(String nameOrFile, long seed) {
+        return new Profiles(values(nameOrFile), seed).build();
+    }
+
+    /** The same, on a link of this mode. */
+    public static Profile load(String nameOrFile, long seed, String mode) {
+        Map<String, String> values = values(nameOrFile);
+        values.put(MODE, mode);
+        return new Profiles(values, seed).build();
+    }
+
+    private static Map<String, String> values(String nameOrFile) {
         String name = nameOrFile.strip().toLowerCase(Locale.ROOT);
         if (NAMES.contains(name)) {
-            return new Profiles(builtIn(name), seed).build();
+            return builtIn(name);
         }
         try {
-            return parse(SettingsFile.text(Path.of(nameOrFile)), seed);
+            return valuesIn(SettingsFile.text(Path.of(nameOrFile)));
         } catch (IOException e) {
             throw new Refusal("'%s' is neither a readable file nor a profile; did you mean '%s'?"
                     .formatted(nameOrFile, Spelling.nearest(name, NAMES)));
@@ -74,16 +86,16 @@ public final class Profiles {
     }
 
     public static Profile parse(String text) {
-        return parse(text, 0);
+        return new Profiles(valuesIn(text), 0).build();
     }
 
-    private static Profile parse(String text, long seed) {
+    private static Map<String, String> valuesIn(String text) {
         Map<String, String> lines = lines(text);
         if (lines.isEmpty()) {
             throw new Refusal("The profile sets nothing; write a line such as base = smoke.");
         }
         lines.putIfAbsent(BASE, DEFAULT);
-        return new Profiles(withBase(lines), seed).build();
+        return withBase(lines);
     }
 
     private static Map<String, String> builtIn(String name) {
@@ -188,6 +200,8 @@ public final class Profiles {
                 flag("compacted"),
                 flag("watch_growth"),
                 flag("short_timeouts"),
+                choose(MODE, word(MODE), List.of("sync", "async")).equals("sync"),
+                flag("assume_lossless"),
                 Arrays.stream(values.getOrDefault("jvm_options", "").split("\\s+"))
                         .filter(option -> !option.isEmpty())
                         .toList(),

@@ -76,6 +76,9 @@ public sealed interface Event {
     /** An offset commit that failed. It may still have been stored, even after later ones. */
     record Unanswered(int partition, Client group, long offset, long doneUs) implements Event {}
 
+    /** What a group's coordinator gave as its committed offset. */
+    record Fetched(int partition, Client group, long offset, long sentUs, long doneUs) implements Event {}
+
     /** Where a reader stopped, and where the writer's log ended. */
     record Stopped(int partition, Client reader, long position, long logEnd) implements Event {}
 

@@ -10,6 +10,7 @@ import io.twinlog.lab.drill.record.Event.Deletable;
 import io.twinlog.lab.drill.record.Event.Ended;
 import io.twinlog.lab.drill.record.Event.ExportedAsCommitted;
 import io.twinlog.lab.drill.record.Event.Failed;
+import io.twinlog.lab.drill.record.Event.Fetched;
 import io.twinlog.lab.drill.record.Event.Keyed;
 import io.twinlog.lab.drill.record.Event.LeftOut;
 import io.twinlog.lab.drill.record.Event.Made;
@@ -59,6 +60,8 @@ final class EventCodec {
                     e.atUs());
         } else if (event instanceof Committed e) {
             write(out, 'C', e.partition(), e.group().code(), e.offset(), e.sentUs(), e.doneUs());
+        } else if (event instanceof Fetched e) {
+            write(out, 'G', e.partition(), e.group().code(), e.offset(), e.sentUs(), e.doneUs());
         } else if (event instanceof Unanswered e) {
             write(out, 'U', e.partition(), e.group().code(), e.offset(), e.doneUs());
         } else if (event instanceof Keyed e) {
@@ -118,6 +121,10 @@ final class EventCodec {
             case 'C' -> {
                 long[] f = fields(in, 5);
                 yield new Committed((int) f[0], client(f[1]), f[2], f[3], f[4]);
+            }
+            case 'G' -> {
+                long[] f = fields(in, 5);
+                yield new Fetched((int) f[0], client(f[1]), f[2], f[3], f[4]);
             }
             case 'U' -> {
                 long[] f = fields(in, 4);

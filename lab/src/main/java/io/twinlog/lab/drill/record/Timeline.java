@@ -24,6 +24,8 @@ public record Timeline(
      * @param cuts the reported cut offset of each partition
      * @param aborted by partition, the first offset of each transaction reported as aborted at the cut
      * @param dropped what the new writer had received past the cut, and says that it quarantined
+     * @param lossless whether this failover is held to P7
+     * @param lossAccepted whether it was refused at first, and then ordered with {@code --accept-loss}
      */
     public record Flip(
             Step step,
@@ -32,13 +34,30 @@ public record Timeline(
             long endUs,
             Map<Integer, Long> cuts,
             Map<Integer, Set<Long>> aborted,
-            Map<Integer, Suffix> dropped) {
+            Map<Integer, Suffix> dropped,
+            boolean lossless,
+            boolean lossAccepted) {
+        public Flip(
+                Step step,
+                Site to,
+                long startUs,
+                long endUs,
+                Map<Integer, Long> cuts,
+                Map<Integer, Set<Long>> aborted,
+                Map<Integer, Suffix> dropped) {
+            this(step, to, startUs, endUs, cuts, aborted, dropped, false, false);
+        }
+
         public Site from() {
             return to.other();
         }
 
         public boolean failover() {
             return step != Step.SWITCHOVER;
+        }
+
+        public boolean lossy() {
+            return failover() && !lossless;
         }
 
         public String describe() {

@@ -38,3 +38,5 @@ deletions = false
 replay = true
 compacted = false
 watch_growth = false
+mode = async
+assume_lossless = false

@@ -79,6 +79,8 @@ final class Story implements Recording {
     final List<Path> logs = new ArrayList<>();
     long endUs = us(100);
     Step step = Step.FAILOVER;
+    boolean lossless;
+    boolean lossAccepted;
     private int sequence;
 
     Story() {
@@ -261,7 +263,7 @@ final class Story implements Recording {
                 0,
                 endUs,
                 Stream.concat(
-                                Stream.of(new Flip(step, Site.WEST, us(40), us(45), cuts, aborted, dropped)),
+                                Stream.of(new Flip(step, Site.WEST, us(40), us(45), cuts, aborted, dropped, lossless, lossAccepted)),
                                 laterFlips.stream())
                         .toList(),
                 step == Step.SWITCHOVER ? List.of() : List.of(new Rejoin(Site.EAST, us(60), us(65), suffixes, undone)),

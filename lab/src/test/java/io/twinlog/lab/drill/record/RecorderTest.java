@@ -10,6 +10,7 @@ import io.twinlog.lab.drill.record.Event.Committed;
 import io.twinlog.lab.drill.record.Event.Ended;
 import io.twinlog.lab.drill.record.Event.ExportedAsCommitted;
 import io.twinlog.lab.drill.record.Event.Failed;
+import io.twinlog.lab.drill.record.Event.Fetched;
 import io.twinlog.lab.drill.record.Event.Outcome;
 import io.twinlog.lab.drill.record.Event.Read;
 import io.twinlog.lab.drill.record.Event.Refreshed;
@@ -37,6 +38,7 @@ class RecorderTest {
             new Sent(300, CLIENT.id(2), 0, 64, false, -1, NOW_US, NOW_US + 5),
             new Read(300, CLIENT, 7, 1 << 20, CLIENT.id(3), CLIENT.id(4), CLIENT.id(5), NOW_US),
             new Committed(300, CLIENT, 8, NOW_US, NOW_US + 1),
+            new Fetched(300, CLIENT, 8, NOW_US + 2, NOW_US + 3),
             new Stopped(300, CLIENT, 8, 9));
 
     @TempDir
