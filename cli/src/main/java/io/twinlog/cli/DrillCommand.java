@@ -77,8 +77,16 @@ final class DrillCommand extends Narrated {
                 description = "Chooses the traffic and the faults (${DEFAULT-VALUE}).")
         long seed;
 
+        @Option(
+                names = "--mode",
+                hidden = true,
+                paramLabel = "sync|async",
+                description = "The link's mode. Default: the profile's.")
+        @Nullable
+        String mode;
+
         Profile profile() {
-            return Profiles.load(name, seed);
+            return mode == null ? Profiles.load(name, seed) : Profiles.load(name, seed, mode);
         }
     }
 }

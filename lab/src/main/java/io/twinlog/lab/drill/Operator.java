@@ -76,7 +76,8 @@ final class Operator {
 
     private boolean ready(JsonNode status) {
         return status.path("promotable").asBoolean()
-                && (!layout.profile().sync() || status.path("protection").asText().equals("zero-loss"));
+                && (!layout.profile().sync()
+                        || status.path("protection").asText().equals("zero-loss"));
     }
 
     /** Makes the standby the writer. A synchronous link's loss is accepted only once its failover has been refused. */
@@ -101,7 +102,16 @@ final class Operator {
                 (number, entry) -> cuts.put(number, entry.required("cut_offset").asLong()));
         boolean lossless = step != Step.SWITCHOVER
                 && (report.path("lossless").asBoolean() || layout.profile().assumeLossless());
-        Flip flip = new Flip(step, to, startUs, endUs, cuts, aborted(whole), suffixes(whole.path("suffixes")), lossless, refused.isPresent());
+        Flip flip = new Flip(
+                step,
+                to,
+                startUs,
+                endUs,
+                cuts,
+                aborted(whole),
+                suffixes(whole.path("suffixes")),
+                lossless,
+                refused.isPresent());
         flips.add(flip);
         save(command, whole);
         return flip;

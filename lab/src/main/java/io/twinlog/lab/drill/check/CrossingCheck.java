@@ -129,8 +129,7 @@ final class CrossingCheck implements Check {
 
     private Optional<Flip> during(Ended end, Predicate<Flip> kind) {
         return timeline.flips().stream()
-                .filter(flip ->
-                        kind.test(flip) && end.beganUs() < flip.endUs() && end.doneUs() > flip.startUs())
+                .filter(flip -> kind.test(flip) && end.beganUs() < flip.endUs() && end.doneUs() > flip.startUs())
                 .findFirst();
     }
 

@@ -130,7 +130,9 @@ record LosslessCheck(Evidence evidence, TransactionCheck transactions) implement
     /** The first of the failovers that could have taken something, unless a lossy one is among them. */
     private static Optional<Flip> culprit(Stream<Flip> suspects) {
         List<Flip> all = suspects.toList();
-        return all.stream().anyMatch(Flip::lossy) ? Optional.empty() : all.stream().findFirst();
+        return all.stream().anyMatch(Flip::lossy)
+                ? Optional.empty()
+                : all.stream().findFirst();
     }
 
     private void report(Rule rule, String what) {

@@ -71,7 +71,9 @@ final class Places {
                     && (!evidence.excuses().troubled(read.atUs()) || !(lapsed(read) || rejoinedByItself(reread)))) {
                 evidence.findings()
                         .add(
-                                failover.filter(Flip::lossless).isPresent() ? Rule.LOSSLESS_PLACE_KEPT : Rule.MEMBERS_KEEP_PLACE,
+                                failover.filter(Flip::lossless).isPresent()
+                                        ? Rule.LOSSLESS_PLACE_KEPT
+                                        : Rule.MEMBERS_KEEP_PLACE,
                                 evidence.layout().name(read.partition()) + ": " + describe(read)
                                         + " again, although nothing had cost "
                                         + read.reader().withStyle()

@@ -263,7 +263,16 @@ final class Story implements Recording {
                 0,
                 endUs,
                 Stream.concat(
-                                Stream.of(new Flip(step, Site.WEST, us(40), us(45), cuts, aborted, dropped, lossless, lossAccepted)),
+                                Stream.of(new Flip(
+                                        step,
+                                        Site.WEST,
+                                        us(40),
+                                        us(45),
+                                        cuts,
+                                        aborted,
+                                        dropped,
+                                        lossless,
+                                        lossAccepted)),
                                 laterFlips.stream())
                         .toList(),
                 step == Step.SWITCHOVER ? List.of() : List.of(new Rejoin(Site.EAST, us(60), us(65), suffixes, undone)),
