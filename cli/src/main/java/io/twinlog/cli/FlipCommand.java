@@ -1,5 +1,6 @@
 package io.twinlog.cli;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.call.Call;
 import io.twinlog.core.call.Operator;
@@ -9,9 +10,12 @@ import io.twinlog.core.call.Operator.StartFlip;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.report.FlipReport;
 import io.twinlog.core.report.FlipReport.Kind;
+import io.twinlog.core.report.Problem;
+import io.twinlog.core.store.Json;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -62,14 +66,30 @@ abstract class FlipCommand extends ClusterCommand {
                     cluster,
                     order(null).kind(),
                     link -> flip(cluster, order(link).after(startMs, connectMs), link + ": "));
-            output.result(region.json(cluster), () -> region.text(cluster));
+            print(cluster, Json.TEXT.valueToTree(region.json(cluster)), () -> region.text(cluster));
             failIf(region.failed());
         } else {
             FlipReport report = flip(cluster, order(options.link()).after(startMs, connectMs), "");
-            output.result(
+            print(
+                    cluster,
                     FlipText.json(report).put("cluster_name", cluster.name()),
                     () -> FlipText.of(report, cluster.subject()));
         }
+    }
+
+    /** A switchover's dry run also names the changes that this standby refuses only until it is the writer. */
+    private void print(Remote cluster, ObjectNode json, Supplier<String> text) {
+        if (!dryRun || order(null).kind() != Kind.SWITCHOVER) {
+            output.result(json, text);
+            return;
+        }
+        List<Problem> problems = LinkStatuses.ask(cluster, options.link()).all().stream()
+                .flatMap(status -> status.problems().stream())
+                .filter(problem -> problem.code().equals(Problem.REFUSED_CHANGES))
+                .toList();
+        json.set("problems", Json.TEXT.valueToTree(problems));
+        output.result(
+                json, () -> text.get() + StatusText.section(StatusText.problems(problems, Integer.MAX_VALUE, "")));
     }
 
     /** So that a command to the wrong cluster shows before it is confirmed. */

@@ -96,6 +96,11 @@ final class LinkCommands {
         @Option(names = "--dry-run", description = "Run every check, and create nothing.")
         boolean dryRun;
 
+        @Option(
+                names = "--drop-in-use",
+                description = "Let a listener follow the link although its clients use other topics or groups.")
+        boolean dropInUse;
+
         @Override
         protected void run(Remote cluster) {
             policy.check(FailoverPolicy.DEFAULT);
@@ -113,7 +118,8 @@ final class LinkCommands {
                     filters.followingListeners(List.of()),
                     dryRun,
                     throttle,
-                    filters.discardDifferences));
+                    filters.discardDifferences,
+                    dropInUse));
             LinkInfo info = policy.apply(cluster, created, dryRun);
             if (!dryRun && (name != null || standbyName != null)) {
                 cluster.name(naming);

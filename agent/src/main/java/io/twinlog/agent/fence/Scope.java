@@ -23,10 +23,12 @@ import org.apache.kafka.server.authorizer.AuthorizableRequestContext;
 final class Scope {
     private final Broker broker;
     private final Listeners listeners;
+    private final ListenerUse use = new ListenerUse(System::nanoTime);
 
     Scope(Broker broker, Listeners listeners) {
         this.broker = broker;
         this.listeners = listeners;
+        broker.provide(ListenerUse.class, use);
         broker.requests().after(ApiKeys.METADATA, Scope::markInternal);
         broker.requests().after(ApiKeys.LIST_GROUPS, this::listOwnGroups);
         broker.calls().following(listener -> listeners.followed(listener) != null);
@@ -42,6 +44,7 @@ final class Scope {
             // Kafka checks no name for a client that may act as a broker.
             return operation != AclOperation.CLUSTER_ACTION && isIn(broker.view(), link.spec(), type, name);
         }
+        use.saw(client.listenerName(), operation, type, name);
         return type != ResourceType.TOPIC
                 || !Internal.isTwinlogs(name)
                 || (operation != AclOperation.READ

@@ -3,7 +3,9 @@ package io.twinlog.agent.links;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Component;
 import io.twinlog.agent.call.Access;
+import io.twinlog.agent.fence.ListenerUse;
 import io.twinlog.agent.groups.LiveGroups;
+import io.twinlog.core.Futures;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.Spelling;
 import io.twinlog.core.call.Address;
@@ -19,12 +21,15 @@ import io.twinlog.core.sync.Names;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.resource.ResourceType;
 import org.apache.kafka.image.TopicImage;
 import org.apache.kafka.metadata.BrokerRegistration;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
@@ -45,6 +50,7 @@ public final class LinkGuards implements Component {
     public LinkGuards(Broker broker) {
         this.broker = broker;
         broker.calls().serve(LinkChecks.FindUse.class, Access.NODE, (call, caller) -> findUse(call.now(), call.next()));
+        broker.calls().serve(LinkChecks.FindLockedOut.class, Access.NODE, (call, caller) -> lockedOutHere(call.spec()));
         broker.calls().serve(MatchGroups.class, Access.NODE, (call, caller) -> match(call));
         broker.calls().serve(LinkChecks.CheckHeirs.class, Access.NODE, (call, caller) -> {
             checkHeirs(call.spec(), group -> true);
@@ -95,6 +101,45 @@ public final class LinkGuards implements Component {
                         + "; exclude them from one of the two links.");
             }
         }
+    }
+
+    /** Blocks. A following listener serves only its link, so these clients of this cluster would be refused. */
+    public List<String> lockedOut(LinkSpec spec) {
+        if (spec.followingListeners().isEmpty()) {
+            return List.of();
+        }
+        var call = new LinkChecks.FindLockedOut(spec);
+        return Futures.await(Futures.all(broker.liveBrokers().stream()
+                        .map(id -> broker.network()
+                                .call(new Address.Broker(id), call, TIMEOUT)
+                                .exceptionallyCompose(failure -> Futures.cause(failure) instanceof Unsupported
+                                        ? CompletableFuture.completedFuture(new LinkChecks.Use(List.of()))
+                                        : CompletableFuture.failedFuture(failure)))
+                        .toList()))
+                .stream()
+                .flatMap(use -> use.reasons().stream())
+                .distinct()
+                .sorted()
+                .toList();
+    }
+
+    private LinkChecks.Use lockedOutHere(LinkSpec spec) {
+        Set<String> gained = new TreeSet<>(ClosedListeners.following(spec));
+        broker.links().forEach(link -> gained.removeAll(ClosedListeners.following(link.spec())));
+        String cluster = broker.service(Naming.class).ownName();
+        return new LinkChecks.Use(broker.service(ListenerUse.class).recent().stream()
+                .filter(use -> gained.contains(use.listener()))
+                .filter(use -> !(use.type() == ResourceType.TOPIC
+                        ? spec.coversTopic(use.name())
+                        : spec.coversGroup(use.name())))
+                .map(use -> "%s %s was used on listener %s of cluster %s in the last %d minutes"
+                        .formatted(
+                                use.type().name().toLowerCase(Locale.ROOT),
+                                use.name(),
+                                use.listener(),
+                                cluster,
+                                ListenerUse.RECENT.toMinutes()))
+                .toList());
     }
 
     private void checkHeirs(LinkSpec link, Predicate<String> released) {

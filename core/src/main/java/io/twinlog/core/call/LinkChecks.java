@@ -11,6 +11,9 @@ public interface LinkChecks {
     /** In the details of a standby's inspection: its records that the writer lacks, and that linking would truncate. */
     String DISCARDED = "discarded";
 
+    /** In the details of either inspection: what clients use on a listener that would no longer serve it. */
+    String LOCKED_OUT = "locked_out";
+
     static Refusal wouldDiscard(String records) {
         return new Refusal(
                 "Nothing was changed, since the standby has records that the writer lacks: " + records
@@ -37,6 +40,9 @@ public interface LinkChecks {
 
     /** To each of the writer's brokers: which of the topics and groups that the new settings drop are in use there. */
     record FindUse(LinkSpec now, LinkSpec next) implements Call<Use> {}
+
+    /** To each broker of either cluster: what is in use on the new following listeners, and outside the link. */
+    record FindLockedOut(LinkSpec spec) implements Call<Use> {}
 
     record Use(List<String> reasons) {}
 

@@ -33,7 +33,8 @@ public interface Operator {
             List<String> followingListeners,
             boolean dryRun,
             long throttleBytesPerSecond,
-            boolean discardDifferences)
+            boolean discardDifferences,
+            boolean dropInUse)
             implements Call<LinkInfo> {}
 
     record LinkInfo(Link link, List<LocalCluster.Topic> topics) {}

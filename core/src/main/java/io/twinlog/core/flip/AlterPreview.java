@@ -80,6 +80,7 @@ final class AlterPreview {
                     !dropped.isEmpty() || !next.groups().equals(link.spec().groups());
             return (drops ? findUse(link, next) : completedFuture(List.<String>of())).thenApply(used -> {
                 List<String> inUse = new ArrayList<>(used);
+                fit.ifPresent(both -> inUse.addAll(both.lockedOut()));
                 if (!dropped.isEmpty()) {
                     inUse.addAll(0, hazards(link, next, dropped.size() == now.size() && added.isEmpty()));
                 }

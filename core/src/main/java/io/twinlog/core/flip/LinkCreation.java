@@ -13,8 +13,11 @@ import io.twinlog.core.link.Change;
 import io.twinlog.core.link.EpochBands;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkSpec;
+import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /** Serves link create. Everything that can be refused is checked before anything is stored. */
 final class LinkCreation {
@@ -31,7 +34,14 @@ final class LinkCreation {
     }
 
     /** Both sides' settings, and what each cluster said of itself. */
-    record Fit(LinkSpec writerSpec, LinkSpec standbySpec, Steps.Inspection writer, Steps.Inspection standby) {}
+    record Fit(LinkSpec writerSpec, LinkSpec standbySpec, Steps.Inspection writer, Steps.Inspection standby) {
+        List<String> lockedOut() {
+            return Stream.of(writer, standby)
+                    .map(side -> side.details().get(LinkChecks.LOCKED_OUT))
+                    .filter(Objects::nonNull)
+                    .toList();
+        }
+    }
 
     CompletableFuture<Operator.LinkInfo> create(Operator.CreateLink call, String orderedBy) {
         if (!running.isDone()) {
@@ -75,6 +85,11 @@ final class LinkCreation {
                     String discarded = fit.standby().details().get(LinkChecks.DISCARDED);
                     if (discarded != null && !call.discardDifferences()) {
                         throw LinkChecks.wouldDiscard(discarded);
+                    }
+                    if (!fit.lockedOut().isEmpty() && !call.dropInUse()) {
+                        throw new Refusal("Nothing was changed, since a following listener serves only its link, and "
+                                + String.join("; ", fit.lockedOut())
+                                + ". Link these too, or move their clients to another listener and add --drop-in-use.");
                     }
                     Change offer = new Change(Change.Kind.CREATE, fit.standbySpec(), call.standbyWitness(), orderedBy);
                     Link link = Transitions.createWriter(fit.writerSpec(), generation, offer);

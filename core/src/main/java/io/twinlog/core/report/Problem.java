@@ -12,6 +12,7 @@ public record Problem(String code, boolean blocking, String text, String remedy)
     public static final String NO_WRITER = "no-writer";
     public static final String TOO_FEW_REPLICAS = "too-few-replicas";
     public static final String LINE_CUT = "line-cut";
+    public static final String REFUSED_CHANGES = "refused-changes";
 
     /** Who takes writes comes first, and then what blocks a failover. */
     public static final Comparator<Problem> WORST_FIRST = Comparator.comparing((Problem problem) ->

@@ -126,7 +126,8 @@ final class SimOperator {
             List<String> peer = List.of("peer");
             send(
                     cluster,
-                    new Operator.CreateLink(LINK, peer, peer, url, url, all, all, all, List.of(), false, 0, false));
+                    new Operator.CreateLink(
+                            LINK, peer, peer, url, url, all, all, all, List.of(), false, 0, false, false));
         }
     }
 
