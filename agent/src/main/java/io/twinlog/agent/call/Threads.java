@@ -7,8 +7,9 @@ import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -22,8 +23,15 @@ public final class Threads implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Threads.class);
     private static final int MAX_WORKERS = 1024;
 
-    private final ExecutorService workers =
-            new ThreadPoolExecutor(0, MAX_WORKERS, 60, TimeUnit.SECONDS, new SynchronousQueue<>(), factory("worker"));
+    /** Longer than most pauses, so that a thread is not made anew for each run. */
+    private static final Duration IDLE = Duration.ofSeconds(15);
+
+    private final ExecutorService workers = pool("worker", MAX_WORKERS);
+
+    /** Apart from the workers, whose limit must not stop a check. It has at most a thread for each check. */
+    private final ExecutorService checks = pool("check", Integer.MAX_VALUE);
+
+    private final ScheduledExecutorService timer = scheduler("timer");
     private final List<ExecutorService> loops = new CopyOnWriteArrayList<>();
     private volatile boolean closed;
 
@@ -37,15 +45,27 @@ public final class Threads implements AutoCloseable {
         };
     }
 
+    private static ExecutorService pool(String name, int most) {
+        return new ThreadPoolExecutor(
+                0, most, IDLE.toNanos(), TimeUnit.NANOSECONDS, new SynchronousQueue<>(), factory(name));
+    }
+
+    private static ScheduledExecutorService scheduler(String name) {
+        ScheduledThreadPoolExecutor thread =
+                new ScheduledThreadPoolExecutor(1, factory(name), new ThreadPoolExecutor.DiscardPolicy());
+        thread.setKeepAliveTime(IDLE.toNanos(), TimeUnit.NANOSECONDS);
+        thread.allowCoreThreadTimeOut(true);
+        return thread;
+    }
+
     /** For short work that may block. Each task gets a thread at once, or is rejected. */
     public Executor workers() {
         return workers;
     }
 
-    /** A new loop with a thread of its own. A task that throws is logged, and the loop goes on. */
+    /** A new loop with a thread of its own while it has work. A task that throws is logged, and the loop goes on. */
     public Loop loop(String name) {
-        ScheduledExecutorService thread = new java.util.concurrent.ScheduledThreadPoolExecutor(
-                1, factory(name), new ThreadPoolExecutor.DiscardPolicy());
+        ScheduledExecutorService thread = scheduler(name);
         loops.add(thread);
         return new Loop() {
             @Override
@@ -70,11 +90,31 @@ public final class Threads implements AutoCloseable {
         };
     }
 
-    /** Runs a task that may block again and again on a thread of its own, with a pause between runs. */
+    /**
+     * Runs a task again and again, with a pause between runs. It holds a thread only while it runs, and may block without
+     * delaying any other.
+     */
     public void repeat(String name, Duration pause, Runnable task) {
-        ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor(factory(name));
-        loops.add(thread);
-        thread.scheduleWithFixedDelay(() -> guarded(name, task), 0, pause.toNanos(), TimeUnit.NANOSECONDS);
+        repeatAfter(Duration.ZERO, name, pause, task);
+    }
+
+    private void repeatAfter(Duration delay, String name, Duration pause, Runnable task) {
+        Runnable run = () -> {
+            guarded(name, task);
+            repeatAfter(pause, name, pause, task);
+        };
+        timer.schedule(() -> dispatch(name, pause, run), delay.toNanos(), TimeUnit.NANOSECONDS);
+    }
+
+    private void dispatch(String name, Duration pause, Runnable run) {
+        try {
+            checks.execute(run);
+        } catch (RejectedExecutionException | OutOfMemoryError noThread) {
+            if (!closed) {
+                LOG.error("No thread could be had for {}", name, noThread);
+                timer.schedule(() -> dispatch(name, pause, run), pause.toNanos(), TimeUnit.NANOSECONDS);
+            }
+        }
     }
 
     private void guarded(String name, Runnable task) {
@@ -91,10 +131,12 @@ public final class Threads implements AutoCloseable {
         }
     }
 
-    /** Never interrupts: an interrupt closes the log file that its thread is reading. */
+    /** Never interrupts a task: an interrupt closes the log file that its thread is reading. */
     @Override
     public void close() {
         closed = true;
+        timer.shutdownNow();
+        checks.shutdown();
         workers.shutdown();
         loops.forEach(ExecutorService::shutdown);
     }
