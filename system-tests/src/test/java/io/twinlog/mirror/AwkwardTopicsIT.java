@@ -11,6 +11,7 @@ import io.twinlog.lab.sandbox.SandboxOptions;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Base64;
 import java.util.Collections;
 import java.util.List;
@@ -123,7 +124,10 @@ class AwkwardTopicsIT {
 
     @Test
     @Order(4)
-    void aBatchThatTakesTheLineLongerThanAnyTimeoutArrivesAndHoldsUpNoShadow() {
+    void aBatchThatTakesTheLineLongerThanAnyTimeoutArrivesAndHoldsUpNoOtherPartition() {
+        TopicPartition beside = east.create("pay-beside", Map.of(), 101);
+        east.write(beside, numbered("first", 1));
+        eventually().until(() -> west.describe(beside) != null && west.offset(beside, OffsetSpec.latest()) == 1);
         sandbox.slow("east", "west", 1_000_000);
         try (var producer = east.producer(HUGE)) {
             Site.send(producer, LARGE, "one=" + "x".repeat(15_000_000));
@@ -131,8 +135,9 @@ class AwkwardTopicsIT {
         // The offset itself counts only with all that was acknowledged before it, so its shadow is looked at.
         long before = shadowedOffsets();
         commit(PAY, 7);
+        east.write(beside, numbered("beside", 1));
 
-        eventually().until(() -> shadowedOffsets() > before);
+        eventually().until(() -> shadowedOffsets() > before && west.offset(beside, OffsetSpec.latest()) == 2);
         assertThat(west.offset(LARGE, OffsetSpec.latest())).isZero();
         eventually().until(() -> west.offset(LARGE, OffsetSpec.latest()) == 1);
         eventually().until(() -> committed(PAY) == 7);
@@ -165,12 +170,13 @@ class AwkwardTopicsIT {
 
     @Test
     @Order(6)
-    void quietPartitionsGetAConnectionOfTheirOwnAndStillFollow() {
+    void quietPartitionsNeedNoConnectionOfTheirOwnAndStillFollow() {
         long before = connections();
         east.admin(admin -> admin.createTopics(List.of(new NewTopic("pay-quiet", 120, (short) 1)))
                 .all());
         TopicPartition quiet = new TopicPartition("pay-quiet", 77);
-        eventually().until(() -> connections() > before);
+        eventually().until(() -> west.describe(quiet) != null);
+        eventually().during(Duration.ofSeconds(12)).until(() -> connections() <= before);
 
         east.write(quiet, numbered("stray", 1));
         eventually().untilAsserted(() -> assertThat(west.read(quiet)).hasSize(1));

@@ -4,20 +4,28 @@ import static io.twinlog.mirror.Site.eventually;
 import static io.twinlog.mirror.Site.numbered;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinlog.client.Dialer;
 import io.twinlog.lab.sandbox.Sandbox;
 import io.twinlog.lab.sandbox.SandboxOptions;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.FetchResponse;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
@@ -105,6 +113,87 @@ class FetchPathIT {
         eventually().until(() -> connections() == BROKERS);
         east.write(backlog, numbered("k", 20));
         awaitSameBytes(backlog);
+    }
+
+    @Test
+    void aStreamCarriesOnlyWhatChangedAndTellsAnErrorOnce() {
+        int epoch = createOnOneBroker("streamed", 4);
+        TopicPartition written = new TopicPartition("streamed", 1);
+        try (RawStream stream = open("streamed")) {
+            IntStream.range(0, 4).forEach(index -> stream.want(index, index == 3 ? epoch + 1 : epoch));
+            var first = stream.next(0, 1 << 20);
+            assertThat(first).containsOnlyKeys(0, 1, 2, 3);
+            assertThat(first.get(3).errorCode()).isEqualTo(Errors.UNKNOWN_LEADER_EPOCH.code());
+            assertThat(stream.next(600, 1 << 20)).isEmpty();
+
+            for (long offset = 0; offset < 2; offset++) {
+                var held = CompletableFuture.supplyAsync(() -> stream.next(3_600_000, 1 << 20));
+                east.write(written, List.of("a=1"));
+                assertThat(held.join()).containsOnlyKeys(1);
+                assertThat(offsets(held.join().get(1))).containsExactly(offset);
+            }
+
+            east.deleteBefore(written, 1);
+            eventually()
+                    .until(() -> stream.next(300, 1 << 20).values().stream()
+                            .anyMatch(part ->
+                                    part.logStartOffset() == 1 && offsets(part).isEmpty()));
+        }
+    }
+
+    @Test
+    void backlogsTakeTurnsAndLeaveRoomInEachAnswerForAPartitionThatKeepsUp() {
+        int epoch = createOnOneBroker("turns", 3);
+        try (var producer = east.producer(Map.of())) {
+            IntStream.range(0, 40)
+                    .forEach(i -> producer.send(new ProducerRecord<>("turns", i % 2, "k", "v".repeat(100_000))));
+        }
+        try (RawStream stream = open("turns")) {
+            IntStream.range(0, 3).forEach(index -> stream.want(index, epoch));
+            Map<Integer, List<Long>> got = Map.of(0, new ArrayList<>(), 1, new ArrayList<>(), 2, new ArrayList<>());
+            Runnable take = () -> stream.next(0, 250_000)
+                    .forEach((index, part) -> got.get(index).addAll(offsets(part)));
+            take.run();
+            for (int records = 1; records <= 4; records++) {
+                east.write(new TopicPartition("turns", 2), List.of("a=1"));
+                take.run();
+                assertThat(got.get(2)).hasSize(records);
+            }
+            assertThat(List.of(got.get(0), got.get(1)))
+                    .allSatisfy(offsets -> assertThat(offsets).hasSizeBetween(2, 8));
+            IntStream.range(0, 30).forEach(answer -> take.run());
+            assertThat(got.get(0))
+                    .isEqualTo(got.get(1))
+                    .isEqualTo(LongStream.range(0, 20).boxed().toList());
+        }
+    }
+
+    /** Returns the leader epoch of its partitions. */
+    private static int createOnOneBroker(String topic, int partitions) {
+        Map<Integer, List<Integer>> replicas =
+                IntStream.range(0, partitions).boxed().collect(Collectors.toMap(index -> index, index -> List.of(101)));
+        east.admin(admin -> admin.createTopics(
+                        List.of(new NewTopic(topic, replicas).configs(Map.of("min.insync.replicas", "1"))))
+                .all());
+        TopicPartition last = new TopicPartition(topic, partitions - 1);
+        eventually().until(() -> west.describe(last) != null);
+        return east.admin(admin ->
+                        admin.listOffsets(Map.of(last, OffsetSpec.latest())).partitionResult(last))
+                .leaderEpoch()
+                .orElseThrow();
+    }
+
+    private static RawStream open(String topic) {
+        return new RawStream(
+                east.broker(101).address(io.twinlog.lab.sandbox.Node.DIRECT),
+                Dialer.of(Map::of),
+                east.describeAll().get(topic).topicId());
+    }
+
+    private static List<Long> offsets(FetchResponseData.PartitionData part) {
+        List<Long> offsets = new ArrayList<>();
+        FetchResponse.recordsOrFail(part).records().forEach(record -> offsets.add(record.offset()));
+        return offsets;
     }
 
     @Test

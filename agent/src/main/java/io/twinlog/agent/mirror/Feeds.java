@@ -6,6 +6,7 @@ import io.twinlog.core.mirror.Width;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -21,13 +22,8 @@ final class Feeds {
     /** Every recovery point and group offset waits for the shadows, so on a busy line they queue behind no records. */
     private static final int SHADOW_LANE = -1;
 
-    /** Partitions that seldom get records wait there in long polls, and the busy lanes' requests need not walk them. */
-    private static final int QUIET_LANE = -2;
-
-    /** Fewer are not worth a connection. */
-    private static final int QUIET_PARTITIONS = 100;
-
     private static final long BACKLOG_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final long SMALL_BACKLOG_NANOS = TimeUnit.SECONDS.toNanos(2);
     private static final long UNUSED_NANOS = TimeUnit.SECONDS.toNanos(5);
 
     /** Each lane overdraws a throttle by its answers in flight, so a low one gets no lanes for its backlog. */
@@ -50,11 +46,7 @@ final class Feeds {
     private boolean stopped;
 
     /** @param source the writer's broker */
-    record Lane(int source, boolean forBacklog, int number) {
-        boolean isQuiet() {
-            return number == QUIET_LANE;
-        }
-    }
+    record Lane(int source, boolean forBacklog, int number) {}
 
     Feeds(LinkMirror owner, Throttle throttle) {
         this.owner = owner;
@@ -96,10 +88,7 @@ final class Feeds {
         int source = taps.get(0).route().leader();
         int width = width(source, nowNanos).lanes(nowNanos);
         int level = Math.min(width, (int) Math.ceil(share * Width.MOST));
-        long limit = throttle.limit();
-        int backlog = (int) Math.min(
-                Math.max(level, Math.ceil(share * BACKLOG_LANES)),
-                limit > 0 ? limit / THROTTLED_LANE_BYTES_A_SECOND : Width.MOST);
+        int backlog = (int) Math.min(Math.max(level, Math.ceil(share * BACKLOG_LANES)), lanesUnderThrottle());
         Set<Copy> away = taps.stream()
                 .filter(tap -> isAway(tap, nowNanos))
                 .map(Tap::copy)
@@ -108,7 +97,6 @@ final class Feeds {
         boolean busy = width > 1
                 || !away.isEmpty()
                 || taps.stream().anyMatch(tap -> tap.feed().isCongested());
-        Set<Copy> quiet = quiet(taps, nowNanos);
         boolean settled = true;
         for (Tap tap : taps) {
             Copy copy = tap.copy();
@@ -118,8 +106,6 @@ final class Feeds {
                 lane = new Lane(source, false, SHADOW_LANE);
             } else if (away.contains(copy) && backlog > 0) {
                 lane = new Lane(source, true, Math.floorMod(copy.serial, backlog));
-            } else if (quiet.contains(copy)) {
-                lane = new Lane(source, false, QUIET_LANE);
             } else {
                 lane = new Lane(source, false, Math.floorMod(copy.serial, level));
             }
@@ -136,18 +122,17 @@ final class Feeds {
         return settled;
     }
 
-    private static Set<Copy> quiet(List<Tap> taps, long nowNanos) {
-        Set<Copy> quiet = taps.stream()
-                .map(Tap::copy)
-                .filter(copy -> copy.shadow == null && copy.activity.isQuiet(nowNanos) && !copy.isBehind())
-                .collect(Collectors.toSet());
-        boolean open = taps.stream().anyMatch(tap -> tap.feed().lane().isQuiet());
-        return open || quiet.size() >= QUIET_PARTITIONS ? quiet : Set.of();
-    }
-
+    /** After a pause every copy is a little behind, and one connection then catches up sooner than many. */
     private static boolean isAway(Tap tap, long nowNanos) {
+        Copy copy = tap.copy();
         boolean suspect = tap.feed().lane().forBacklog() || tap.feed().hasBacklog();
-        return tap.copy().detour.isAway(suspect && tap.copy().lagNanos(nowNanos) > BACKLOG_NANOS, nowNanos);
+        boolean lags = suspect
+                && copy.lagNanos(nowNanos)
+                        > (copy.backlogBytes() > LEVEL_ANSWER_BYTES
+                                        || tap.feed().lane().forBacklog()
+                                ? BACKLOG_NANOS
+                                : SMALL_BACKLOG_NANOS);
+        return copy.detour.isAway(lags || copy.isOversized(), nowNanos);
     }
 
     private Feed feed(Lane lane, Sources.Route route, long nowNanos) {
@@ -179,6 +164,26 @@ final class Feeds {
 
     int count() {
         return feeds.size();
+    }
+
+    /** The largest batch that a lane should carry. A larger one has a lane for backlogs to go to. */
+    OptionalLong largestBatchBytes(Lane lane) {
+        boolean shared = !lane.forBacklog() && lane.number() != SHADOW_LANE;
+        return shared && lanesUnderThrottle() > 0 ? OptionalLong.of(BACKLOG_ANSWER_BYTES) : OptionalLong.empty();
+    }
+
+    private long lanesUnderThrottle() {
+        long limit = throttle.limit();
+        return limit > 0 ? limit / THROTTLED_LANE_BYTES_A_SECOND : Width.MOST;
+    }
+
+    /** The socket buffers that the busiest connection of partitions that keep up needs, if it lacks them. */
+    OptionalLong lackedBufferBytes() {
+        return feeds.values().stream()
+                .filter(feed -> !feed.lane().forBacklog())
+                .mapToLong(Feed::lackedBufferBytes)
+                .filter(bytes -> bytes > 0)
+                .max();
     }
 
     /** Smaller under a throttle, which is overdrawn by the answers in flight. */

@@ -1,6 +1,5 @@
 package io.twinlog.agent.mirror;
 
-import io.twinlog.core.link.Position;
 import java.io.IOException;
 import java.nio.channels.SocketChannel;
 import java.util.List;
@@ -163,22 +162,6 @@ final class MirrorAdvice {
         @Advice.OnMethodExit
         static void exit(@Advice.This UnifiedLog log, @Advice.Return(readOnly = false) List<LogSegment> segments) {
             segments = MirrorHooks.expiredSegments(log, segments);
-        }
-    }
-
-    static final class StreamSession {
-        @Advice.OnMethodExit
-        static void exit(
-                @Advice.Argument(0) FetchResponseData.PartitionData answer,
-                @Advice.Argument(1) boolean sending,
-                @Advice.FieldValue("fetcherLogStartOffset") long mark,
-                @Advice.FieldValue(value = "fetchOffset", readOnly = false) long offset,
-                @Advice.FieldValue(value = "lastFetchedEpoch", readOnly = false) Optional<Integer> lastEpoch) {
-            Position next = sending ? MirrorHooks.streamedTo(mark, answer) : null;
-            if (next != null) {
-                offset = next.offset();
-                lastEpoch = next.leaderEpoch() < 0 ? Optional.empty() : Optional.of(next.leaderEpoch());
-            }
         }
     }
 

@@ -66,6 +66,7 @@ final class MirrorHealth {
                             "A failover could not open " + summary(shortened) + ", which is being copied again.",
                             "Wait for it to catch up, which needs the writer."));
         }
+        mirror.feeds().lackedBufferBytes().ifPresent(bytes -> report.problems().add(smallBuffers(bytes)));
         List<String> held = troubles.get(Copy.Trouble.Kind.RESTORED);
         if (held != null) {
             report.problems()
@@ -82,6 +83,15 @@ final class MirrorHealth {
                                     "Mirroring has stopped at " + summary(faults) + ".",
                                     "Remove the cause; for a corrupt batch, elect another replica on the writer. It is retried every few seconds."));
         }
+    }
+
+    private static Problem smallBuffers(long neededBytes) {
+        return new Problem(
+                "small-socket-buffers",
+                false,
+                "A connection to the writer is near the most that its socket buffers carry, so bursts add lag.",
+                "Raise the last value of net.ipv4.tcp_wmem on the writer and of net.ipv4.tcp_rmem on the standby to "
+                        + 4 * Long.highestOneBit(neededBytes) + ", and leave socket.send.buffer.bytes unset.");
     }
 
     static String summary(List<String> items) {

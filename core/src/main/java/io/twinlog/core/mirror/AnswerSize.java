@@ -38,7 +38,7 @@ public final class AnswerSize {
         bytes = SMALLEST;
     }
 
-    /** @param delayNanos from the request to its answer, less the round trip */
+    /** @param delayNanos by {@link Transit} */
     public void answered(int answerBytes, long delayNanos) {
         if (delayNanos > queuedNanos && answerBytes > SMALLEST) {
             bytes = Math.min(bytes, answerBytes / 2);

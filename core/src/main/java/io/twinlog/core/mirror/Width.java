@@ -4,7 +4,7 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * How many connections carry the traffic from one broker. One is cheapest, but its window or a lossy line may not carry
- * the rate, and then large answers come late. So the number doubles while that goes on, and later halves to try again.
+ * the rate, and then large answers come late or full. So the number doubles while that goes on, and later halves to try again.
  */
 public final class Width {
     public static final int MOST = 16;
@@ -12,7 +12,8 @@ public final class Width {
     /** Smaller answers are late for other reasons, such as a busy broker, which more requests would only make worse. */
     private static final int LARGE_BYTES = 64 << 10;
 
-    private static final long LATE_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
+    /** A busy broker takes up to half of this to send. A line that cannot carry the rate soon takes more. */
+    private static final long LATE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
     /** A pause or a burst passes sooner. It is also the time that new connections get to show their effect. */
     private static final long STRAIN_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -30,10 +31,13 @@ public final class Width {
         strainNanos = nowNanos;
     }
 
-    /** @param delayNanos from the request to its answer, less the round trip */
-    public synchronized void answered(int bytes, long delayNanos) {
+    /**
+     * @param delayNanos by {@link Transit}
+     * @param leftBehind whether the answer had no room for all that the source has
+     */
+    public synchronized void answered(int bytes, long delayNanos, boolean leftBehind) {
         answers++;
-        strained += bytes >= LARGE_BYTES && delayNanos > LATE_NANOS ? 1 : 0;
+        strained += bytes >= LARGE_BYTES && (delayNanos > LATE_NANOS || leftBehind) ? 1 : 0;
     }
 
     public synchronized int lanes(long nowNanos) {

@@ -17,7 +17,7 @@ class LanesTest {
     private int run(long nanos, int bytesABeat, int carriedABeat) {
         for (long end = now + nanos; now < end; now += BEAT_NANOS) {
             int bytes = bytesABeat / width.lanes(now);
-            width.answered(bytes, bytes > carriedABeat ? SECONDS.toNanos(1) : 0);
+            width.answered(bytes, bytes > carriedABeat ? SECONDS.toNanos(1) : 0, false);
         }
         return width.lanes(now);
     }
@@ -35,6 +35,18 @@ class LanesTest {
         assertThat(run(MILLISECONDS.toNanos(400), 3_000_000, 1_000_000)).isEqualTo(1);
         assertThat(run(SECONDS.toNanos(30), 900_000, 1_000_000)).isEqualTo(1);
         assertThat(run(SECONDS.toNanos(30), 10_000, 0)).isEqualTo(1);
+    }
+
+    @Test
+    void aBusyBrokerAddsNoneButAnswersThatStayFullDo() {
+        for (; now < SECONDS.toNanos(30); now += BEAT_NANOS) {
+            width.answered(200_000, MILLISECONDS.toNanos(100), false);
+            assertThat(width.lanes(now)).isEqualTo(1);
+        }
+        for (; width.lanes(now) == 1 && now < SECONDS.toNanos(33); now += BEAT_NANOS) {
+            width.answered(2_000_000, 0, true);
+        }
+        assertThat(width.lanes(now)).isEqualTo(2);
     }
 
     @Test

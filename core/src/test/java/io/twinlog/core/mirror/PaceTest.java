@@ -6,66 +6,50 @@ import org.junit.jupiter.api.Test;
 
 class PaceTest {
     private static final long MS = 1_000_000;
+    private static final long SECOND = 1_000 * MS;
 
-    private final Pace pace = new Pace(20 * MS);
-    private int session = 200;
+    private final Pace pace = new Pace(0);
+    private long now;
+
+    /** The mean time between answers, while so many partitions get a batch each second. */
+    private double pauseMs(int batchesASecond, int batchBytes) {
+        int answers = 0;
+        long start = now;
+        for (; now < start + 10 * SECOND; answers++) {
+            long next = Math.max(now + SECOND / batchesASecond, pace.dueNanos(20 * MS));
+            int batches = (int) Math.round((double) (next - now) * batchesASecond / SECOND);
+            now = next;
+            pace.answered(batches, batches * batchBytes, false, now);
+        }
+        return (double) (now - start) / answers / MS;
+    }
 
     @Test
-    void lightTrafficIsAskedForMoreOftenAndStillFillsTheRoundTrip() {
-        answer(3, 1_000, false);
-        assertThat(pace.dueAfter(41 * MS)).isEqualTo(45 * MS);
-        assertThat(pace.inFlight(60 * MS)).isEqualTo(13);
+    void aRecordAfterASilenceGoesAtOnce() {
+        pauseMs(10_000, 5_000);
+        now += SECOND;
+        pace.answered(0, 0, false, now);
+        assertThat(pace.dueNanos(20 * MS)).isLessThan(now);
+        pace.answered(1, 100, false, now);
+        assertThat(pace.dueNanos(20 * MS) - now).isLessThan(MS);
     }
 
     @Test
     void manyPartitionsOrManyBytesWaitForTheWholeInterval() {
-        answer(120, 1_000, false);
-        assertThat(pace.dueAfter(41 * MS)).isEqualTo(60 * MS);
-        answer(1, 2 << 20, false);
-        assertThat(pace.dueAfter(41 * MS)).isEqualTo(60 * MS);
-        assertThat(pace.inFlight(300 * MS)).isEqualTo(16);
+        assertThat(pauseMs(8_000, 100)).isBetween(19.0, 20.0);
+        assertThat(pauseMs(100, 1 << 20)).isBetween(19.0, 20.0);
     }
 
     @Test
-    void soDoesALargeSessionSinceEachRequestWalksIt() {
-        session = 3_000;
-        answer(1, 1_000, false);
-        assertThat(pace.requests()).isEqualTo(1);
-    }
-
-    @Test
-    void aBacklogNeverWaitsAndHasFewLargeRequests() {
-        answer(1, 1_000, true);
-        assertThat(pace.dueAfter(41 * MS)).isEqualTo(41 * MS);
-        assertThat(pace.requests()).isEqualTo(1);
-        assertThat(pace.inFlight(300 * MS)).isEqualTo(8);
-    }
-
-    private void answer(int partitions, int bytes, boolean leftBehind) {
-        for (int i = 0; i < 100; i++) {
-            pace.answered(session, partitions, bytes, leftBehind);
+    void noRateMakesFourHundredAnswersASecond() {
+        for (int rate = 10; rate < 100_000; rate += rate / 5) {
+            assertThat(pauseMs(rate, 100)).as("at %d a second", rate).isGreaterThan(2.5);
         }
     }
 
     @Test
-    void aWriterThatAnswersLateIsAskedAtTheSlowestPaceForAWhile() {
-        Pace light = new Pace(20_000_000);
-        for (int i = 0; i < 100; i++) {
-            light.answered(1, 1, 100, false);
-            // After a pause, the first answer has waited for its records.
-            light.delayed(i % 4 == 0 ? 500_000_000 : 0);
-        }
-        assertThat(light.requests()).isEqualTo(4);
-
-        for (int i = 0; i < 10; i++) {
-            light.delayed(500_000_000);
-        }
-        assertThat(light.requests()).isEqualTo(1);
-        assertThat(light.inFlight(200_000_000)).isEqualTo(11);
-
-        for (int i = 0; i < Pace.SLOWED_ANSWERS; i++) {
-            light.delayed(0);
-        }
-        assertThat(light.requests()).isEqualTo(4);
+    void aBacklogNeverWaits() {
+        pace.answered(100, 8 << 20, true, 41 * MS);
+        assertThat(pace.dueNanos(20 * MS)).isEqualTo(41 * MS);
     }
 }

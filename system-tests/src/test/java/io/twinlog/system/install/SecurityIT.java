@@ -25,6 +25,7 @@ import io.twinlog.lab.sandbox.Sandbox;
 import io.twinlog.lab.sandbox.SandboxOptions;
 import io.twinlog.lab.sandbox.Security;
 import io.twinlog.lab.sandbox.User;
+import io.twinlog.mirror.RawStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -43,10 +44,13 @@ import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.ListTopicsOptions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.errors.ClusterAuthorizationException;
 import org.apache.kafka.common.errors.PolicyViolationException;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
+import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.resource.ResourceType;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -156,6 +160,35 @@ class SecurityIT {
         assertThat(admitted(User.TWINLOG, null))
                 .contains("AskStandby", "TakePoint", "NoteMarks")
                 .doesNotContain("CommitLink", "MirrorAccess", "StartFlip");
+    }
+
+    @Test
+    @Order(2)
+    void onlyTheOtherClusterOpensAStream() {
+        String broker = sandbox.east().brokers().get(0).address(Node.DIRECT);
+        for (User user : List.of(User.APPLICATION, User.TWINLOG)) {
+            try (RawStream stream =
+                    new RawStream(broker, Dialer.of(() -> sandbox.clientSettings(user, broker)), Uuid.randomUuid())) {
+                stream.want(0, 0);
+                if (user == User.TWINLOG) {
+                    assertThat(stream.next(0, 1).get(0).errorCode()).isEqualTo(Errors.UNKNOWN_TOPIC_ID.code());
+                } else {
+                    assertThatThrownBy(() -> stream.next(0, 1)).isInstanceOf(ClusterAuthorizationException.class);
+                }
+            }
+        }
+    }
+
+    @Test
+    @Order(2)
+    void aConsumersSessionCannotBecomeAStream() {
+        String broker = sandbox.east().brokers().get(0).address(Node.DIRECT);
+        try (RawStream stream = new RawStream(
+                broker, Dialer.of(() -> sandbox.clientSettings(User.APPLICATION, broker)), Uuid.randomUuid())) {
+            stream.beginAsConsumer();
+            stream.want(0, 0);
+            assertThatThrownBy(() -> stream.next(0, 1)).isInstanceOf(ClusterAuthorizationException.class);
+        }
     }
 
     /** Every call that exists is sent with an empty body, which fails only after the check of its sender. */

@@ -1,0 +1,33 @@
+package io.twinlog.agent.feed;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.apache.kafka.network.SocketServerConfigs;
+
+/** How far this machine lets a connection's buffers grow, in bytes. Only Linux says; elsewhere there is no known limit. */
+public final class SocketBuffers {
+    private SocketBuffers() {}
+
+    public static long receive() {
+        return kernels("tcp_rmem");
+    }
+
+    /** @param configured Kafka's setting, whose default is left to the kernel where the other cluster mirrors */
+    static long send(int configured) {
+        return configured < 0 || configured == SocketServerConfigs.SOCKET_SEND_BUFFER_BYTES_DEFAULT
+                ? kernels("tcp_wmem")
+                : 2L * configured;
+    }
+
+    private static long kernels(String setting) {
+        try {
+            String[] sizes = Files.readAllLines(Path.of("/proc/sys/net/ipv4", setting))
+                    .get(0)
+                    .split("\\s+", -1);
+            return Long.parseLong(sizes[sizes.length - 1]);
+        } catch (IOException | NumberFormatException | IndexOutOfBoundsException e) {
+            return Long.MAX_VALUE;
+        }
+    }
+}
