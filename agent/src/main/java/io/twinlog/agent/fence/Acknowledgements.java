@@ -1,6 +1,7 @@
 package io.twinlog.agent.fence;
 
 import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.broker.Clients;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.core.link.Link;
 import org.apache.kafka.common.Uuid;
@@ -64,6 +65,7 @@ public final class Acknowledgements {
             }
             if (verdict.acknowledges()
                     && listeners.followed(request) == null
+                    && !Clients.writesDeadLetters(request.context())
                     && topic.partitionResponses().stream()
                             .anyMatch(partition -> partition.errorCode() == Errors.NONE.code())) {
                 direct.saw(link, request.header().clientId());

@@ -7,14 +7,19 @@ import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.broker.Openings;
 import io.twinlog.agent.call.Access;
 import io.twinlog.core.Refusal;
+import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Done;
 import io.twinlog.core.call.NoAnswer;
 import io.twinlog.core.call.Steps;
+import io.twinlog.core.call.Store;
 import io.twinlog.core.link.EpochBands;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.Phase;
+import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Lock;
@@ -28,6 +33,8 @@ import org.apache.kafka.network.Request;
 public final class Fence implements Component {
     /** Every write on this broker waits behind a confirmation, so that must not outlast its switchover. */
     private static final long CONFIRM_WAIT_MILLIS = 1000;
+
+    private static final Duration READ_TIMEOUT = Duration.ofSeconds(2);
 
     private final Broker broker;
     private final Listeners listeners;
@@ -43,8 +50,13 @@ public final class Fence implements Component {
         new Acknowledgements(broker, this, listeners).register();
         new TransactionFence(broker, this, listeners).register();
         new ShareFence(broker, this).register();
-        TopicChanges.register(broker, listeners);
+        new TopicChanges(listeners, this::takesChanges, this::controllersLinks).register(broker.requests());
         broker.calls().serve(Steps.ConfirmFence.class, Access.NODE, (call, caller) -> confirm(call));
+    }
+
+    @Override
+    public void start() {
+        DeadLetters.install(broker, this::takesWrites);
     }
 
     @Override
@@ -88,6 +100,16 @@ public final class Fence implements Component {
 
     boolean takesWrites(Link link) {
         return link.phase().takesWrites() && broker.service(Leases.class).holds(link);
+    }
+
+    private boolean takesChanges(Link link) {
+        return takesWrites(link) && broker.service(LeasePassing.class).hasPassed(link);
+    }
+
+    private CompletableFuture<List<Link>> controllersLinks() {
+        return broker.network()
+                .call(Address.CONTROLLER, new Store.ReadLinks(), READ_TIMEOUT)
+                .thenApply(Store.Links::links);
     }
 
     /**

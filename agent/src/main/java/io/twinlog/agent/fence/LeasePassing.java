@@ -22,6 +22,8 @@ public final class LeasePassing implements Component {
     private final Broker broker;
     private ControllerCalls.@Nullable ClockReading reading;
 
+    private volatile Set<UUID> passed = Set.of();
+
     public LeasePassing(Broker broker) {
         this.broker = broker;
     }
@@ -29,6 +31,11 @@ public final class LeasePassing implements Component {
     @Override
     public void start() {
         broker.threads().repeat("lease-passing", PAUSE, this::pass);
+    }
+
+    /** Whether the controller has heard of the lease, which it does a moment after this broker. */
+    boolean hasPassed(Link link) {
+        return passed.contains(link.spec().id());
     }
 
     private void pass() {
@@ -50,5 +57,9 @@ public final class LeasePassing implements Component {
                 .toList();
         reading = broker.network()
                 .await(Address.CONTROLLER, new ControllerCalls.PassLeases(reading, leases, inTheClear), TIMEOUT);
+        passed = leases.stream()
+                .filter(lease -> lease.leftMs() > 0)
+                .map(ControllerCalls.LeaseLeft::link)
+                .collect(Collectors.toSet());
     }
 }

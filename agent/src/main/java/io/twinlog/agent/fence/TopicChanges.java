@@ -1,11 +1,15 @@
 package io.twinlog.agent.fence;
 
-import io.twinlog.agent.broker.Broker;
-import io.twinlog.agent.controller.PassedLeases;
-import io.twinlog.agent.controller.TopicGuard;
+import io.twinlog.agent.broker.Requests;
 import io.twinlog.core.link.Link;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.WeakHashMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AbstractResponse;
@@ -14,11 +18,12 @@ import org.apache.kafka.common.requests.CreatePartitionsResponse;
 import org.apache.kafka.common.requests.CreateTopicsResponse;
 import org.apache.kafka.common.requests.DeleteTopicsResponse;
 import org.apache.kafka.common.requests.IncrementalAlterConfigsResponse;
-import org.jspecify.annotations.Nullable;
+import org.apache.kafka.network.Request;
 
 /**
- * Has a following client repeat a change of a topic, or of a group's settings, that a switchover's fence refused, until it
- * reaches the writer. The controller cannot say so itself: it does not know the listener, and the broker would ask it again instead of the client.
+ * Has a following client repeat a refused change of a topic, or of a group's settings, until it reaches the writer. A
+ * refusal is final only if this cluster wrote the link throughout. The controller cannot say so itself: it does not know
+ * the listener, and the broker would ask it again instead of the client.
  */
 final class TopicChanges {
     private static final List<ApiKeys> APIS = List.of(
@@ -28,37 +33,73 @@ final class TopicChanges {
             ApiKeys.ALTER_CONFIGS,
             ApiKeys.INCREMENTAL_ALTER_CONFIGS);
 
-    private TopicChanges() {}
+    private final Listeners listeners;
+    private final Predicate<Link> takesChanges;
+    private final Supplier<CompletableFuture<List<Link>>> controllersLinks;
+    /** The link as it was when a change began, if it took changes then. The keys are weak. */
+    private final Map<Request, Link> began = Collections.synchronizedMap(new WeakHashMap<>());
 
-    static void register(Broker broker, Listeners listeners) {
-        APIS.forEach(api -> broker.requests().after(api, (request, response) -> {
-            Link link = listeners.followed(request);
-            if (link != null) {
-                makeRetriable(link, response);
-            }
-            return response;
-        }));
+    TopicChanges(
+            Listeners listeners,
+            Predicate<Link> takesChanges,
+            Supplier<CompletableFuture<List<Link>>> controllersLinks) {
+        this.listeners = listeners;
+        this.takesChanges = takesChanges;
+        this.controllersLinks = controllersLinks;
     }
 
-    /** Goes by the refusal's words, since this broker may not have heard of the fence yet. */
-    static void makeRetriable(Link link, AbstractResponse response) {
-        if (response instanceof CreateTopicsResponse created) {
-            created.data().topics().forEach(topic -> reword(link, topic.errorMessage(), topic::setErrorCode));
-        } else if (response instanceof CreatePartitionsResponse grown) {
-            grown.data().results().forEach(topic -> reword(link, topic.errorMessage(), topic::setErrorCode));
-        } else if (response instanceof DeleteTopicsResponse deleted) {
-            deleted.data().responses().forEach(topic -> reword(link, topic.errorMessage(), topic::setErrorCode));
-        } else if (response instanceof AlterConfigsResponse altered) {
-            altered.data().responses().forEach(topic -> reword(link, topic.errorMessage(), topic::setErrorCode));
-        } else if (response instanceof IncrementalAlterConfigsResponse altered) {
-            altered.data().responses().forEach(topic -> reword(link, topic.errorMessage(), topic::setErrorCode));
+    void register(Requests requests) {
+        for (ApiKeys api : APIS) {
+            requests.before(api, this::begins);
+            requests.hold(api, this::answered);
         }
     }
 
-    private static void reword(Link link, @Nullable String reason, Consumer<Short> error) {
-        if (reason != null
-                && (reason.contains(TopicGuard.notWriter(link)) || reason.endsWith(PassedLeases.noLease(link)))) {
-            error.accept(Errors.NOT_CONTROLLER.code());
+    boolean begins(Request request) {
+        Link link = listeners.followed(request);
+        if (link != null && takesChanges.test(link)) {
+            began.put(request, link);
+        }
+        return false;
+    }
+
+    /** Asks the controller, since this broker may not have heard of the fence yet. */
+    CompletableFuture<?> answered(Request request, AbstractResponse response) {
+        Link link = began.remove(request);
+        if (listeners.followed(request) == null || !response.errorCounts().containsKey(Errors.POLICY_VIOLATION)) {
+            return CompletableFuture.completedFuture(null);
+        }
+        CompletableFuture<Boolean> isFinal = link == null
+                ? CompletableFuture.completedFuture(false)
+                : controllersLinks
+                        .get()
+                        .handle((now, failure) -> failure == null
+                                && now.stream().map(Link::at).anyMatch(link.at()::equals)
+                                && takesChanges.test(link));
+        return isFinal.thenAccept(stands -> {
+            if (!stands) {
+                makeRetriable(response);
+            }
+        });
+    }
+
+    private static void makeRetriable(AbstractResponse response) {
+        if (response instanceof CreateTopicsResponse created) {
+            created.data().topics().forEach(topic -> soften(topic.errorCode(), topic::setErrorCode));
+        } else if (response instanceof CreatePartitionsResponse grown) {
+            grown.data().results().forEach(topic -> soften(topic.errorCode(), topic::setErrorCode));
+        } else if (response instanceof DeleteTopicsResponse deleted) {
+            deleted.data().responses().forEach(topic -> soften(topic.errorCode(), topic::setErrorCode));
+        } else if (response instanceof AlterConfigsResponse altered) {
+            altered.data().responses().forEach(topic -> soften(topic.errorCode(), topic::setErrorCode));
+        } else if (response instanceof IncrementalAlterConfigsResponse altered) {
+            altered.data().responses().forEach(topic -> soften(topic.errorCode(), topic::setErrorCode));
+        }
+    }
+
+    private static void soften(short error, Consumer<Short> replace) {
+        if (error == Errors.POLICY_VIOLATION.code()) {
+            replace.accept(Errors.NOT_CONTROLLER.code());
         }
     }
 }
