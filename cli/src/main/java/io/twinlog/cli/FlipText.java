@@ -39,7 +39,12 @@ final class FlipText {
     static String details(FlipReport report) {
         String were = report.dryRun() ? "would be" : "were";
         StringBuilder text = new StringBuilder();
-        if (report.lossWindow() != null) {
+        if (report.doubt() != null) {
+            text.append("It %s not lossless, since %s.\n".formatted(report.dryRun() ? "is" : "was", report.doubt()));
+        }
+        if (report.lossless()) {
+            text.append("No acknowledged writes %s lost.\n".formatted(were));
+        } else if (report.lossWindow() != null) {
             text.append(window(report.lossWindow(), were));
         }
         if (!report.partitions().isEmpty()) {

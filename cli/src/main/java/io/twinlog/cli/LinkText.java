@@ -8,6 +8,7 @@ import io.twinlog.core.link.LinkSpec;
 import io.twinlog.core.link.NameFilter;
 import io.twinlog.core.store.Json;
 import java.util.List;
+import java.util.Locale;
 
 /** Presents a link. */
 final class LinkText {
@@ -17,7 +18,8 @@ final class LinkText {
 
     static ObjectNode json(Link link) {
         ObjectNode json = Json.TEXT.valueToTree(link.spec());
-        return json.put("role", link.phase().role())
+        return json.put("mode", link.spec().failover().mode().name().toLowerCase(Locale.ROOT))
+                .put("role", link.phase().role())
                 .put("phase", link.phase().name())
                 .put("generation", link.generation());
     }
@@ -44,6 +46,7 @@ final class LinkText {
                   Principals:           %s
                   Following listeners:  %s
                   Catch-up limit:       %s
+                  Mode:                 %s
                   Automatic failover:   %s
                 """.formatted(
                         spec.name(),
@@ -60,6 +63,7 @@ final class LinkText {
                         filter(spec.principals()),
                         orNone(spec.followingListeners()),
                         throttle == 0 ? "none" : Text.count(throttle, "byte") + " a second for each broker",
+                        PolicyOptions.describeMode(spec.failover()),
                         PolicyOptions.describe(spec.failover()));
     }
 

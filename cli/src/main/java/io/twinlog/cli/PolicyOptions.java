@@ -1,13 +1,18 @@
 package io.twinlog.cli;
 
+import io.twinlog.core.Refusal;
 import io.twinlog.core.call.Operator.LinkInfo;
 import io.twinlog.core.link.FailoverPolicy;
 import io.twinlog.core.link.FailoverPolicy.Mode;
 import io.twinlog.core.link.FailoverPolicy.SetFailoverPolicy;
 import io.twinlog.core.link.Link;
+import io.twinlog.core.link.LinkMode;
 import java.time.Duration;
 import java.util.Locale;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Option;
 
 /** The flags of a link's {@link FailoverPolicy}. */
@@ -34,6 +39,32 @@ final class PolicyOptions {
     @Nullable
     Duration lease;
 
+    @Option(
+            names = "--mode",
+            hidden = true,
+            paramLabel = "sync|async",
+            description = "'sync' tells clients only what the standby holds, and 'async' answers them at once.")
+    @Nullable
+    LinkMode mode;
+
+    @Option(
+            names = "--degrade-after",
+            hidden = true,
+            paramLabel = "TIME|never",
+            converter = Patience.class,
+            description = "How long a 'sync' writer waits for a standby that makes no progress. A new link has 1s.")
+    @Nullable
+    Long degradeAfterMs;
+
+    static final class Patience implements ITypeConverter<Long> {
+        @Override
+        public Long convert(String text) {
+            return text.equalsIgnoreCase("never")
+                    ? FailoverPolicy.NEVER
+                    : Units.duration(text).toMillis();
+        }
+    }
+
     /** Refuses bad values before anything else is changed. */
     void check(FailoverPolicy now) {
         now.with(change(null));
@@ -43,11 +74,18 @@ final class PolicyOptions {
     LinkInfo apply(Remote cluster, LinkInfo info, boolean dryRun) {
         Link link = info.link();
         SetFailoverPolicy change = change(link.name());
-        if (dryRun || (automatic == null && maxLoss == null && lease == null)) {
+        if (dryRun || Stream.of(automatic, maxLoss, lease, mode, degradeAfterMs).allMatch(Objects::isNull)) {
             return new LinkInfo(
                     new Link(link.spec().with(link.spec().failover().with(change)), link.state()), info.topics());
         }
-        return cluster.order(change);
+        LinkInfo changed = cluster.order(change);
+        // An earlier release skips the fields that it does not know.
+        if (mode == LinkMode.SYNC && !changed.link().spec().synchronous()) {
+            throw new Refusal(
+                    "Link '%s' is still asynchronous, since its cluster runs an earlier release; upgrade every node, and give --mode to 'twinlog link alter'."
+                            .formatted(link.name()));
+        }
+        return changed;
     }
 
     static String describe(FailoverPolicy policy) {
@@ -59,8 +97,22 @@ final class PolicyOptions {
                 + "; the lease lasts " + Text.time(policy.leaseMs());
     }
 
+    static String describeMode(FailoverPolicy policy) {
+        if (policy.mode() == LinkMode.ASYNC) {
+            return "async";
+        }
+        return policy.degrades()
+                ? "sync; degrades after " + Text.time(policy.degradeAfterMs()) + " without the standby"
+                : "sync; never degrades";
+    }
+
     private SetFailoverPolicy change(@Nullable String link) {
         return new SetFailoverPolicy(
-                link, automatic, maxLoss == null ? null : maxLoss.toMillis(), lease == null ? null : lease.toMillis());
+                link,
+                automatic,
+                maxLoss == null ? null : maxLoss.toMillis(),
+                lease == null ? null : lease.toMillis(),
+                mode,
+                degradeAfterMs);
     }
 }

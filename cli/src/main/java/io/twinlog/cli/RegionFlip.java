@@ -84,7 +84,7 @@ record RegionFlip(List<Outcome> outcomes) {
         for (Outcome outcome : outcomes) {
             FlipReport report = outcome.report();
             FlipReport.LossWindow window = report == null ? null : report.lossWindow();
-            if (window != null) {
+            if (window != null && !Objects.requireNonNull(report).lossless()) {
                 keptUntilMs.put(outcome.link(), Objects.requireNonNullElse(window.fromMs(), 0L));
             } else if (outcome.error() == null) {
                 keptUntilMs.put(outcome.link(), Long.MAX_VALUE);

@@ -88,8 +88,7 @@ final class StatusText {
         if (!status.releases().isEmpty()) {
             text.append(".  Twinlog ").append(releases(status));
         }
-        text.append(".\n  A failover would lose: ")
-                .append(status.lossMs() == null ? Text.UNKNOWN : "up to " + Text.time(status.lossMs()) + " of writes");
+        text.append(".\n  ").append(protection(status));
         text.append(".\n  Lag in records: %s, over %s of %s.\n"
                 .formatted(
                         Text.number(status.lagRecords()),
@@ -100,6 +99,17 @@ final class StatusText {
                         Text.time(status.figures().get("recovery_point_age_ms")),
                         Text.number(status.figures().get("records_at_risk"))));
         return text.toString();
+    }
+
+    private static String protection(LinkStatus status) {
+        String loss = "A failover would lose: "
+                + (status.lossMs() == null ? Text.UNKNOWN : "up to " + Text.time(status.lossMs()) + " of writes");
+        if (status.protection().equals(LinkStatus.ASYNCHRONOUS)) {
+            return loss;
+        }
+        return status.doubt() == null
+                ? "Protection: " + status.protection() + ".  A failover would lose nothing that was acknowledged"
+                : "Protection: DEGRADED, since " + status.doubt() + ".  " + loss;
     }
 
     /** Those that block a failover come first. */

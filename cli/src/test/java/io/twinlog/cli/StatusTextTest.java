@@ -39,6 +39,12 @@ class StatusTextTest {
     }
 
     @Test
+    void saysWhyALinkIsDegraded() {
+        assertThat(StatusText.of(status(1L, List.of(), List.of())))
+                .contains("Protection: DEGRADED, since the standby is behind.");
+    }
+
+    @Test
     void namesCannotSteerTheTerminal() {
         assertThat(Text.printable("group\033[2J\r\u009b\nnext")).isEqualTo("group?[2J??\nnext");
     }
@@ -67,6 +73,8 @@ class StatusTextTest {
                 Map.of(),
                 syncs,
                 problems,
-                Map.of("broker 1", "0.3.0", "witness", "0.3.0"));
+                Map.of("broker 1", "0.3.0", "witness", "0.3.0"),
+                "degraded",
+                "the standby is behind");
     }
 }

@@ -32,6 +32,8 @@ class UsageTest {
             swichover | did you mean 'switchover'?
             switchover --bootstrap-server a:1 --dryrun | did you mean '--dry-run'?
             switchover --bootstrap-server a:1 --timeout soon | 'soon' is not a time
+            link alter --bootstrap-server a:1 --mode fast | --mode
+            link alter --bootstrap-server a:1 --degrade-after soon | 'soon' is not a time
             failback --bootstrap-server a:1 | 'twinlog rejoin', then 'twinlog switchover'
             link | see 'twinlog link --help'
             sandbox up --dir d --brokers 0 | choose from 1 to 64
@@ -80,6 +82,16 @@ class UsageTest {
 
         assertThat(run.status).isEqualTo(1);
         assertThat(run.err).contains(cause).hasLineCount(1);
+    }
+
+    @Test
+    void aWaitThatIsTooShortIsRefusedBeforeALinkIsMade() {
+        String create = "link create --bootstrap-server 127.0.0.1:1 --standby 127.0.0.1:1 --witness http://127.0.0.1:1";
+
+        assertThat(run((create + " --mode sync --degrade-after 10ms").split(" ")).err)
+                .contains("give --degrade-after 1s or more");
+        assertThat(run((create + " --mode sync --degrade-after never").split(" ")).err)
+                .contains("nothing listens");
     }
 
     @Test

@@ -108,7 +108,9 @@ class ConsoleTest {
                 List.of(
                         new Problem("code", true, "Problem " + MARKUP, MARKUP),
                         new Problem("code", true, "The writer reports: Problem " + MARKUP, MARKUP)),
-                Map.of("broker 1", MARKUP));
+                Map.of("broker 1", MARKUP),
+                "degraded",
+                MARKUP);
         return new Picture(
                 MARKUP,
                 MARKUP,

@@ -39,7 +39,9 @@ final class Reports {
                 phaseMs,
                 order.kind() == FlipReport.Kind.FAILOVER ? found.gaps : List.of(),
                 List.copyOf(found.lostCommits),
-                found.lossWindow());
+                found.lossWindow(),
+                order.lossless(),
+                order.doubt());
     }
 
     static FlipReport withoutLists(FlipReport report) {
@@ -58,7 +60,9 @@ final class Reports {
                 report.phaseMs(),
                 null,
                 List.of(),
-                report.lossWindow());
+                report.lossWindow(),
+                report.lossless(),
+                report.doubt());
     }
 
     static FlipReport withCuts(FlipReport report, Cuts cuts, List<LocalCluster.Topic> topics) {
@@ -92,6 +96,8 @@ final class Reports {
                 report.phaseMs(),
                 report.gaps(),
                 report.lostCommits(),
-                report.lossWindow());
+                report.lossWindow(),
+                report.lossless(),
+                report.doubt());
     }
 }

@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param gaps in a failover, what the old writer had deleted before it was copied; null if that is not known
  * @param lostCommits in a rejoin, the transactional IDs that the new writer told that a lost transaction had committed
  * @param lossWindow of a failover; null in other reports, and in those of release 0.2
+ * @param lossless whether a failover took back nothing that the old writer had acknowledged
+ * @param doubt why a failover of a synchronous link was not lossless
  */
 public record FlipReport(
         String link,
@@ -33,7 +35,9 @@ public record FlipReport(
         Map<String, Long> phaseMs,
         @Nullable List<Suffix> gaps,
         List<String> lostCommits,
-        @Nullable LossWindow lossWindow) {
+        @Nullable LossWindow lossWindow,
+        boolean lossless,
+        @Nullable String doubt) {
 
     public FlipReport {
         lostCommits = Objects.requireNonNullElse(lostCommits, List.of());
@@ -55,7 +59,9 @@ public record FlipReport(
                 timed,
                 gaps,
                 lostCommits,
-                window);
+                window,
+                lossless,
+                doubt);
     }
 
     /**

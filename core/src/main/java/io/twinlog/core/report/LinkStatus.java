@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param releases the release of Twinlog by node, such as "broker 101", "peer broker 201" or "witness"
  * @param lags every partition, the worst first
  * @param figures further measures by name, such as recovery_point_age_ms and records_at_risk
+ * @param protection zero-loss, degraded or asynchronous
+ * @param doubt why a synchronous link is degraded
  */
 public record LinkStatus(
         String link,
@@ -35,9 +37,14 @@ public record LinkStatus(
         Map<String, Long> figures,
         List<SyncHealth> syncs,
         List<Problem> problems,
-        Map<String, String> releases) {
+        Map<String, String> releases,
+        String protection,
+        @Nullable String doubt) {
+    public static final String ASYNCHRONOUS = "asynchronous";
+
     public LinkStatus {
         releases = Objects.requireNonNullElse(releases, Map.of());
+        protection = Objects.requireNonNullElse(protection, ASYNCHRONOUS);
     }
 
     public boolean writes() {

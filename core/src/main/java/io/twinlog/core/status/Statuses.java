@@ -111,7 +111,9 @@ public final class Statuses {
                 found.figures(),
                 Stream.concat(protocol.syncs().stream(), found.syncs().stream()).toList(),
                 problems,
-                releases);
+                releases,
+                protocol.protection(),
+                protocol.doubt());
     }
 
     /** On the standby it blocks no more than a silent writer does. */
