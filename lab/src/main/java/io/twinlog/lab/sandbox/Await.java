@@ -34,13 +34,17 @@ public final class Await {
             if (System.nanoTime() - startNanos > limit.toNanos()) {
                 return false;
             }
-            try {
-                Thread.sleep(poll.toMillis());
-            } catch (InterruptedException e) {
-                Thread.currentThread().interrupt();
-                throw new Refusal("The wait was interrupted; run the command again.");
-            }
+            pause(poll);
         }
         return true;
+    }
+
+    static void pause(Duration time) {
+        try {
+            Thread.sleep(time.toMillis());
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new Refusal("The wait was interrupted; run the command again.");
+        }
     }
 }

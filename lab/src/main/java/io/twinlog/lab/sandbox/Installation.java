@@ -3,6 +3,7 @@ package io.twinlog.lab.sandbox;
 import io.twinlog.core.Refusal;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 
 /** An unpacked release: the agent, the command line's jars and the Kafka jars for sandboxes. */
@@ -45,10 +46,16 @@ public record Installation(Path home) {
 
     /** The JVM arguments that run the command line, up to the command's name. */
     List<String> commandLine() {
-        return List.of("-Dtwinlog.home=" + home, "-cp", classPath(), "io.twinlog.cli.Twinlog");
+        List<String> arguments = new ArrayList<>(commandClasses().jvmArguments());
+        arguments.addAll(List.of("-Dtwinlog.home=" + home, "io.twinlog.cli.Twinlog"));
+        return arguments;
     }
 
-    String classPath() {
-        return home.resolve("lib") + "/*";
+    ClassArchive commandClasses() {
+        return new ClassArchive(home.resolve("lib"), home.resolve("loaded-from-lib"), ClassArchive.usersCache());
+    }
+
+    ClassArchive kafkaClasses() {
+        return new ClassArchive(kafkaLibs(), home.resolve("loaded-from-kafka"), ClassArchive.usersCache());
     }
 }

@@ -69,11 +69,17 @@ final class Launcher {
 
     void install(Installation from) {
         from.copyTo(release.home());
+        archives().forEach(ClassArchive::startRecording);
         Disk.write(logging(), LOGGING);
         if (options.secured) {
             security.generate();
         }
         Disk.writeSettings(clientSettings(), clientSettings(User.OPERATOR));
+    }
+
+    /** Only a linked pair loads the classes that most sandboxes need. */
+    List<ClassArchive> archives() {
+        return options.link ? List.of(release.kafkaClasses(), release.commandClasses()) : List.of();
     }
 
     void configure(Node node, Cluster cluster) {
@@ -153,8 +159,8 @@ final class Launcher {
 
     void launchRelay(JavaProcess relay) {
         List<String> arguments = new ArrayList<>(SHARING_A_MACHINE);
-        arguments.addAll(List.of("-Xmx1g", "-cp", release.classPath(), Relay.class.getName()));
-        arguments.add(String.valueOf(relay.port()));
+        arguments.addAll(release.commandClasses().jvmArguments());
+        arguments.addAll(List.of("-Xmx1g", Relay.class.getName(), String.valueOf(relay.port())));
         relay.launch(arguments, options.detached);
     }
 
@@ -201,9 +207,11 @@ final class Launcher {
     }
 
     private List<String> kafka(Node node, String mainClass, String argument) {
-        String libs = options.kafkaLibs.getOrDefault(
-                node.cluster(), release.kafkaLibs().toString());
-        return List.of("-Dlog4j2.configurationFile=" + logging(), "-cp", libs + "/*", mainClass, argument);
+        String libs = options.kafkaLibs.get(node.cluster());
+        List<String> arguments =
+                new ArrayList<>(libs == null ? release.kafkaClasses().jvmArguments() : List.of("-cp", libs + "/*"));
+        arguments.addAll(List.of("-Dlog4j2.configurationFile=" + logging(), mainClass, argument));
+        return arguments;
     }
 
     private Path logging() {

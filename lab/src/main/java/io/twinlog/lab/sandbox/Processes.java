@@ -102,6 +102,7 @@ final class Processes {
 
     /** From now on the processes outlive this one, if the options ask for that. */
     void started() {
+        launcher.archives().forEach(ClassArchive::finishRecording);
         killAtExit = !layout.options().detached;
     }
 

@@ -29,20 +29,18 @@ public final class Sandbox implements AutoCloseable {
 
     private static final Duration PROMOTABLE_LIMIT = Duration.ofMinutes(2);
 
-    /** The system tests have little data, and so give up on a command sooner than a drill does. */
-    private static final Duration COMMAND_LIMIT =
-            Duration.ofSeconds(Long.getLong("twinlog.test.commandLimitSeconds", CommandRun.LIMIT.toSeconds()));
-
     /** All that a sandbox puts in its folder, and so all that it may delete. */
     private static final List<String> CONTENTS =
             List.of(EAST, WEST, WITNESS, "relay", "release", Security.FOLDER, Layout.FILE);
 
     private final Path dir;
     private final Processes processes;
+    private final Commands commands;
 
     private Sandbox(Path dir, Layout layout) {
         this.dir = dir;
         this.processes = new Processes(dir, layout);
+        this.commands = new Commands(processes.launcher().release());
     }
 
     /**
@@ -144,7 +142,7 @@ public final class Sandbox implements AutoCloseable {
         List<String> all = new ArrayList<>(List.of(arguments));
         all.addAll(List.of("--json", "--bootstrap-server", cluster(cluster).direct()));
         all.addAll(List.of("--command-config", commandConfig.toString()));
-        return CommandRun.of(release(), all, COMMAND_LIMIT);
+        return commands.run(all);
     }
 
     /** Runs a command that must succeed against a cluster, and returns its JSON. */
@@ -159,10 +157,7 @@ public final class Sandbox implements AutoCloseable {
         try {
             createLink(LINK, EAST, arguments);
         } catch (Refusal refusal) {
-            // On a busy machine, a new process can be too slow for its first call.
-            if (!String.valueOf(refusal.getMessage()).contains("cannot reach a witness")) {
-                throw refusal;
-            }
+            // On a busy machine, a new process can be too slow for its first call. A lasting cause refuses again.
             createLink(LINK, EAST, arguments);
         }
         awaitPromotable(WEST);

@@ -1,0 +1,139 @@
+package io.twinlog.lab.sandbox;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+import static java.util.stream.Collectors.joining;
+
+import java.io.File;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.FileLock;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.stream.Stream;
+
+/**
+ * The JVM's archive of the classes that are loaded from a folder of jars, which makes each start cheaper. The first
+ * sandbox records the classes and archives them in the user's cache, and all later ones share that. Twinlog's own jars
+ * are left out, so that it outlives a rebuild. See journal/suite-time.md.
+ *
+ * @param lists where processes record the classes that they load, for as long as it exists
+ */
+record ClassArchive(Path jars, Path lists, Path cache) {
+    private static final String ARCHIVE = "classes.jsa";
+
+    static Path usersCache() {
+        String folder = System.getenv("XDG_CACHE_HOME");
+        return (folder == null || folder.isEmpty()
+                        ? Path.of(System.getProperty("user.home"), ".cache")
+                        : Path.of(folder))
+                .resolve("twinlog-sandbox")
+                .toAbsolutePath();
+    }
+
+    /** The JVM's arguments for running from these jars, the class path among them. */
+    List<String> jvmArguments() {
+        Path place = place();
+        String own = jars + "/*";
+        if (Files.exists(place.resolve(ARCHIVE))) {
+            // The JVM does without an archive that does not fit, but would say so on standard output.
+            return List.of(
+                    "-XX:SharedArchiveFile=" + place.resolve(ARCHIVE),
+                    "-Xlog:cds*=off",
+                    "-cp",
+                    place + "/jars/*" + File.pathSeparator + own);
+        }
+        return Files.isDirectory(lists)
+                ? List.of("-XX:DumpLoadedClassList=" + lists.resolve(UUID.randomUUID() + ".txt"), "-cp", own)
+                : List.of("-cp", own);
+    }
+
+    void startRecording() {
+        Disk.io(() -> Files.createDirectories(lists));
+    }
+
+    /** Archives what was recorded, unless another process has done so or is doing so. */
+    void finishRecording() {
+        synchronized (ClassArchive.class) {
+            try {
+                List<String> classes = recorded();
+                if (!classes.isEmpty()) {
+                    archive(classes, Files.createDirectories(place()));
+                }
+            } catch (IOException | UncheckedIOException noCache) {
+                // Starts then stay as slow as this one.
+            }
+        }
+        Disk.deleteTree(lists);
+    }
+
+    private void archive(List<String> classes, Path place) throws IOException {
+        Path log = place.resolve("dump.log");
+        try (FileChannel file = FileChannel.open(place.resolve("lock"), CREATE, WRITE);
+                FileLock lock = file.tryLock()) {
+            // A dump that has failed would fail again.
+            if (lock == null || Files.exists(log)) {
+                return;
+            }
+            Path shared = place.resolve("jars");
+            Disk.deleteTree(shared);
+            Files.createDirectories(shared);
+            for (Path jar : foreignJars()) {
+                Files.copy(jar, shared.resolve(jar.getFileName()));
+            }
+            Path draft = place.resolve(UUID.randomUUID() + ".new");
+            Path draftLog = place.resolve("dump.new");
+            Process dump = new ProcessBuilder(
+                            Installation.java(),
+                            "-Xshare:dump",
+                            "-Xmx1g",
+                            "-XX:SharedClassListFile=" + Files.write(place.resolve("classes.txt"), classes),
+                            "-XX:SharedArchiveFile=" + draft,
+                            "-cp",
+                            shared + "/*")
+                    .redirectErrorStream(true)
+                    .redirectOutput(draftLog.toFile())
+                    .start();
+            if (dump.onExit().join().exitValue() == 0) {
+                Files.move(draft, place.resolve(ARCHIVE), StandardCopyOption.ATOMIC_MOVE);
+            }
+            Files.move(draftLog, log);
+        }
+    }
+
+    /** The lists' own numbers would clash once merged, and a running process may have written half a line. */
+    private List<String> recorded() {
+        return list(lists).stream()
+                .map(file -> Disk.io(() -> Files.readString(file)))
+                .flatMap(text -> text.substring(0, text.lastIndexOf('\n') + 1).lines())
+                .filter(line -> !line.contains("io/twinlog/") && !line.contains(" source: "))
+                .map(line -> line.replaceFirst(" id: \\d+$", ""))
+                .distinct()
+                .toList();
+    }
+
+    private Path place() {
+        String key = foreignJars().stream()
+                .map(jar -> jar.getFileName() + " " + jar.toFile().length())
+                .collect(joining(" ", Installation.java() + Runtime.version(), ""));
+        return cache.resolve(UUID.nameUUIDFromBytes(key.getBytes(UTF_8)).toString());
+    }
+
+    private List<Path> foreignJars() {
+        return list(jars).stream()
+                .filter(jar -> !Objects.toString(jar.getFileName()).startsWith("twinlog-"))
+                .toList();
+    }
+
+    private static List<Path> list(Path folder) {
+        try (Stream<Path> files = Disk.io(() -> Files.list(folder))) {
+            return files.sorted().toList();
+        }
+    }
+}
