@@ -1,7 +1,7 @@
 # A topic that only staying ACLs closed was open on the standby
 
 IDs: op2-1, bperm-1, bperm-3
-State: fixed; open for a wildcard or prefix of transactional IDs, or one that spans links in both directions
+State: fixed
 Found by: a model testing the operator's tools
 
 ## How it showed
@@ -20,6 +20,9 @@ At first it did so for wildcards and prefixes of transactional IDs too. Nothing 
 Nor does an ACL that reaches a link which the other cluster writes: its placeholder closed that link's topics on their writer, and stopped their mirroring (bperm-3).
 
 Two other ways were thought through, and not built. A failing `check` would have left the topic open. A list of closed names for the standby's authorizer would have ended with the link, or with the agent.
+
+For the two that get none, `check` now fails (`standby-opens`). The writer offers the placeholders that it withholds, which name no principal, and the standby names those
+whose names no ACL of its own closes. The other direction is still not checked for transactional IDs: nothing says which of the standby's are its own applications'.
 
 ## Test
 

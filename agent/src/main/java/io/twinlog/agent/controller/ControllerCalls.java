@@ -4,6 +4,7 @@ import io.twinlog.core.call.Call;
 import io.twinlog.core.link.LinkVersion;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.permissions.Update;
+import io.twinlog.core.permissions.WriterPresence;
 import io.twinlog.core.sync.AccessEntry;
 import io.twinlog.core.sync.TopicSpec;
 import java.util.List;
@@ -83,4 +84,17 @@ public interface ControllerCalls {
      * @param refused Kafka's reason for each thing that it declined
      */
     record Applied(long offset, Map<String, String> refused) {}
+
+    /**
+     * From the driver: whether the links' writers answer, by link.
+     *
+     * @param own the fingerprints of the linked permissions that this peer never had; null if the controller knows them
+     */
+    record TellOfWriter(
+            String peer,
+            Map<UUID, WriterPresence.Word> writers,
+            UUID ownRevision,
+            @Nullable Set<String> own) implements Call<OwnKnown> {}
+
+    record OwnKnown(@Nullable UUID revision) {}
 }

@@ -26,6 +26,7 @@ import org.apache.kafka.common.metadata.PartitionRecord;
 import org.apache.kafka.common.metadata.RemoveTopicRecord;
 import org.apache.kafka.common.metadata.TopicRecord;
 import org.apache.kafka.controller.TwinlogQuorum;
+import org.apache.kafka.metadata.BrokerRegistration;
 import org.apache.kafka.server.common.ApiMessageAndVersion;
 import org.apache.kafka.storage.internals.log.LogConfig;
 
@@ -36,6 +37,9 @@ import org.apache.kafka.storage.internals.log.LogConfig;
 final class MirrorTopics {
     /** A wider topic is created with this many partitions, and grown by later calls. */
     private static final int MAX_NEW_PARTITIONS = Batch.MAX_RECORDS / 2;
+
+    /** Planned, and never made. */
+    private static final String STAND_IN = Internal.PREFIX + "_stand_in";
 
     private final MetadataLog log;
     private final TwinlogQuorum quorum;
@@ -81,10 +85,35 @@ final class MirrorTopics {
         List<ApiMessageAndVersion> records = new ArrayList<>(reconfigure(topic));
         int partitions = quorum.partitionCount(id);
         if (partitions < topic.partitions()) {
-            records.addAll(
-                    quorum.planPartitions(topic.name(), Math.min(topic.partitions(), partitions + MAX_NEW_PARTITIONS)));
+            records.addAll(grow(topic, id, partitions, Math.min(topic.partitions(), partitions + MAX_NEW_PARTITIONS)));
         }
         return records.isEmpty() ? restate(topic) : records;
+    }
+
+    /** Kafka gives new partitions as many replicas as the first has, or none. With too few brokers, a new topic's stand in. */
+    private List<ApiMessageAndVersion> grow(TopicSpec topic, Uuid id, int from, int to) {
+        int replicas = quorum.partition(id, 0).orElseThrow().replicas.length;
+        if (replicas <= usableBrokers()) {
+            return quorum.planPartitions(topic.name(), to);
+        }
+        List<ApiMessageAndVersion> records = new ArrayList<>();
+        for (ApiMessageAndVersion record : planTopic(STAND_IN, to - from, (short) replicas, Map.of())) {
+            if (record.message() instanceof PartitionRecord partition) {
+                partition
+                        .setTopicId(id)
+                        .setPartitionId(from + partition.partitionId())
+                        .setLeaderEpoch(Epochs.floor(log.links(), topic.name()));
+                records.add(record);
+            }
+        }
+        return records;
+    }
+
+    /** Kafka places nothing on a broker whose directories are all cordoned. */
+    private long usableBrokers() {
+        return quorum.brokers().stream()
+                .filter(BrokerRegistration::hasUncordonedDirs)
+                .count();
     }
 
     /**
@@ -147,9 +176,12 @@ final class MirrorTopics {
         return policies.without(() -> quorum.planSettings(resource, changes));
     }
 
+    /** With fewer replicas if there are too few brokers: a weaker copy is better than none. */
     List<ApiMessageAndVersion> planTopic(String name, int partitions, short replicas, Map<String, String> settings) {
-        CreatableTopic request =
-                new CreatableTopic().setName(name).setNumPartitions(partitions).setReplicationFactor(replicas);
+        CreatableTopic request = new CreatableTopic()
+                .setName(name)
+                .setNumPartitions(partitions)
+                .setReplicationFactor((short) Math.min(replicas, Math.max(1, usableBrokers())));
         settings.forEach((key, value) ->
                 request.configs().add(new CreatableTopicConfig().setName(key).setValue(value)));
         return policies.without(() -> quorum.planTopic(request));

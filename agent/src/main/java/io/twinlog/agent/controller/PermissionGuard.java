@@ -1,8 +1,11 @@
 package io.twinlog.agent.controller;
 
+import io.twinlog.agent.broker.AgentFeature;
 import io.twinlog.core.Futures;
+import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkSpec;
+import io.twinlog.core.link.Phase;
 import io.twinlog.core.permissions.Permission;
 import io.twinlog.core.permissions.Stamp;
 import io.twinlog.core.sync.AccessEntry;
@@ -28,8 +31,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * What clients may do to the permissions that cross a link: revoke them anywhere, and grant them only under a lease. It
- * reviews the records that each of Kafka's operations plans, whatever request asked for them, and stamps each change.
+ * What clients may do to the permissions that cross a link: deny anywhere, grant only under a lease, and delete
+ * as {@link StandbyDeletions} allows. It reviews the records that each of Kafka's operations plans, whatever request asked for them, and stamps each change.
  * Kafka plans nothing for an ACL that is already as a client wants it, so those are taken from the command itself.
  */
 final class PermissionGuard {
@@ -39,6 +42,8 @@ final class PermissionGuard {
     private final TwinlogPermissions kafka;
     private final PassedLeases leases;
     private final NarrowedAcls narrowed;
+    private final RefusedChanges refused;
+    private final StandbyDeletions deletions;
     private final String clusterId;
 
     /** What a client asked for, in a request that creates or deletes ACLs. */
@@ -47,7 +52,15 @@ final class PermissionGuard {
     }
 
     PermissionGuard(
-            MetadataLog log, TwinlogPermissions kafka, PassedLeases leases, NarrowedAcls narrowed, String clusterId) {
+            MetadataLog log,
+            TwinlogPermissions kafka,
+            PassedLeases leases,
+            NarrowedAcls narrowed,
+            RefusedChanges refused,
+            StandbyDeletions deletions,
+            String clusterId) {
+        this.refused = refused;
+        this.deletions = deletions;
         this.narrowed = narrowed;
         this.log = log;
         this.kafka = kafka;
@@ -56,12 +69,12 @@ final class PermissionGuard {
     }
 
     /** Any exception but an {@link ApiException} would make the controller resign. */
-    List<ApiMessageAndVersion> review(Command command, List<ApiMessageAndVersion> records) {
+    List<ApiMessageAndVersion> review(Command command, String principal, List<ApiMessageAndVersion> records) {
         try {
             // After the last link, the notes of narrowed ACLs must still be kept true.
             return (!command.equals(Command.OTHER) || records.stream().anyMatch(record -> changeIn(record) != null))
                             && (leases.inForce() || log.links().isEmpty())
-                    ? stamped(command, records)
+                    ? stamped(command, principal, records)
                     : records;
         } catch (ApiException e) {
             throw e;
@@ -75,7 +88,7 @@ final class PermissionGuard {
         return AccessCodec.change(record.message(), kafka.acls());
     }
 
-    private List<ApiMessageAndVersion> stamped(Command command, List<ApiMessageAndVersion> records) {
+    private List<ApiMessageAndVersion> stamped(Command command, String principal, List<ApiMessageAndVersion> records) {
         // One request may both make a login the link's own and give it its other rights.
         Stream<AccessEntry> added =
                 records.stream().map(this::changeIn).filter(Objects::nonNull).map(Permission::entry);
@@ -86,20 +99,41 @@ final class PermissionGuard {
         Function<Permission, List<Link>> covering = change -> links.stream()
                 .filter(link -> new AccessScope(link.spec(), links, staying).covers(change.entry()))
                 .toList();
+        checkDeletions(principal, records, covering);
         List<LinkSpec> written = narrowed.written();
         long now = System.currentTimeMillis();
         List<ApiMessageAndVersion> stamped = new ArrayList<>(revocations(command, now));
         for (Permission change : unrecorded(command, covering)) {
-            stamped.addAll(admit(change, covering.apply(change), written, now));
+            stamped.addAll(admit(change, covering.apply(change), written, principal, now));
         }
         for (ApiMessageAndVersion record : records) {
             Permission change = changeIn(record);
             if (change != null) {
-                stamped.addAll(admit(change, covering.apply(change), written, now));
+                stamped.addAll(admit(change, covering.apply(change), written, principal, now));
             }
             stamped.add(record);
         }
         return stamped;
+    }
+
+    /** A driver of an earlier release does not say whether the writer answers. */
+    private void checkDeletions(
+            String principal, List<ApiMessageAndVersion> records, Function<Permission, List<Link>> covering) {
+        if (log.quorum().featureLevel(AgentFeature.NAME) < ProtocolVersion.FIFTH) {
+            return;
+        }
+        List<StandbyDeletions.Deletion> found = new ArrayList<>();
+        for (ApiMessageAndVersion record : records) {
+            Permission change = changeIn(record);
+            if (change != null && change.restricts() && !change.exists()) {
+                List<Link> links = covering.apply(change);
+                if (!links.isEmpty()
+                        && links.stream().noneMatch(link -> link.state().inOffice())) {
+                    found.add(new StandbyDeletions.Deletion(change, links.get(0)));
+                }
+            }
+        }
+        deletions.check(found, principal);
     }
 
     /**
@@ -162,7 +196,8 @@ final class PermissionGuard {
     }
 
     /** Its note. One that has left the links keeps a true one, in case it returns. */
-    private List<ApiMessageAndVersion> admit(Permission change, List<Link> covering, List<LinkSpec> written, long now) {
+    private List<ApiMessageAndVersion> admit(
+            Permission change, List<Link> covering, List<LinkSpec> written, String principal, long now) {
         Stamp before = stampOf(change);
         if (covering.isEmpty() && before.equals(Stamp.NONE) && !revokesWhatCrossed(change, written)) {
             return List.of();
@@ -172,7 +207,7 @@ final class PermissionGuard {
             return List.of();
         }
         if (!covering.isEmpty() && !change.restricts()) {
-            requireLease(change, covering);
+            requireLease(change, covering, principal);
         }
         Stamp after = before.after(
                 before.changedAgain(clusterId, now),
@@ -186,13 +221,18 @@ final class PermissionGuard {
                 && kafka.hasCredential(change.key().get(0), AccessCodec.mechanism(change.entry()));
     }
 
-    private void requireLease(Permission change, List<Link> covering) {
+    private void requireLease(Permission change, List<Link> covering, String principal) {
         boolean setOnBoth =
                 change.kind() == AccessEntry.Kind.SCRAM && covering.stream().allMatch(leases::inTheClear);
         if (setOnBoth || covering.stream().anyMatch(leases::holds)) {
             return;
         }
-        String what = "Cannot " + (change.exists() ? "set " : "remove ") + change;
+        String asked = (change.exists() ? "set " : "remove ") + change;
+        covering.stream()
+                .filter(link -> link.phase() == Phase.FOLLOWING)
+                .forEach(link -> refused.note(link, asked, principal));
+        refused.store();
+        String what = "Cannot " + asked;
         throw covering.stream()
                 .filter(link -> link.phase().takesWrites())
                 .findFirst()

@@ -3,6 +3,7 @@ package io.twinlog.agent.controller;
 import io.twinlog.core.Futures;
 import io.twinlog.core.link.Internal;
 import io.twinlog.core.link.Link;
+import io.twinlog.core.link.Phase;
 import io.twinlog.core.sync.Names;
 import io.twinlog.core.sync.TopicSettings;
 import java.util.List;
@@ -30,8 +31,10 @@ public final class TopicGuard {
 
     private final MetadataLog log;
     private final PassedLeases leases;
+    private final RefusedChanges refused;
 
-    TopicGuard(MetadataLog log, PassedLeases leases) {
+    TopicGuard(MetadataLog log, PassedLeases leases, RefusedChanges refused) {
+        this.refused = refused;
         this.log = log;
         this.leases = leases;
     }
@@ -146,7 +149,16 @@ public final class TopicGuard {
                 .filter(link -> !leases.holds(link))
                 .flatMap(link -> link.phase().takesWrites()
                         ? Optional.of(leases.refusal(link, what))
-                        : refuse(what + notWriter(link)));
+                        : refuseOnStandby(link, verb + " " + topic));
+    }
+
+    private Optional<ApiError> refuseOnStandby(Link link, String change) {
+        // Clients that a switchover has overtaken repeat their changes too, but only until they find the writer.
+        if (link.phase() == Phase.FOLLOWING) {
+            refused.note(link, change, null);
+            refused.store();
+        }
+        return refuse("Cannot " + change + notWriter(link));
     }
 
     private static Optional<ApiError> refuse(String reason) {

@@ -138,7 +138,10 @@ public final class Permissions implements Component {
                 .map(link -> link.spec().peerClusterId())
                 .collect(Collectors.toSet());
         peers.keySet().retainAll(others);
-        others.forEach(other -> broker.threads().workers().execute(peer(other)::poll));
+        for (String other : others) {
+            peer(other).tellController();
+            broker.threads().workers().execute(peer(other)::poll);
+        }
         if (broker.isDriver()
                 && view.links().isEmpty()
                 && !PermissionNotes.stored(view.image()).isEmpty()) {

@@ -8,10 +8,9 @@ import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkSpec;
 import io.twinlog.core.readiness.Expiry;
-import java.security.cert.Certificate;
-import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -36,7 +35,7 @@ public final class OtherDirection implements Component {
     private final FreshConnections connections;
     private final Map<LinkSpec, FreshConnections.Outcome> outcomes = new ConcurrentHashMap<>();
     private final Map<LinkSpec, Long> dueNanos = new HashMap<>();
-    private volatile Map<String, List<Certificate>> presented = Map.of();
+    private volatile List<Expiry> expiries = List.of();
 
     public OtherDirection(Broker broker) {
         this.broker = broker;
@@ -68,7 +67,7 @@ public final class OtherDirection implements Component {
         for (LinkSpec link : links) {
             long now = System.nanoTime();
             if (now - dueNanos.getOrDefault(link, now) >= 0) {
-                presented = ownCertificates();
+                expiries = ownExpiries();
                 FreshConnections.Outcome outcome = connections.tryAll(link);
                 outcomes.put(link, outcome);
                 dueNanos.put(link, now + (outcome.problems().isEmpty() ? CONNECT_EVERY.toNanos() : 0));
@@ -76,37 +75,37 @@ public final class OtherDirection implements Component {
         }
     }
 
-    /** By their use. */
-    private Map<String, List<Certificate>> ownCertificates() {
-        Map<String, List<Certificate>> all = new TreeMap<>();
+    private List<Expiry> ownExpiries() {
+        Map<String, Map<String, ?>> byUse = new TreeMap<>();
         terms.protocols().forEach((listener, protocol) -> {
             if (protocol.name.endsWith("SSL")) {
-                all.put(
-                        "of the listener " + listener,
-                        stores.of(terms.settingsOf(listener)).presented());
+                byUse.put("of the listener " + listener, terms.settingsOf(listener));
             }
         });
-        all.put("in peer.ssl.keystore", stores.of(Agent.settings().peer()).presented());
-        all.put("in witness.ssl.keystore", stores.of(Agent.settings().witness()).presented());
+        byUse.put("in peer.ssl.keystore", Agent.settings().peer());
+        byUse.put("in witness.ssl.keystore", Agent.settings().witness());
+        List<Expiry> all = new ArrayList<>();
+        byUse.forEach((use, settings) -> {
+            Stores.Contents contents = stores.of(settings);
+            all.addAll(Chains.expiries(use, contents.presented(), contents.trusted()));
+        });
         return all;
     }
 
     private void report(Link link, Health.Report report) {
-        Map<String, List<Certificate>> certificates = new TreeMap<>(presented);
+        List<Expiry> all = new ArrayList<>(expiries);
         FreshConnections.Outcome outcome = outcomes.get(link.spec());
         if (outcome != null) {
             report.problems().addAll(outcome.problems());
-            certificates.put("of the witness", outcome.witness());
+            all.addAll(Chains.expiries(
+                    "of the witness",
+                    outcome.witness(),
+                    stores.of(Agent.settings().witness()).trusted()));
         }
-        certificates.forEach((use, chain) -> chain.forEach(certificate -> {
-            if (certificate instanceof X509Certificate dated) {
-                new Expiry(
-                                dated.getSubjectX500Principal().getName(),
-                                use,
-                                dated.getNotAfter().toInstant())
-                        .problem(Instant.now())
-                        .ifPresent(report.problems()::add);
-            }
-        }));
+        Instant now = Instant.now();
+        all.forEach(expiry -> expiry.problem(now).ifPresent(report.problems()::add));
+        if (broker.isDriver()) {
+            Reconcilers.problem(broker.view().image(), link, now.toEpochMilli()).ifPresent(report.problems()::add);
+        }
     }
 }

@@ -65,6 +65,37 @@ public final class Placeholders {
                 .toList();
     }
 
+    /**
+     * On a writer: the placeholders that it must not add, for its wildcards and prefixes. They name no principal.
+     */
+    public static List<AccessEntry> withheld(MergePlan plan, Map<String, Permission> local) {
+        return local.values().stream()
+                .filter(own ->
+                        own.exists() && !own.stamp().narrowed() && own.entry().prefix() != null)
+                .map(own -> beside(own.key()))
+                .distinct()
+                .filter(denial -> !denial.spans() || !areAllWritten(plan.covering(denial)))
+                .toList();
+    }
+
+    /** The names that the writer closes so, and that no ACL closes on this standby, nor will once it has crossed. */
+    public static List<String> closedOnWriterAlone(
+            MergePlan plan, Map<String, Permission> local, Map<String, Permission> peer, List<AccessEntry> withheld) {
+        Set<List<String>> closed = Stream.concat(
+                        local.values().stream(),
+                        peer.values().stream()
+                                .filter(theirs -> !plan.covering(theirs.entry()).isEmpty()))
+                .filter(acl -> acl.kind() == AccessEntry.Kind.ACL
+                        && acl.exists()
+                        && !acl.stamp().lifted())
+                .map(acl -> names(acl.entry()))
+                .collect(Collectors.toSet());
+        return withheld.stream()
+                .filter(denial -> plan.covering(denial).stream().anyMatch(plan::mirrors) && !isAmong(denial, closed))
+                .map(denial -> denial.key().get(3) + " " + denial.prefix() + "*")
+                .toList();
+    }
+
     private static boolean stays(MergePlan plan, Permission own) {
         return own.kind() == AccessEntry.Kind.ACL
                 && own.exists()

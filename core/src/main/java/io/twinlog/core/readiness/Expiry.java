@@ -9,8 +9,9 @@ import java.util.Optional;
  * The end of a certificate. An open connection outlives it, so nothing else would show it in time.
  *
  * @param use where it is presented, as the end of a sentence
+ * @param root whether it is a chain's copy of its root, which the other side may have renewed
  */
-public record Expiry(String subject, String use, Instant end) {
+public record Expiry(String subject, String use, Instant end, boolean root) {
     private static final Duration WARNING = Duration.ofDays(30);
 
     public Optional<Problem> problem(Instant now) {
@@ -19,9 +20,11 @@ public record Expiry(String subject, String use, Instant end) {
                 ? Optional.empty()
                 : Optional.of(new Problem(
                         "certificate-expires",
-                        expired,
+                        expired && !root,
                         "The certificate " + subject + " " + use + (expired ? " expired at " : " expires at ") + end
                                 + ".",
-                        "Replace it; from then on every new connection fails."));
+                        root
+                                ? "Renew it in the chain and in the trust stores; from then on a client may refuse it."
+                                : "Replace it; from then on every new connection fails."));
     }
 }

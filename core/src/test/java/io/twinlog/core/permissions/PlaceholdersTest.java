@@ -53,6 +53,29 @@ class PlaceholdersTest {
                 .hasSize(expected);
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "TRANSACTIONAL_ID, PREFIXED, pay-, LITERAL, other, 1",
+        "TRANSACTIONAL_ID, LITERAL, *, PREFIXED, pay-, 1",
+        "TOPIC, LITERAL, *, LITERAL, eu.pay, 1",
+        "TRANSACTIONAL_ID, PREFIXED, pay-, PREFIXED, pay, 0",
+        "TOPIC, LITERAL, *, LITERAL, *, 0",
+        "TOPIC, PREFIXED, eu., LITERAL, other, 0",
+        "TOPIC, PREFIXED, us., LITERAL, other, 0",
+        "TOPIC, PREFIXED, unlinked, LITERAL, other, 0"
+    })
+    void namesWhatOnlyTheWriterCloses(
+            String type, String pattern, String name, String standbysPattern, String standbysName, int expected) {
+        MergePlan writer = new MergePlan(
+                List.of(link("eu", Phase.WRITING), link("us", Phase.FOLLOWING)), Set.of(STAYING), Set.of(), Set.of());
+        assertThat(Placeholders.closedOnWriterAlone(
+                        PLAN,
+                        grant(STAYING, type, standbysPattern, standbysName),
+                        Map.of(),
+                        Placeholders.withheld(writer, grant(STAYING, type, pattern, name))))
+                .hasSize(expected);
+    }
+
     private static Map<String, Permission> grant(String principal, String type, String pattern, String name) {
         var grant =
                 new Permission(Kind.ACL, List.of(principal, "ALLOW", "ALL", type, pattern, name, "*"), "", Stamp.NONE);
