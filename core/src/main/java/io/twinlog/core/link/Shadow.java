@@ -1,6 +1,8 @@
 package io.twinlog.core.link;
 
+import java.util.Optional;
 import java.util.UUID;
+import java.util.stream.Stream;
 
 /** A coordinator's log that the standby keeps a copy of, under a name of its own. */
 public enum Shadow {
@@ -18,6 +20,16 @@ public enum Shadow {
     /** The writer's topic that is copied. */
     public String sourceTopic() {
         return source;
+    }
+
+    /** The one that copies a topic of the writer, if that is a coordinator's log. */
+    public static Optional<Shadow> ofSource(String topic) {
+        return Stream.of(values()).filter(shadow -> shadow.source.equals(topic)).findAny();
+    }
+
+    /** How both clusters name a partition of the writer, be it a coordinator's log or not. */
+    public static PartitionId sharedId(String topic, UUID topicId, int index) {
+        return new PartitionId(ofSource(topic).map(Shadow::pointId).orElse(topicId), index);
     }
 
     /** The standby's topic that holds the copy. */

@@ -1,0 +1,13 @@
+package io.twinlog.agent.broker;
+
+/** What this broker's disks show of how its last run ended. */
+public interface LastRun {
+    /**
+     * Whether its logs may lack what they had then: the machine went down with it, or a disk is new or an old image. Later
+     * starts say so too, until {@link #doubtNoted}.
+     */
+    boolean mayHaveLostTails();
+
+    /** The metadata log has that doubt now, for every log that it concerns. Blocks, the first time. */
+    void doubtNoted();
+}
