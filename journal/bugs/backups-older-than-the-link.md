@@ -1,7 +1,7 @@
 # A backup from before a link, or a change of witness, takes writes
 
 IDs: K32
-State: open until the other cluster reaches the backup; fixed for a second link and a former witness
+State: fixed where `link.id` is set, and for a second link and a former witness; otherwise open until the other cluster reaches the backup
 Found by: a model testing restores and link changes
 
 ## How it showed
@@ -19,11 +19,21 @@ The controller lists the links that it deletes, and a driver that has seen both 
 of the change when it answers (`OldBackups`, carried over from the refused 0.4.0).
 
 A backup from before the link has no address of the other cluster or the witness, and is byte for byte a cluster that was never linked and has restarted. Until it is reached, it could stay closed
-only if every unlinked cluster did so at each restart.
+only if every unlinked cluster did so at each restart. That overlooked the one thing that is not on those disks, the agent's settings file. `link.id` there names a link, and a
+broker whose cluster has no link, and has not deleted that one, hangs up on applications.
+
+| Other form | Why not |
+|---|---|
+| `paired=true` | It cannot tell a backup taken between two links, and it closes production at the first restart after a `link delete` |
+| The broker has the controller close the whole cluster | One mistyped file would close brokers that are right |
+| Closed whenever that one link is missing | A typo would close a linked cluster. As built, a typo does nothing while any link exists, and still protects |
+| The agent writes the file itself | It is read-only under most deployment tools, and replaced at each start in a container |
+
+It cannot be a default, since the ID does not exist when the agent is installed. A backup of a whole machine brings back the old file too.
 
 ## Test
 
-`LostRegionIT`, its last two cases. `cases/links/backup_before_link.py` is expected to fail.
+`LostRegionIT`, its last two cases. `cases/links/backup_with_link_id.py` has the setting. `cases/links/backup_before_link.py` is the same story without it, and is expected to fail.
 
 ## Cost
 

@@ -1,4 +1,4 @@
-"""The standby is restored from a backup that is older than its link, and the writer cannot reach it.
+"""The standby is restored from a backup older than its link, the writer cannot reach it, and `link.id` is not set.
 
 It should acknowledge no write beside the writer. It must close once the writer reaches it.
 """

@@ -9,7 +9,9 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.AdminClientConfig;
 import org.jspecify.annotations.Nullable;
@@ -19,12 +21,14 @@ public final class NodeSettings {
     private static final String PROTOCOL = AdminClientConfig.SECURITY_PROTOCOL_CONFIG;
     private static final String INTERVAL = "mirror.interval.ms";
     private static final String KEPT = "deleted.topics.retention.ms";
+    private static final String LINK = "link.id";
     private static final Duration DEFAULT_KEPT = Duration.ofDays(7);
     private static final int DEFAULT_INTERVAL_MS = 20;
     private static final int LONGEST_INTERVAL_MS = 250;
 
     private final @Nullable Path file;
     private final Duration mirrorInterval;
+    private final @Nullable UUID expectedLink;
 
     private NodeSettings(@Nullable Path file) {
         this.file = file;
@@ -34,6 +38,13 @@ public final class NodeSettings {
                     .formatted(file, interval, INTERVAL, LONGEST_INTERVAL_MS));
         }
         mirrorInterval = Duration.ofMillis(Integer.parseInt(interval));
+        String link = under("").get(LINK);
+        try {
+            expectedLink = link == null ? null : UUID.fromString(link);
+        } catch (IllegalArgumentException e) {
+            throw new Refusal("The settings file %s has '%s' for %s; give the ID that 'twinlog link describe' shows."
+                    .formatted(file, link, LINK));
+        }
     }
 
     static NodeSettings of(@Nullable String file) {
@@ -49,7 +60,8 @@ public final class NodeSettings {
         List<String> known = Stream.concat(
                         AdminClientConfig.configNames().stream().map(name -> "peer." + name),
                         Stream.concat(
-                                TlsSettings.NAMES.stream().map(name -> "witness." + name), Stream.of(INTERVAL, KEPT)))
+                                TlsSettings.NAMES.stream().map(name -> "witness." + name),
+                                Stream.of(INTERVAL, KEPT, LINK)))
                 .sorted()
                 .toList();
         if (file != null) {
@@ -61,6 +73,11 @@ public final class NodeSettings {
     /** The time between a feed's requests, as it was when the node started. */
     public Duration mirrorInterval() {
         return mirrorInterval;
+    }
+
+    /** A link that this cluster is known to have had, whatever its disks say; as it was when the node started. */
+    public Optional<UUID> expectedLink() {
+        return Optional.ofNullable(expectedLink);
     }
 
     /** How long the copy of a topic that the writer deleted is kept. */

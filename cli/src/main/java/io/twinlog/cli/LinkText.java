@@ -37,6 +37,7 @@ final class LinkText {
         long throttle = spec.throttleBytesPerSecond();
         return """
                 Link '%s'%s
+                  ID:                   %s
                   This cluster:         %s, %s, generation %d
                   Other cluster:        %s at %s
                   Witness:              %s
@@ -51,6 +52,7 @@ final class LinkText {
                 """.formatted(
                         spec.name(),
                         spec.paused() ? " (paused)" : "",
+                        spec.id(),
                         cluster.name(),
                         info.link().phase().role(),
                         info.link().generation(),

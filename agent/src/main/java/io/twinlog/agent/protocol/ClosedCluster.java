@@ -11,6 +11,8 @@ import java.time.Duration;
 import java.util.EnumSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.requests.ApiVersionsRequest;
 import org.apache.kafka.network.Request;
@@ -53,13 +55,20 @@ public final class ClosedCluster implements Component {
                         ApiKeys.API_VERSIONS,
                         request -> request.body(ApiVersionsRequest.class).data().clusterId() != null
                                 && intercept(request));
-        passOn(Serving.OpenCluster.class, Access.OPERATE);
-        passOn(Serving.AwaitLinks.class, Access.NODE);
+        broker.calls().serveAsync(Serving.OpenCluster.class, Access.OPERATE, (call, caller) -> open(call));
+        broker.calls().serveAsync(Serving.AwaitLinks.class, Access.NODE, (call, caller) -> passOn(call));
     }
 
-    private <C extends Call<Serving>> void passOn(Class<C> type, Access access) {
-        broker.calls()
-                .serveAsync(type, access, (call, caller) -> broker.network().call(Address.CONTROLLER, call, TIMEOUT));
+    /** The controller stops waiting only for the links that it knows of, and it does not read a broker's settings. */
+    private CompletableFuture<Serving> open(Serving.OpenCluster call) {
+        Set<UUID> missed = broker.view().missedLinks();
+        return missed.isEmpty()
+                ? passOn(call)
+                : passOn(new Serving.AwaitLinks(missed, true)).thenCompose(noted -> passOn(call));
+    }
+
+    private CompletableFuture<Serving> passOn(Call<Serving> call) {
+        return broker.network().call(Address.CONTROLLER, call, TIMEOUT);
     }
 
     @Override
