@@ -59,13 +59,13 @@ final class TransactionFence {
         return true;
     }
 
-    private Optional<TransactionMetadata> entry(String transactionalId) {
+    private static Optional<TransactionMetadata> entry(Broker broker, String transactionalId) {
         return broker.requests().apis().txnCoordinator().transactionManager().getTransactionMetadata(transactionalId);
     }
 
     /** The topics in an ID's transaction. */
-    private List<String> topicsOf(String transactionalId) {
-        return entry(transactionalId)
+    static List<String> topicsOf(Broker broker, String transactionalId) {
+        return entry(broker, transactionalId)
                 .map(kafkas -> kafkas.inLock(() -> kafkas.topicPartitions().stream()
                         .map(TopicPartition::topic)
                         .toList()))
@@ -117,7 +117,7 @@ final class TransactionFence {
 
     private boolean mayBelong(Request request, TransactionRequest transaction, Link link) {
         Set<String> topics = new HashSet<>(transaction.topics());
-        topics.addAll(topicsOf(transaction.id()));
+        topics.addAll(topicsOf(broker, transaction.id()));
         topics.removeIf(Internal::isInternal);
         if (!topics.isEmpty()) {
             return topics.stream().anyMatch(link.spec()::coversTopic);
@@ -137,7 +137,7 @@ final class TransactionFence {
                 .belongs(transactionalId, link)
                 .orElseGet(() -> link.phase().writerSide()
                         || link.state().order() != null
-                        || entry(transactionalId)
+                        || entry(broker, transactionalId)
                                 .map(kafkas -> Marking.decode(kafkas.txnStartTimestamp()))
                                 .filter(mark -> mark.retiredBy()
                                         == Marking.tag(link.spec().id()))

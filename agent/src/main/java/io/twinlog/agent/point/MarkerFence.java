@@ -4,8 +4,11 @@ import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Leases;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.broker.Openings;
+import io.twinlog.agent.fence.CoordinatorLogs;
+import io.twinlog.agent.fence.Statements;
 import io.twinlog.core.call.Loop;
 import io.twinlog.core.link.Link;
+import io.twinlog.core.link.Shadow;
 import io.twinlog.core.producers.Recent;
 import java.time.Duration;
 import java.util.Collections;
@@ -37,6 +40,8 @@ final class MarkerFence {
     private static final int MAX_SENDERS = 10_000;
 
     private final Broker broker;
+    private final CoordinatorLogs logs;
+    private final Statements statements;
     private final Loop loop;
     private final Set<Request> paused = Collections.newSetFromMap(Collections.synchronizedMap(new WeakHashMap<>()));
     private final Map<Request, Map<Long, Map<TopicPartition, Errors>>> refusals =
@@ -45,7 +50,9 @@ final class MarkerFence {
     /** By coordinator, the connection of its last request. */
     private final Recent<String, String> connections = new Recent<>(MAX_SENDERS);
 
-    MarkerFence(Broker broker) {
+    MarkerFence(Broker broker, CoordinatorLogs logs, Statements statements) {
+        this.logs = logs;
+        this.statements = statements;
         this.broker = broker;
         this.loop = broker.threads().loop("marker-fence");
     }
@@ -70,7 +77,9 @@ final class MarkerFence {
                 Link link = view.linkOfTopic(topic.name());
                 for (int index : topic.partitionIndexes()) {
                     TopicPartition partition = new TopicPartition(topic.name(), index);
-                    Errors error = link == null ? Errors.NONE : check(link, partition, isFromCoordinator(request));
+                    Errors error = link == null
+                            ? checkOffsets(marker.producerId(), partition)
+                            : check(link, partition, isFromCoordinator(request));
                     if (error != Errors.NONE) {
                         refused.computeIfAbsent(marker.producerId(), id -> new HashMap<>())
                                 .put(partition, error);
@@ -128,6 +137,14 @@ final class MarkerFence {
                 && local.get().isLeader()
                 && !broker.service(Openings.class).isOpen(link, local.get());
         return !closed && broker.service(Leases.class).holds(link) ? Errors.NONE : Errors.NOT_LEADER_OR_FOLLOWER;
+    }
+
+    /** A log that may have lost a transaction's offsets would commit it without them. */
+    private Errors checkOffsets(long producerId, TopicPartition partition) {
+        boolean doubted = Coordinator.isOffsets(partition)
+                && statements.linksOfMarker(producerId).stream()
+                        .anyMatch(link -> logs.isInDoubt(link, Shadow.OFFSETS, partition.partition()));
+        return doubted ? Errors.NOT_LEADER_OR_FOLLOWER : Errors.NONE;
     }
 
     /** True if nothing is left of the marker. */

@@ -3,7 +3,9 @@ package io.twinlog.agent.point;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Leases;
 import io.twinlog.agent.call.Ticker;
+import io.twinlog.agent.fence.CoordinatorLogs;
 import io.twinlog.agent.producers.Owners;
+import io.twinlog.core.call.Loop;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkVersion;
 import io.twinlog.core.link.Phase;
@@ -16,8 +18,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import kafka.cluster.Partition;
 import kafka.coordinator.transaction.TransactionMarkerChannelManager;
 import org.apache.kafka.common.TopicPartition;
@@ -26,6 +30,7 @@ import org.apache.kafka.coordinator.transaction.CoordinatorEpochAndTxnMetadata;
 import org.apache.kafka.coordinator.transaction.TransactionMetadata;
 import org.apache.kafka.coordinator.transaction.TransactionState;
 import org.apache.kafka.coordinator.transaction.TxnTransitMetadata;
+import org.jspecify.annotations.Nullable;
 
 /** Stands between this broker's transaction coordinator and its marker channel. */
 final class Markers {
@@ -43,7 +48,8 @@ final class Markers {
             TxnTransitMetadata completion,
             long producerId,
             List<TopicPartition> partitions,
-            AtomicBoolean sent) {
+            AtomicBoolean sent,
+            AtomicReference<@Nullable CompletableFuture<Void>> crossing) {
         /** Copies what Kafka changes as the markers land. */
         static Decided of(
                 TransactionMarkerChannelManager channel,
@@ -59,16 +65,20 @@ final class Markers {
                     completion,
                     transaction.producerId(),
                     List.copyOf(transaction.topicPartitions()),
-                    new AtomicBoolean()));
+                    new AtomicBoolean(),
+                    new AtomicReference<>()));
         }
     }
 
     private final Broker broker;
     private final Coordinator coordinator;
     private final DecidedCommits decisions;
+    private final CoordinatorLogs logs;
+    private final Loop loop;
     private final Ticker ticker;
+    private final AtomicBoolean sendDue = new AtomicBoolean();
     private final MarkerGate<Decided> gate =
-            new MarkerGate<>(System::nanoTime, this::passage, this::isReplicated, this::bearsOn);
+            new MarkerGate<>(System::nanoTime, this::passage, this::isReplicated, this::isKept, this::bearsOn);
     private final Map<UUID, LinkVersion> finalPoints = new ConcurrentHashMap<>();
 
     /** By transactional ID, those of a link that this cluster does not write: until it does, or overwrites them. */
@@ -76,11 +86,13 @@ final class Markers {
 
     private final ThreadLocal<Boolean> sending = ThreadLocal.withInitial(() -> false);
 
-    Markers(Broker broker, Coordinator coordinator, DecidedCommits decisions) {
+    Markers(Broker broker, Coordinator coordinator, DecidedCommits decisions, CoordinatorLogs logs) {
+        this.logs = logs;
         this.decisions = decisions;
         this.broker = broker;
         this.coordinator = coordinator;
-        ticker = new Ticker(broker.threads().loop("markers"), TICK, IDLE_TICK, this::tend);
+        loop = broker.threads().loop("markers");
+        ticker = new Ticker(loop, TICK, IDLE_TICK, this::tend);
     }
 
     /** Whether this cluster's own transactions on a link belong to a generation that has ended. */
@@ -182,6 +194,37 @@ final class Markers {
                 && log.get().leaderLogIfLocal().exists(local -> new LedLog(log.get(), local).isSettled());
     }
 
+    /** A marker that crossed before its decision would leave the new writer a transaction that is half committed. */
+    private boolean isKept(Decided decided) {
+        Link link = ownerOf(decided);
+        if (link == null || !link.phase().writerSide()) {
+            return true;
+        }
+        int log = coordinator.logOf(decided.transaction());
+        if (logs.isInDoubt(link, Shadow.TRANSACTIONS, log)) {
+            return false;
+        }
+        CompletableFuture<Void> crossing = decided.crossing().get();
+        if (crossing == null || crossing.isCompletedExceptionally()) {
+            crossing = logs.crossed(link, Shadow.TRANSACTIONS, log);
+            decided.crossing().set(crossing);
+            if (!crossing.isDone()) {
+                crossing.thenRun(this::sendSoon);
+            }
+        }
+        return crossing.isDone() && !crossing.isCompletedExceptionally();
+    }
+
+    /** One receipt frees many transactions, and one look finds them all. */
+    private void sendSoon() {
+        if (sendDue.compareAndSet(false, true)) {
+            loop.execute(() -> {
+                sendDue.set(false);
+                sendWaiting();
+            });
+        }
+    }
+
     /** False once the transaction has completed, or has been loaded anew here or elsewhere. */
     private boolean isCurrent(Decided decided) {
         TransactionMetadata transaction = decided.transaction();
@@ -210,9 +253,13 @@ final class Markers {
         return true;
     }
 
-    private boolean isOfRetiredLink(Decided decided) {
-        Link owner = Owners.of(
+    private @Nullable Link ownerOf(Decided decided) {
+        return Owners.of(
                 broker.view(), decided.partitions(), decided.transaction().txnLastUpdateTimestamp());
+    }
+
+    private boolean isOfRetiredLink(Decided decided) {
+        Link owner = ownerOf(decided);
         return owner != null && isRetired(owner);
     }
 

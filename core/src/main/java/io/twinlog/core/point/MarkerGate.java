@@ -68,6 +68,7 @@ public final class MarkerGate<T> {
     private final LongSupplier nanos;
     private final Function<UUID, Passage> passages;
     private final Predicate<T> isReplicated;
+    private final Predicate<T> isKept;
     private final BiPredicate<T, UUID> bearsOn;
     private final Patience patience;
     private final Map<String, Ending<T>> waiting = new LinkedHashMap<>();
@@ -77,6 +78,7 @@ public final class MarkerGate<T> {
     /**
      * @param isReplicated whether a resumed ending's decision is replicated. A new coordinator loads its whole log, and
      *     markers sent for a decision that the next election loses would be known to no round.
+     * @param isKept whether a failover would keep an ending's decision, as far as its link promises that
      * @param bearsOn whether markers go to a partition that a link's point marks. It is asked afresh each time, since a
      *     link can begin, or take in a topic, while they are in flight.
      */
@@ -84,7 +86,9 @@ public final class MarkerGate<T> {
             LongSupplier nanos,
             Function<UUID, Passage> passages,
             Predicate<T> isReplicated,
+            Predicate<T> isKept,
             BiPredicate<T, UUID> bearsOn) {
+        this.isKept = isKept;
         this.bearsOn = bearsOn;
         this.isReplicated = isReplicated;
         this.nanos = nanos;
@@ -180,6 +184,9 @@ public final class MarkerGate<T> {
     }
 
     private boolean mayPass(Ending<T> ending) {
+        if (!isKept.test(ending.markers())) {
+            return false;
+        }
         for (UUID link : ending.links()) {
             boolean open =
                     switch (passages.apply(link)) {

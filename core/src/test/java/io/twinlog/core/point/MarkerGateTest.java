@@ -18,8 +18,13 @@ class MarkerGateTest {
     private long nanos;
     private Passage passage = Passage.ALL;
     private boolean replicated = true;
+    private boolean kept = true;
     private final MarkerGate<String> gate = new MarkerGate<>(
-            () -> nanos, link -> passage, markers -> replicated, (markers, link) -> !markers.equals("other"));
+            () -> nanos,
+            link -> passage,
+            markers -> replicated,
+            markers -> kept,
+            (markers, link) -> !markers.equals("other"));
 
     @Test
     void aHoldStopsOnlyNewCommitsOfItsLink() {
@@ -32,6 +37,19 @@ class MarkerGateTest {
                 .isTrue();
         assertThat(gate.release(ROUND)).isTrue();
         assertThat(gate.admitWaiting()).extracting(Ending::markers).containsExactly("commit");
+    }
+
+    @Test
+    void noMarkerLeavesBeforeAFailoverWouldKeepItsDecision() {
+        kept = false;
+        assertThat(gate.admit(ending("commit", true, false))).isFalse();
+        assertThat(gate.admit(ending("abort", false, false))).isFalse();
+        assertThat(gate.admit(ending("loaded", true, true))).isFalse();
+        assertThat(gate.admitWaiting()).isEmpty();
+
+        kept = true;
+
+        assertThat(gate.admitWaiting()).hasSize(3);
     }
 
     @Test

@@ -87,6 +87,7 @@ final class SimWriter {
                         clock::nanos,
                         link -> MarkerGate.Passage.ALL,
                         transaction -> transactionLog(transaction).isSettled(),
+                        transaction -> true,
                         (transaction, link) -> true)));
         transactionLogs.forEach(log -> coordinators.put(log, new SimCoordinator(this, log, gates.get(log.leader))));
         driversLayout = currentLayout();

@@ -1,0 +1,124 @@
+package io.twinlog.agent.fence;
+
+import io.twinlog.agent.broker.Requests;
+import io.twinlog.core.call.Loop;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.link.NameFilter;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.network.Request;
+
+/**
+ * Lets a coordinator tell a link's clients only what a failover would keep. Each answer is judged as it leaves, so it
+ * makes no difference whether the coordinator wrote the record or loaded it. One that cannot leave in time is replaced by
+ * an error that every client retries, and so is no more than a lost answer.
+ */
+final class CoordinatorGate {
+    /** As long as Kafka's coordinators wait for their own replicas. */
+    static final Duration LIMIT = Duration.ofSeconds(5);
+
+    /** For whatever may hold up a group or transaction that is not the link's. */
+    static final Duration BYSTANDERS_LIMIT = Duration.ofSeconds(1);
+
+    private static final Errors RETRY = Errors.COORDINATOR_LOAD_IN_PROGRESS;
+
+    private final Requests requests;
+    private final Statements statements;
+    private final CoordinatorLogs logs;
+    private final Supplier<List<Link>> allLinks;
+    private final Loop loop;
+
+    CoordinatorGate(
+            Requests requests, Statements statements, CoordinatorLogs logs, Supplier<List<Link>> allLinks, Loop loop) {
+        this.requests = requests;
+        this.statements = statements;
+        this.logs = logs;
+        this.allLinks = allLinks;
+        this.loop = loop;
+    }
+
+    void register() {
+        for (ApiKeys api : Statements.APIS) {
+            requests.before(api, this::refuseInDoubt);
+            requests.gate(api, this::pass);
+        }
+    }
+
+    private boolean refuseInDoubt(Request request) {
+        Statement expected = statements.expected(request);
+        boolean refused = expected != null && isInDoubt(expected);
+        if (refused) {
+            requests.fail(request, RETRY.exception());
+        }
+        return refused;
+    }
+
+    private CompletableFuture<AbstractResponse> pass(Request request, AbstractResponse response) {
+        CompletableFuture<AbstractResponse> answer = CompletableFuture.completedFuture(response);
+        for (Statement statement : statements.in(request, response)) {
+            answer = answer.thenCombine(
+                    stands(statement), (sofar, stands) -> stands ? sofar : withdrawn(request, sofar, statement));
+        }
+        return answer;
+    }
+
+    private static AbstractResponse withdrawn(Request request, AbstractResponse response, Statement statement) {
+        Consumer<Errors> withdraw = statement.withdraw();
+        if (withdraw == null) {
+            return request.body().getErrorResponse(0, RETRY.exception());
+        }
+        withdraw.accept(RETRY);
+        return response;
+    }
+
+    private CompletableFuture<Boolean> stands(Statement statement) {
+        if (isInDoubt(statement)) {
+            return CompletableFuture.completedFuture(false);
+        }
+        List<CompletableFuture<Boolean>> waits = new ArrayList<>();
+        for (Link link : statement.links()) {
+            waits.add(crossed(statement, link, sharesItsAnswer(statement) ? BYSTANDERS_LIMIT : LIMIT));
+        }
+        for (Link link : statement.possibleLinks()) {
+            if (!statement.links().contains(link)) {
+                waits.add(crossed(statement, link, BYSTANDERS_LIMIT).thenApply(either -> true));
+            }
+        }
+        return waits.stream()
+                .reduce((one, other) -> one.thenCombine(other, Boolean::logicalAnd))
+                .orElseGet(() -> CompletableFuture.completedFuture(true));
+    }
+
+    /** Brokers send one request at a time for all their transactions, so the next may be a bystander's too. */
+    private boolean sharesItsAnswer(Statement statement) {
+        return statement.withdraw() != null
+                && allLinks.get().stream()
+                        .noneMatch(link -> link.spec().topics().equals(NameFilter.ALL)
+                                && link.spec().groups().equals(NameFilter.ALL));
+    }
+
+    private CompletableFuture<Boolean> crossed(Statement statement, Link link, Duration limit) {
+        CompletableFuture<Void> receipt = logs.crossed(link, statement.log(), statement.partition());
+        CompletableFuture<Boolean> crossed = receipt.handle((done, failure) -> failure == null);
+        if (!crossed.isDone()) {
+            // Only a wait that goes on shows that the log is late, so it outlasts a shorter limit.
+            loop.schedule(LIMIT, () -> receipt.cancel(false));
+            if (!limit.equals(LIMIT)) {
+                loop.schedule(limit, () -> crossed.complete(false));
+            }
+        }
+        return crossed;
+    }
+
+    private boolean isInDoubt(Statement statement) {
+        return statement.links().stream()
+                .anyMatch(link -> logs.isInDoubt(link, statement.log(), statement.partition()));
+    }
+}

@@ -1,0 +1,22 @@
+package io.twinlog.agent.fence;
+
+import io.twinlog.core.link.Link;
+import io.twinlog.core.link.Shadow;
+import java.util.List;
+import java.util.function.Consumer;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What an answer says of one group or transaction, by the log that it rests on.
+ *
+ * @param links those that it belongs to
+ * @param possibleLinks those that a transactional ID may yet turn out to belong to
+ * @param withdraw replaces it with an error; null if it is the whole answer
+ */
+record Statement(
+        Shadow log,
+        int partition,
+        List<Link> links,
+        List<Link> possibleLinks,
+        @Nullable Consumer<Errors> withdraw) {}

@@ -1,0 +1,311 @@
+package io.twinlog.agent.fence;
+
+import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.broker.TransactionOwners;
+import io.twinlog.core.link.Internal;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.link.NameFilter;
+import io.twinlog.core.link.Shadow;
+import io.twinlog.core.producers.Recent;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.apache.kafka.common.message.AddOffsetsToTxnRequestData;
+import org.apache.kafka.common.message.AddPartitionsToTxnRequestData;
+import org.apache.kafka.common.message.AddPartitionsToTxnResponseData;
+import org.apache.kafka.common.message.AlterShareGroupOffsetsRequestData;
+import org.apache.kafka.common.message.ConsumerGroupDescribeResponseData;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
+import org.apache.kafka.common.message.DeleteGroupsResponseData;
+import org.apache.kafka.common.message.DeleteShareGroupOffsetsRequestData;
+import org.apache.kafka.common.message.DescribeGroupsResponseData;
+import org.apache.kafka.common.message.DescribeTransactionsResponseData;
+import org.apache.kafka.common.message.HeartbeatRequestData;
+import org.apache.kafka.common.message.JoinGroupRequestData;
+import org.apache.kafka.common.message.LeaveGroupRequestData;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.message.OffsetDeleteRequestData;
+import org.apache.kafka.common.message.OffsetFetchRequestData;
+import org.apache.kafka.common.message.OffsetFetchResponseData;
+import org.apache.kafka.common.message.ShareGroupHeartbeatRequestData;
+import org.apache.kafka.common.message.StreamsGroupDescribeResponseData;
+import org.apache.kafka.common.message.StreamsGroupHeartbeatRequestData;
+import org.apache.kafka.common.message.SyncGroupRequestData;
+import org.apache.kafka.common.message.TxnOffsetCommitRequestData;
+import org.apache.kafka.common.message.WriteTxnMarkersResponseData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.AddPartitionsToTxnResponse;
+import org.apache.kafka.common.requests.OffsetFetchRequest;
+import org.apache.kafka.network.Request;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the {@link Statement}s in a coordinator's answer, and the links that this cluster writes for each. */
+public final class Statements {
+    static final List<ApiKeys> APIS = List.of(
+            ApiKeys.OFFSET_COMMIT,
+            ApiKeys.OFFSET_FETCH,
+            ApiKeys.OFFSET_DELETE,
+            ApiKeys.TXN_OFFSET_COMMIT,
+            ApiKeys.JOIN_GROUP,
+            ApiKeys.SYNC_GROUP,
+            ApiKeys.HEARTBEAT,
+            ApiKeys.LEAVE_GROUP,
+            ApiKeys.CONSUMER_GROUP_HEARTBEAT,
+            ApiKeys.STREAMS_GROUP_HEARTBEAT,
+            ApiKeys.SHARE_GROUP_HEARTBEAT,
+            ApiKeys.ALTER_SHARE_GROUP_OFFSETS,
+            ApiKeys.DELETE_SHARE_GROUP_OFFSETS,
+            ApiKeys.DELETE_GROUPS,
+            ApiKeys.DESCRIBE_GROUPS,
+            ApiKeys.CONSUMER_GROUP_DESCRIBE,
+            ApiKeys.STREAMS_GROUP_DESCRIBE,
+            ApiKeys.INIT_PRODUCER_ID,
+            ApiKeys.ADD_PARTITIONS_TO_TXN,
+            ApiKeys.ADD_OFFSETS_TO_TXN,
+            ApiKeys.END_TXN,
+            ApiKeys.DESCRIBE_TRANSACTIONS,
+            ApiKeys.WRITE_TXN_MARKERS);
+
+    /** These ask for a retry, or judge the request alone. Any other error can be taken back, as "fenced" can. */
+    private static final Set<Errors> SAYING_NOTHING = Set.of(
+            Errors.NOT_COORDINATOR,
+            Errors.NOT_LEADER_OR_FOLLOWER,
+            Errors.COORDINATOR_NOT_AVAILABLE,
+            Errors.COORDINATOR_LOAD_IN_PROGRESS,
+            Errors.CONCURRENT_TRANSACTIONS,
+            Errors.REBALANCE_IN_PROGRESS,
+            Errors.MEMBER_ID_REQUIRED,
+            Errors.INVALID_GROUP_ID,
+            Errors.GROUP_AUTHORIZATION_FAILED,
+            Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED);
+
+    private static final int MAX_REMEMBERED = 100_000;
+
+    private final Broker broker;
+    private final Listeners listeners;
+    private final Function<String, List<String>> topicsOfTransaction;
+    /** By producer ID, the group of its last offsets, since a marker names none. */
+    private final Recent<Long, String> committedFor = new Recent<>(MAX_REMEMBERED);
+
+    Statements(Broker broker, Listeners listeners, Function<String, List<String>> topicsOfTransaction) {
+        this.broker = broker;
+        this.listeners = listeners;
+        this.topicsOfTransaction = topicsOfTransaction;
+    }
+
+    /** What a request of one group or transactional ID will be told; null for any other. */
+    @Nullable
+    Statement expected(Request request) {
+        String group = groupOf(request);
+        if (group != null) {
+            return ofGroup(group, null);
+        }
+        TransactionRequest asked = TransactionRequest.of(request);
+        return asked == null ? null : ofProducer(request, asked);
+    }
+
+    List<Statement> in(Request request, AbstractResponse response) {
+        Statement whole = expected(request);
+        if (whole == null) {
+            return parts(request, response.data());
+        }
+        Set<Errors> errors = response.errorCounts().keySet();
+        if (request.body().data() instanceof TxnOffsetCommitRequestData commit && errors.contains(Errors.NONE)) {
+            committedFor.put(commit.producerId(), commit.groupId());
+        }
+        // It only confirms what the member's sync was told.
+        boolean confirms = request.header().apiKey() == ApiKeys.HEARTBEAT && errors.contains(Errors.NONE);
+        return confirms || saysNothing(errors) ? List.of() : List.of(whole);
+    }
+
+    /** The links whose offsets a producer's marker may end: all, unless this broker took them. */
+    public List<Link> linksOfMarker(long producerId) {
+        String group = committedFor.get(producerId);
+        return group == null ? written() : linksOfGroup(group);
+    }
+
+    private static boolean saysNothing(Collection<Errors> errors) {
+        return !errors.isEmpty() && SAYING_NOTHING.containsAll(errors);
+    }
+
+    private static @Nullable String groupOf(Request request) {
+        ApiMessage body = request.body().data();
+        return switch (request.header().apiKey()) {
+            case OFFSET_COMMIT -> ((OffsetCommitRequestData) body).groupId();
+            case OFFSET_FETCH ->
+                request.header().apiVersion() < OffsetFetchRequest.BATCH_MIN_VERSION
+                        ? ((OffsetFetchRequestData) body).groupId()
+                        : null;
+            case OFFSET_DELETE -> ((OffsetDeleteRequestData) body).groupId();
+            case TXN_OFFSET_COMMIT -> ((TxnOffsetCommitRequestData) body).groupId();
+            case JOIN_GROUP -> ((JoinGroupRequestData) body).groupId();
+            case SYNC_GROUP -> ((SyncGroupRequestData) body).groupId();
+            case HEARTBEAT -> ((HeartbeatRequestData) body).groupId();
+            case LEAVE_GROUP -> ((LeaveGroupRequestData) body).groupId();
+            case CONSUMER_GROUP_HEARTBEAT -> ((ConsumerGroupHeartbeatRequestData) body).groupId();
+            case STREAMS_GROUP_HEARTBEAT -> ((StreamsGroupHeartbeatRequestData) body).groupId();
+            case SHARE_GROUP_HEARTBEAT -> ((ShareGroupHeartbeatRequestData) body).groupId();
+            case ALTER_SHARE_GROUP_OFFSETS -> ((AlterShareGroupOffsetsRequestData) body).groupId();
+            case DELETE_SHARE_GROUP_OFFSETS -> ((DeleteShareGroupOffsetsRequestData) body).groupId();
+            default -> null;
+        };
+    }
+
+    private List<Statement> parts(Request request, ApiMessage answer) {
+        List<Statement> all = new ArrayList<>();
+        if (answer instanceof OffsetFetchResponseData fetched) {
+            fetched.groups()
+                    .forEach(group -> addGroup(
+                            all,
+                            group.groupId(),
+                            group.errorCode(),
+                            error -> group.setErrorCode(error).setTopics(List.of())));
+        } else if (answer instanceof DeleteGroupsResponseData deleted) {
+            deleted.results().forEach(group -> addGroup(all, group.groupId(), group.errorCode(), group::setErrorCode));
+        } else if (answer instanceof DescribeGroupsResponseData described) {
+            described.groups().forEach(group -> addGroup(all, group.groupId(), group.errorCode(), group::setErrorCode));
+        } else if (answer instanceof ConsumerGroupDescribeResponseData described) {
+            described.groups().forEach(group -> addGroup(all, group.groupId(), group.errorCode(), group::setErrorCode));
+        } else if (answer instanceof StreamsGroupDescribeResponseData described) {
+            described.groups().forEach(group -> addGroup(all, group.groupId(), group.errorCode(), group::setErrorCode));
+        } else if (answer instanceof DescribeTransactionsResponseData described) {
+            addDescriptions(all, request, described);
+        } else if (answer instanceof AddPartitionsToTxnResponseData added) {
+            addLeadersAdditions(all, request, added);
+        } else if (answer instanceof WriteTxnMarkersResponseData marked) {
+            addMarkers(all, marked);
+        }
+        return all;
+    }
+
+    private void addGroup(List<Statement> all, String group, short error, Consumer<Short> withdraw) {
+        if (!SAYING_NOTHING.contains(Errors.forCode(error))) {
+            all.add(ofGroup(group, instead -> withdraw.accept(instead.code())));
+        }
+    }
+
+    private void addDescriptions(List<Statement> all, Request request, DescribeTransactionsResponseData answer) {
+        for (var state : answer.transactionStates()) {
+            if (!SAYING_NOTHING.contains(Errors.forCode(state.errorCode()))) {
+                Supplier<Stream<String>> topics = () -> state.topics().stream().map(topic -> topic.topic());
+                List<Link> links =
+                        owners(request, state.transactionalId(), topics).orElse(List.of());
+                all.add(ofId(state.transactionalId(), links, List.of(), error -> state.setErrorCode(error.code())));
+            }
+        }
+    }
+
+    /** A verification that succeeds finds a partition whose adding was held already. */
+    private void addLeadersAdditions(List<Statement> all, Request request, AddPartitionsToTxnResponseData answer) {
+        var asked = ((AddPartitionsToTxnRequestData) request.body().data()).transactions();
+        for (var result : answer.resultsByTransaction()) {
+            String id = result.transactionalId();
+            Collection<Errors> errors = AddPartitionsToTxnResponse.errorsForTransaction(result.topicResults())
+                    .values();
+            if (saysNothing(errors)
+                    || (asked.find(id).verifyOnly() && errors.stream().allMatch(Errors.NONE::equals))) {
+                continue;
+            }
+            List<Link> links = owners(
+                            request, id, () -> result.topicResults().stream().map(topic -> topic.name()))
+                    .orElseGet(this::written);
+            all.add(ofId(
+                    id,
+                    links,
+                    List.of(),
+                    error -> result.topicResults()
+                            .forEach(topic -> topic.resultsByPartition()
+                                    .forEach(partition -> partition.setPartitionErrorCode(error.code())))));
+        }
+    }
+
+    /** Once a transaction is complete, nobody would write a marker again that the standby lacks. */
+    private void addMarkers(List<Statement> all, WriteTxnMarkersResponseData answer) {
+        for (var marker : answer.markers()) {
+            marker.topics().stream()
+                    .filter(topic -> topic.name().equals(Shadow.OFFSETS.sourceTopic()))
+                    .flatMap(topic -> topic.partitions().stream())
+                    .filter(partition -> partition.errorCode() == Errors.NONE.code())
+                    .forEach(partition -> all.add(new Statement(
+                            Shadow.OFFSETS,
+                            partition.partitionIndex(),
+                            linksOfMarker(marker.producerId()),
+                            List.of(),
+                            error -> partition.setErrorCode(Errors.NOT_LEADER_OR_FOLLOWER.code()))));
+        }
+    }
+
+    private Statement ofGroup(String group, @Nullable Consumer<Errors> withdraw) {
+        List<Link> links = linksOfGroup(group);
+        int partition =
+                links.isEmpty() ? -1 : broker.server().groupCoordinator().partitionFor(group);
+        return new Statement(Shadow.OFFSETS, partition, links, List.of(), withdraw);
+    }
+
+    /** An ID belongs to no link, and the instance that starts may go on in any. */
+    private Statement ofProducer(Request request, TransactionRequest asked) {
+        Optional<List<Link>> owners = owners(
+                request,
+                asked.id(),
+                () -> Stream.concat(asked.topics().stream(), topicsOfTransaction.apply(asked.id()).stream()));
+        if (request.header().apiKey() == ApiKeys.INIT_PRODUCER_ID) {
+            return ofId(asked.id(), owners.orElse(List.of()), written(), null);
+        }
+        List<Link> links = request.body().data() instanceof AddOffsetsToTxnRequestData add
+                ? linksOfGroup(add.groupId())
+                : owners.orElseGet(this::written);
+        return ofId(asked.id(), links, List.of(), null);
+    }
+
+    private Statement ofId(String id, List<Link> links, List<Link> possible, @Nullable Consumer<Errors> withdraw) {
+        int partition = broker.requests().apis().txnCoordinator().partitionFor(id);
+        return new Statement(Shadow.TRANSACTIONS, partition, links, possible, withdraw);
+    }
+
+    /** Empty if nothing tells whose an ID's transaction is. */
+    private Optional<List<Link>> owners(Request request, String id, Supplier<Stream<String>> topics) {
+        Link followed = listeners.followed(request);
+        if (followed != null) {
+            return Optional.of(written(Stream.of(followed)));
+        }
+        List<Link> written = written();
+        if (written.stream().allMatch(link -> link.spec().topics().equals(NameFilter.ALL))) {
+            return Optional.of(written);
+        }
+        List<String> named =
+                topics.get().filter(topic -> !Internal.isInternal(topic)).toList();
+        if (!named.isEmpty()) {
+            return Optional.of(written(named.stream().map(broker.view()::linkOfTopic)));
+        }
+        TransactionOwners admitted = broker.service(TransactionOwners.class);
+        return admitted.belongs(id, written.get(0))
+                .map(known -> written.stream()
+                        .filter(link -> admitted.belongs(id, link).orElse(true))
+                        .toList());
+    }
+
+    private List<Link> linksOfGroup(String group) {
+        return written(Stream.ofNullable(broker.view().linkOfGroup(group)));
+    }
+
+    private List<Link> written() {
+        return written(broker.links().stream());
+    }
+
+    private static List<Link> written(Stream<@Nullable Link> links) {
+        return links.filter(Objects::nonNull)
+                .filter(link -> link.phase().writerSide())
+                .distinct()
+                .toList();
+    }
+}
