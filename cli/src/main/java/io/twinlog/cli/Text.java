@@ -68,7 +68,7 @@ public final class Text {
     }
 
     /** The first few names in a sentence. */
-    static String some(List<String> names, int limit) {
+    public static String some(List<String> names, int limit) {
         String first = names.stream().limit(limit).collect(Collectors.joining(", "));
         return names.size() > limit ? first + " and " + (names.size() - limit) + " more" : first;
     }

@@ -41,7 +41,7 @@ public final class ProducerNotes {
 
     private final Broker broker;
     private final Journal journal;
-    private final Reboots reboots;
+    private final Testimonies testimonies;
     private final JournalSection<Producers> notes;
 
     private final Object gathering = new Object();
@@ -53,8 +53,8 @@ public final class ProducerNotes {
     /** To each broker of an old writer that rejoins. */
     record NoteProducers(LinkVersion link) implements Call<Done> {}
 
-    ProducerNotes(Broker broker, Journal journal, Reboots reboots) {
-        this.reboots = reboots;
+    ProducerNotes(Broker broker, Journal journal, Testimonies testimonies) {
+        this.testimonies = testimonies;
         this.broker = broker;
         this.journal = journal;
         notes = journal.section(KEY, Producers.class);
@@ -90,8 +90,7 @@ public final class ProducerNotes {
         if (!applies(link) && !leavesDeposed(link)) {
             return;
         }
-        reboots.pulses.awaitCompared(link);
-        reboots.tend();
+        testimonies.give(link);
         Set<Integer> noted = of(link).stream().map(Producers::coordinator).collect(Collectors.toSet());
         coordinators().forEach((index, partition) -> {
             if (partition.leader == broker.brokerId() && !noted.contains(index)) {

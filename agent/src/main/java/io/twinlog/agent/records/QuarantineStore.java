@@ -87,7 +87,8 @@ final class QuarantineStore implements Quarantine {
                 (call, caller) -> new Quarantined.AllReads(
                         index.values(READS, Quarantined.Reads.class),
                         producers.all(),
-                        index.values(PURGED, Quarantined.Purged.class)));
+                        index.values(PURGED, Quarantined.Purged.class),
+                        index.values(Testimonies.KEY, Quarantined.Testimony.class)));
         calls.serve(Quarantined.PurgeQuarantine.class, Access.OPERATE, this::purge);
         calls.serve(Quarantined.NoteReplay.class, Access.OPERATE, (call, caller) -> {
             String id = call.range().id();

@@ -3,15 +3,20 @@ package io.twinlog.agent.records;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Component;
 import io.twinlog.agent.broker.History;
+import io.twinlog.agent.broker.LastRun;
+import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.broker.Quarantine;
 import io.twinlog.agent.call.Access;
 import io.twinlog.core.Refusal;
+import io.twinlog.core.beat.KeptUntil;
+import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Done;
 import io.twinlog.core.call.NoAnswer;
 import io.twinlog.core.call.Operator;
 import io.twinlog.core.report.Event;
 import io.twinlog.core.report.Problem;
 import io.twinlog.core.report.SyncClock;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -20,6 +25,7 @@ import java.util.concurrent.CompletableFuture;
 public final class RecordKeeper implements Component, History {
     static final String EVENTS = "event/";
     private static final int QUARANTINE_PARTITIONS = 12;
+    private static final Duration ASK_TIMEOUT = Duration.ofSeconds(3);
 
     private final Broker broker;
     private final List<OwnTopic> topics;
@@ -27,6 +33,8 @@ public final class RecordKeeper implements Component, History {
     private final Leftovers leftovers;
     private final QuarantineStore store;
     private final Reboots reboots;
+    private final Deletions deletions;
+    private final Testimonies testimonies;
     private final SyncClock creation = new SyncClock("history and quarantine", System::nanoTime);
 
     public RecordKeeper(Broker broker) {
@@ -38,8 +46,17 @@ public final class RecordKeeper implements Component, History {
         leftovers = new Leftovers(broker, quarantine);
         new LogCalls(broker);
         broker.provide(History.class, this);
-        reboots = new Reboots(broker, journal);
-        ProducerNotes producers = new ProducerNotes(broker, journal, reboots);
+        Disks disks = new Disks(
+                broker.server().config().logDirs().stream().map(Path::of).toList(), Disks.bootId());
+        broker.provide(LastRun.class, disks);
+        CatchUps catchUps = new CatchUps(
+                link -> broker.network()
+                        .call(Address.peer(link.spec()), new KeptUntil.AskKeptUntil(link.name()), ASK_TIMEOUT),
+                System::nanoTime);
+        reboots = new Reboots(broker, disks, catchUps);
+        deletions = new Deletions(disks, catchUps);
+        testimonies = new Testimonies(broker, journal, reboots, deletions, catchUps);
+        ProducerNotes producers = new ProducerNotes(broker, journal, testimonies);
         broker.provide(ProducerNotes.class, producers);
         store = new QuarantineStore(broker, quarantine, journal, leftovers, producers);
         broker.provide(Quarantine.class, store);
@@ -65,14 +82,19 @@ public final class RecordKeeper implements Component, History {
     @Override
     public void start() {
         reboots.start();
-        broker.threads().repeat("reboots", Reboots.EVERY, reboots::tend);
-        broker.threads().repeat("pulses", Reboots.EVERY, reboots.pulses::tend);
+        broker.threads().repeat("reboots", Testimonies.EVERY, reboots::tend);
+        broker.threads().repeat("testimonies", Testimonies.EVERY, testimonies::tend);
         broker.threads().repeat("rebooted-copies", Duration.ofMillis(250), reboots::tell);
         broker.threads().repeat("records", Duration.ofMillis(250), this::createTopics);
         broker.threads().repeat("journal", Duration.ofSeconds(30), journal::tidy);
         broker.threads().repeat("leftovers", Leftovers.EVERY, leftovers::sweep);
         broker.threads().repeat("held", HeldRanges.EVERY, store.held::tend);
         broker.threads().repeat("history", Trimmer.EVERY, new Trimmer(broker, journal)::trim);
+    }
+
+    @Override
+    public void beforeMetadata(LinkView previous, LinkView view) {
+        deletions.observe(previous, view);
     }
 
     static String key(Event event) {

@@ -11,10 +11,14 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiPredicate;
+import java.util.stream.Collectors;
 
 /** Removes old events from the history, and the notes about losses of which the quarantine has nothing left. */
 final class Trimmer {
     static final Duration EVERY = Duration.ofMinutes(10);
+
+    /** The kinds of event without which a testimony would prove too much, or nothing. */
+    private static final Set<String> TESTIFIED = Set.of("rejoin", "unsynced", "expired", "missing");
 
     private final Broker broker;
     private final Journal journal;
@@ -33,11 +37,21 @@ final class Trimmer {
                 .forEach(saved -> held.add(List.of(saved.link(), saved.generation())));
         BiPredicate<String, Integer> explainsLoss =
                 (link, generation) -> held.contains(List.<Object>of(link, generation)) || isUnsettled(link, generation);
-        HistoryLimits.excess(
-                        journal.values(RecordKeeper.EVENTS, Event.class),
-                        event -> isUnsettled(event.link(), event.generation())
-                                || (event.report() != null && explainsLoss.test(event.link(), event.generation())))
-                .forEach(event -> journal.remove(RecordKeeper.key(event)));
+        List<Event> excess = HistoryLimits.excess(
+                journal.values(RecordKeeper.EVENTS, Event.class),
+                event -> isUnsettled(event.link(), event.generation())
+                        || ((event.report() != null || TESTIFIED.contains(event.kind()))
+                                && explainsLoss.test(event.link(), event.generation())));
+        Set<Note> unproven = excess.stream()
+                .filter(event -> TESTIFIED.contains(event.kind()))
+                .map(event -> new Note(event.link(), event.generation()))
+                .collect(Collectors.toSet());
+        journal.entries(Testimonies.KEY, Note.class).forEach((key, note) -> {
+            if (unproven.contains(note)) {
+                journal.remove(key);
+            }
+        });
+        excess.forEach(event -> journal.remove(RecordKeeper.key(event)));
         for (String prefix : List.of(QuarantineStore.READS, QuarantineStore.PURGED, ProducerNotes.KEY)) {
             journal.entries(prefix, Note.class).forEach((key, note) -> {
                 if (!explainsLoss.test(note.link(), note.generation())) {

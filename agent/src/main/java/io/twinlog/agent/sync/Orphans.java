@@ -153,6 +153,7 @@ final class Orphans {
             for (int index = 0; index < topic.partitions(); index++) {
                 PartitionId id = new PartitionId(topic.id(), index);
                 if ((cuts.positions().get(id) != null || cuts.pending().contains(id))
+                        && !OldWriters.neverHad(broker.view(), link, id)
                         && !removedByRejoin.contains(eventId(link, "truncation") + "/" + topic.id())) {
                     gone.add(new Suffix(topic.name(), index, 0, 0));
                 }

@@ -141,7 +141,7 @@ record Failover(
         if (held.stream().anyMatch(range -> range.saved().transactions() == null)) {
             unknown.add("release 0.2 saved these records, without what their transactions wrote before the cut");
         }
-        unknown.addAll(deposed.beyondQuarantine(link.name(), generation));
+        unknown.addAll(deposed.oldLogs(link.name(), generation).beyondQuarantine());
         // No report lists a range that holds only what transactions wrote before the cut.
         Set<Suffix> all = new HashSet<>(reported);
         deposed.events().stream()

@@ -2,7 +2,6 @@ package io.twinlog.cli.quarantine;
 
 import io.twinlog.cli.Output;
 import io.twinlog.cli.Remote;
-import io.twinlog.cli.Text;
 import io.twinlog.core.call.Operator;
 import io.twinlog.core.call.Quarantined;
 import io.twinlog.core.call.Quarantined.Saved;
@@ -12,7 +11,6 @@ import io.twinlog.core.link.Phase;
 import io.twinlog.core.report.Event;
 import io.twinlog.core.report.FlipReport;
 import io.twinlog.core.report.Suffix;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -21,8 +19,6 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeSet;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -39,6 +35,7 @@ final class Holdings {
     private @Nullable Pieces pieces;
     private final Map<List<Object>, Quarantined.Producer> producers = new HashMap<>();
     private final Map<List<Object>, Map<Long, Integer>> lastCommitted = new HashMap<>();
+    private final Map<List<Object>, OldLogs> oldLogs = new HashMap<>();
     private @Nullable Map<Long, String> names;
     private @Nullable Map<List<Object>, Set<Truncation>> truncations;
 
@@ -135,65 +132,9 @@ final class Holdings {
         return names;
     }
 
-    /** Whether this old writer came back with less than it had written, or may have, as after a power failure. */
-    boolean lostTails(String name, int generation) {
-        return !partitionsOf("unsynced", name, generation).isEmpty();
-    }
-
-    /** Where this old writer had deleted or compacted records that never crossed. */
-    Set<TopicPartition> expiredIn(String name, int generation) {
-        return partitionsOf("expired", name, generation);
-    }
-
-    /** The partitions of the topics that this old writer no longer had at its rejoin. */
-    Set<TopicPartition> missingIn(String name, int generation) {
-        return partitionsOf("missing", name, generation);
-    }
-
-    /** Where a range would begin had nothing been deleted from it. */
-    long cutOf(Saved saved) {
-        return rangesOf("expired", saved.link(), saved.generation())
-                .filter(gone -> gone.topic().equals(saved.range().topic())
-                        && gone.partition() == saved.range().partition())
-                .mapToLong(Suffix::suffixStart)
-                .reduce(saved.range().suffixStart(), Math::min);
-    }
-
-    /** Why records may be gone that no quarantine holds. */
-    List<String> beyondQuarantine(String name, int generation) {
-        List<String> reasons = new ArrayList<>();
-        BiConsumer<String, String> add = (kind, what) -> {
-            Set<TopicPartition> partitions = partitionsOf(kind, name, generation);
-            if (!partitions.isEmpty()) {
-                reasons.add(("the old writer %s (in %s, such as %s), so records may be gone that neither cluster"
-                                + " can list; only their producers know them")
-                        .formatted(
-                                what,
-                                Text.count(partitions.size(), "partition"),
-                                partitions.iterator().next()));
-            }
-        };
-        add.accept("unsynced", "lost the end of its logs, or may have, as in a power failure or a restore");
-        add.accept("expired", "had deleted or compacted records that never crossed");
-        add.accept("missing", "no longer had topics that the failover kept");
-        if (!notedProducers(name, generation).allMatch(Quarantined.Producers::seesPowerFailures)) {
-            reasons.add("the old writer rejoined while it had a node of release 0.3.0, which does not note what a"
-                    + " deletion or a power failure had taken");
-        }
-        return reasons;
-    }
-
-    private Set<TopicPartition> partitionsOf(String kind, String name, int generation) {
-        return rangesOf(kind, name, generation)
-                .map(range -> new TopicPartition(range.topic(), range.partition()))
-                .collect(Collectors.toCollection(() -> new TreeSet<>(Comparator.comparing(TopicPartition::toString))));
-    }
-
-    private Stream<Suffix> rangesOf(String kind, String name, int generation) {
-        return events().stream()
-                .filter(event ->
-                        event.kind().equals(kind) && event.link().equals(name) && event.generation() == generation)
-                .flatMap(event -> event.ranges().stream());
+    synchronized OldLogs oldLogs(String name, int generation) {
+        return oldLogs.computeIfAbsent(
+                List.of(name, generation), first -> new OldLogs(name, generation, events(), notes()));
     }
 
     /** What a rejoin noted of a producer, also under the ID that it had before. */
@@ -238,25 +179,14 @@ final class Holdings {
         return RangeReader.of(pieces(), saved, names(), lastCommitted(saved.link(), saved.generation()));
     }
 
-    /**
-     * Whether an old writer's logs surely have every marker that it wrote. A coordinator begins no transaction before the
-     * last has its markers, so a producer's records without one are then all of its last transaction.
-     */
-    boolean hasAllMarkers(String name, int generation) {
-        List<Quarantined.Producers> noted = notedProducers(name, generation).toList();
-        return !noted.isEmpty()
-                && noted.stream().allMatch(Quarantined.Producers::seesPowerFailures)
-                && !lostTails(name, generation);
-    }
-
     private Stream<Quarantined.Producers> notedProducers(String name, int generation) {
-        return notes().producers().stream().filter(note -> note.link().equals(name) && note.generation() == generation);
+        return oldLogs(name, generation).coordinators().stream();
     }
 
     private synchronized Map<Long, Integer> lastCommitted(String name, int generation) {
         return lastCommitted.computeIfAbsent(
                 List.of(name, generation),
-                first -> !hasAllMarkers(name, generation)
+                first -> !oldLogs(name, generation).hasAllMarkers()
                         ? Map.of()
                         : notedProducers(name, generation)
                                 .flatMap(note -> note.producers().stream())

@@ -63,6 +63,9 @@ final class LossTally {
 
     /** Says whether the record is gone. */
     boolean add(LostRecord record, Fate fate) {
+        if (fate == Fate.KEPT) {
+            return false;
+        }
         if (!record.tookEffect()) {
             uncommitted++;
             if (LostRecord.OPEN.equals(record.transaction())

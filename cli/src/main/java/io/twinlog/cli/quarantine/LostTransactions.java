@@ -225,14 +225,15 @@ final class LostTransactions {
             return Optional.of("only the failover's report, on the other cluster, shows whether the old writer had"
                     + " deleted its start; --nothing-deleted is your word that it had not");
         }
-        boolean hasAllMarkers = holder.hasAllMarkers(unit.key.link(), unit.key.generation());
+        OldLogs logs = holder.oldLogs(unit.key.link(), unit.key.generation());
+        boolean hasAllMarkers = logs.hasAllMarkers();
         Quarantined.Producer known = holder.producer(unit.key.link(), unit.key.generation(), producer);
         // Its ID has expired since. The list of its partitions is needed only to tell what else was taken.
         boolean needsNoList = known == null && hasAllMarkers && deletedFrom.isEmpty();
         return tear(unit, hasAllMarkers)
                 .or(() -> unit.key.outcome().equals(LostRecord.OPEN) || needsNoList
                         ? Optional.empty()
-                        : lostTail(unit, known, holder.lostTails(unit.key.link(), unit.key.generation()), deletedFrom));
+                        : lostTail(unit, known, logs.lostTails(), deletedFrom));
     }
 
     /** Whether records without a marker and records with one may be of the same transaction. */

@@ -15,6 +15,8 @@ import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.record.internal.ControlRecordType;
+import org.apache.kafka.common.record.internal.Record;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.jspecify.annotations.Nullable;
 
@@ -42,12 +44,17 @@ final class RangeReplay {
     /** Once compaction has shown: whether each lost key was written again after the first record that it removed. */
     private final Map<Long, Boolean> keys = new HashMap<>();
 
+    /** By producer ID, the records from before the range. The producer's next marker in the writer's log ends them. */
+    private final Map<Long, List<Lost>> crossed = new HashMap<>();
+
     private long latestTimestamp = -1;
     private long from;
     private long next;
 
     enum Fate {
         GONE,
+        /** It had crossed, and its transaction committed on the writer. */
+        KEPT,
         REPLAYED,
         /** Its producer sent it again by itself. */
         RESENT,
@@ -93,6 +100,10 @@ final class RangeReplay {
         reader.forEach(record -> {
             Lost lost = new Lost(saved, record);
             byOffset.put(record.offset(), lost);
+            if (record.beforeCut()) {
+                crossed.computeIfAbsent(Objects.requireNonNull(record.producerId()), first -> new ArrayList<>())
+                        .add(lost);
+            }
             LongStream.of(lost.name.offset(), lost.mark.offset())
                     .filter(offset -> offset != record.offset())
                     .distinct()
@@ -129,9 +140,26 @@ final class RangeReplay {
         if (holed && keys.isEmpty()) {
             byOffset.values().forEach(lost -> keys.put(lost.key, false));
         }
+        if (batch.isControlBatch()) {
+            endCrossed(batch);
+        }
         next = batch.nextOffset();
         TopicPartition partition = target(saved);
         outcomes.read(batch, record -> find(LostRecord.onWriter(partition, batch, record)));
+    }
+
+    private void endCrossed(RecordBatch marker) {
+        if (marker.baseOffset() < saved.range().suffixStart()) {
+            return;
+        }
+        List<Lost> ended = Objects.requireNonNullElse(crossed.remove(marker.producerId()), List.of());
+        // After a hole this may be a later transaction's marker.
+        Fate committed = keys.isEmpty() ? Fate.KEPT : Fate.DOUBTFUL;
+        for (Record record : marker) {
+            if (ControlRecordType.parse(record.key()) == ControlRecordType.COMMIT) {
+                ended.forEach(lost -> lost.fate = committed);
+            }
+        }
     }
 
     private @Nullable Found find(LostRecord written) {

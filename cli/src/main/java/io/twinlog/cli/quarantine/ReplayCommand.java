@@ -288,8 +288,9 @@ final class ReplayCommand extends ClusterCommand {
     }
 
     private static Set<String> deletedFrom(Holdings holder, WriterLogs logs, Loss loss) {
-        Set<String> partitions = new TreeSet<>(logs.thatMayDelete(holder.expiredIn(loss.link(), loss.generation())));
-        holder.missingIn(loss.link(), loss.generation()).forEach(partition -> partitions.add(partition.toString()));
+        OldLogs old = holder.oldLogs(loss.link(), loss.generation());
+        Set<String> partitions = new TreeSet<>(logs.thatMayDelete(old.expired()));
+        old.missing().forEach(partition -> partitions.add(partition.toString()));
         return partitions;
     }
 

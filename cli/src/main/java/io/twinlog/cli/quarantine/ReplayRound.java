@@ -42,8 +42,10 @@ final class ReplayRound {
         this.beforeWriting = beforeWriting;
     }
 
-    /** @param group a record outside transactions, or all the records of a transaction */
-    void offer(List<Item> group) {
+    /** @param all a record outside transactions, or all the records of a transaction */
+    void offer(List<Item> all) {
+        // A failover keeps a transaction in all partitions or in none, so the rest are of its producer's later ones.
+        List<Item> group = all.stream().filter(item -> item.fate() != Fate.KEPT).toList();
         if (!group.isEmpty()
                 && Copies.TRANSACTIONAL_ID.equals(group.get(0).record().transactionalId())) {
             // A replay's own transaction, lost in its turn, joins records that may have come back one by one.

@@ -6,6 +6,7 @@ import io.twinlog.core.Spelling;
 import io.twinlog.core.call.Operator;
 import io.twinlog.core.call.Quarantined.Saved;
 import io.twinlog.core.link.Link;
+import io.twinlog.core.report.FlipReport;
 import io.twinlog.core.sync.Names;
 import java.util.HashSet;
 import java.util.List;
@@ -51,7 +52,9 @@ final class Selection {
         }
         checkNames(holdings, links);
         for (Link link : links) {
-            holdings.beyondQuarantine(link.name(), generation == null ? link.generation() : generation)
+            int lost = generation == null ? link.generation() : generation;
+            holdings.flip(link.name(), FlipReport.Kind.REJOIN, lost).stream()
+                    .flatMap(rejoin -> holdings.oldLogs(link.name(), lost).beyondQuarantine().stream())
                     .forEach(reason -> output.progress("This is not all that was lost: " + reason + "."));
         }
         if (chosen.isEmpty()) {

@@ -59,6 +59,10 @@ final class ModelLog {
             return of("twin of " + saved.id(), saved.range().suffixStart(), batches.subList(0, records));
         }
 
+        Range withPartsBefore(long cut) {
+            return of(saved.id(), cut, batches);
+        }
+
         Range with(Replay note) {
             return new Range(saved.with(note), batches);
         }
@@ -76,6 +80,10 @@ final class ModelLog {
     void send(long producer, int producerEpoch, int sequence, long time, String value) {
         append(producer, producerEpoch, sequence, time, value, new Header[0]);
         cuts.add(end);
+    }
+
+    void begin(long time, String value) {
+        append(REPLAY, 0, 0, time, value, new Header[0]);
     }
 
     void commit(long time, String value, Header... headers) {
@@ -100,7 +108,7 @@ final class ModelLog {
         batches.add(batch.build());
     }
 
-    private void endTransaction(boolean commits) {
+    void endTransaction(boolean commits) {
         var marker = new EndTransactionMarker(commits ? ControlRecordType.COMMIT : ControlRecordType.ABORT, 0);
         batches.add(MemoryRecords.withEndTransactionMarker(
                 end++, 0, EpochBands.firstEpoch(generation) + elections, REPLAY, (short) 0, marker));

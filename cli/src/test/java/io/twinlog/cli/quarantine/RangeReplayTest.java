@@ -126,6 +126,23 @@ class RangeReplayTest {
     }
 
     @Test
+    void theWritersMarkerDecidesWhetherWhatHadCrossedIsGone() {
+        for (boolean committed : List.of(true, false)) {
+            ModelLog old = new ModelLog(false);
+            old.begin(TIME, "crossed");
+            old.send(NOBODY, 0, 0, TIME, "lost");
+            old.endTransaction(true);
+            ModelLog.Range suffix = old.failOver(0).withPartsBefore(1);
+            ModelLog writer = new ModelLog(false);
+            writer.begin(TIME, "crossed");
+            writer.endTransaction(committed);
+            writer.commit(TIME, "later");
+
+            assertThat(writer.fates(suffix)).containsExactly(committed ? Fate.KEPT : Fate.GONE, Fate.GONE);
+        }
+    }
+
+    @Test
     void headersThatAnApplicationForwardedNameNothing() {
         ModelLog log = new ModelLog(false);
         log.send(NOBODY, 0, 0, TIME, "a");

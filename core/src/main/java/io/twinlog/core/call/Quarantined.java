@@ -179,12 +179,20 @@ public interface Quarantined {
     record ListReads() implements Call<AllReads> {}
 
     /** All that is noted beside the ranges. */
-    record AllReads(List<Reads> reads, List<Producers> producers, List<Purged> purged) {
+    record AllReads(List<Reads> reads, List<Producers> producers, List<Purged> purged, List<Testimony> testimonies) {
         public AllReads {
             producers = Objects.requireNonNullElse(producers, List.of());
             purged = Objects.requireNonNullElse(purged, List.of());
+            testimonies = Objects.requireNonNullElse(testimonies, List.of());
         }
     }
+
+    /**
+     * A broker's word, at an old writer's rejoin, that it has all that it wrote except where the history says otherwise.
+     *
+     * @param holders the brokers that had replicas of the link's topics or of the transaction log
+     */
+    record Testimony(String link, int generation, int broker, Set<Integer> holders) {}
 
     /**
      * The transactional IDs of one coordinator, as an old writer noted them at its rejoin.

@@ -1,7 +1,7 @@
 """The old writer deletes a topic behind the cut, and the new one deletes it too. A replay must not write the rest of a
-transaction that had written it. Run it with src/test/python/cases/run."""
+transaction that had written it."""
 
-from books import come_back, create, fail_over, replay, settle, stop_mirroring, transact, values
+from books import come_back, create, fail_over, lost, replay, settle, stop_mirroring, transact, values
 from lib import admin, main, need, pair, read, until
 
 
@@ -20,7 +20,9 @@ def check():
         come_back(p, "east")
         outcome = replay(p, "east", "west", "--transactional-id", "payer")
         need(not values(p.west, "debits"), f"the debit was replayed alone: {outcome}")
+        need(outcome == (1, {"not_whole": 1}), f"the replay gives {outcome}")
+        need(not lost(p, "west")[1]["complete"], "lost is complete without the credit")
         return "the transaction is left out"
 
 
-main(check, known="replayed alone")
+main(check)

@@ -1,9 +1,5 @@
-"""As backup_behind_a_cut_line.py, but the witness cannot say how long the writer outlived its backup. `lost` must not be complete.
-
-The witness has restarted before east's rejoin, and is down at west's. Run it with src/test/python/cases/run.
-"""
-
-import time
+"""The writer comes back from a backup that was taken after a clean stop, just as the line was cut. Neither the disks nor
+the standby show that. `lost` must not be complete, whether the witness has restarted since or is down."""
 
 from books import address, brief, come_back, create, fail_over, lost, other, settle, stop_mirroring
 from lib import main, named, need, pair, write
@@ -15,10 +11,9 @@ def check():
         for writer in ("east", "west"):
             settle(p, other(writer))
             stop_mirroring(p, writer)
-            for value in named(f"{writer}-saved", 0, 10):
-                write(address(p, writer), "pay", [value])
-                time.sleep(1)  # The disks show that the standby is away after four seconds.
+            p.act("stop", writer)
             p.act("backup", writer)
+            p.act("start", writer)
             write(address(p, writer), "pay", named(f"{writer}-gone", 0, 10))
             fail_over(p, writer)
             p.act("restore", writer)
@@ -28,7 +23,7 @@ def check():
             come_back(p, writer)
             code, report = lost(p, other(writer))
             doubted = code == 1 and "lost the end" in str(report["unknown"])
-            need(doubted, f"20 of {writer}'s are gone, and lost gives {brief(report)}")
+            need(doubted, f"10 of {writer}'s are gone, and lost gives {brief(report)}")
         return "lost is incomplete both times"
 
 

@@ -1,11 +1,14 @@
 """A deposed writer takes the link back on the operator's word, and the other then rejoins with its disks whole.
+The deposed one has a topic that never crossed.
 
-CONTROL=1 has the other write more than the deposed one had. Run it with src/test/python/cases/run."""
+CONTROL=1 has the other write more than the deposed one had."""
 
 import time
 
+from confluent_kafka.admin import NewTopic
+
 from books import brief, fail_over, lost, replay, settle, stop_mirroring, transact, values
-from lib import CONTROL, main, named, need, pair, until, write
+from lib import CONTROL, admin, create_topic, main, named, need, pair, until, write
 from nodes import checked
 
 
@@ -16,6 +19,8 @@ def check():
         settle(p, "west")
         stop_mirroring(p, "east")
         write(p.east, "a", named("east", 0, 30))
+        create_topic(admin(p.east), NewTopic("late", 1, 1))
+        write(p.east, "late", named("late", 0, 5))
         fail_over(p, "east")
         write(p.west, "a", named("west", 0, 40 if CONTROL else 20))
         transact(p.west, "payer", ["t"], named("pay", 0, 4))

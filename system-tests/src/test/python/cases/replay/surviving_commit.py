@@ -1,11 +1,11 @@
 """The writer loses a commit's marker, which the standby has, behind a cut line. It goes on, and then dies.
-`lost` should name only what was written since: the new writer has the transaction whole."""
+`lost` must name only what was written since: the new writer has the transaction whole."""
 
 from pathlib import Path
 
 from confluent_kafka import Producer
 
-from books import come_back, lost
+from books import come_back, lost, replay
 from lib import QUIET, main, named, need, pair, read, until, write
 from logs import state
 
@@ -34,7 +34,10 @@ def check():
         need(read(p.west, "t") == ["payment"], "inconclusive: the commit did not survive")
         _, books = lost(p, "west")
         need(books["records"] == 5, f"lost counts {books['records']} records, of which 5 are gone")
+        outcome = replay(p, "east", "west", "--all", "--transactions", "committed")
+        paid = read(p.west, "t")
+        need(paid == ["payment", *named("new", 0, 5)], f"the replay gives {outcome}, and the writer has {paid}")
         return "lost leaves out the commit that survived"
 
 
-main(check, known="lost counts 6 records")
+main(check)

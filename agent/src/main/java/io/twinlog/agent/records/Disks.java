@@ -1,0 +1,177 @@
+package io.twinlog.agent.records;
+
+import io.twinlog.agent.broker.LastRun;
+import io.twinlog.core.report.Custody;
+import io.twinlog.core.report.Custody.Flaw;
+import io.twinlog.core.report.Custody.Run;
+import io.twinlog.core.store.Json;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import org.apache.kafka.common.utils.Utils;
+import org.apache.kafka.storage.internals.checkpoint.CleanShutdownFileHandler;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A broker's log directories: what they showed at its start, and the small files that it keeps on all of them. */
+final class Disks implements LastRun {
+    private static final Logger LOG = LoggerFactory.getLogger(Disks.class);
+    private static final String BOOT = "twinlog-boot";
+    private static final String RUN = "twinlog-run";
+    private static final String DOUBT = "twinlog-doubt";
+
+    private final List<Path> all;
+    private final String boot;
+    private final List<Path> used = new ArrayList<>();
+    private final @Nullable Flaw flaw;
+    private volatile boolean unnoted;
+
+    /** @param changed see {@link Disks#changed} */
+    record Begun(Run run, String changed) {}
+
+    /** Before Kafka loads the logs, which removes its sign of a clean stop. */
+    Disks(List<Path> all, String boot) {
+        this.all = all;
+        this.boot = boot;
+        flaw = Custody.flawOf(all.stream().map(this::inspect).toList());
+        unnoted = flaw != null || all.stream().anyMatch(disk -> Files.exists(disk.resolve(DOUBT)));
+    }
+
+    /** Null if this start found the last run's disks, and that run stopped cleanly or its machine stayed up. */
+    @Nullable
+    Flaw doubt() {
+        return flaw;
+    }
+
+    @Override
+    public boolean mayHaveLostTails() {
+        return unnoted;
+    }
+
+    @Override
+    public void doubtNoted() {
+        if (unnoted) {
+            store(DOUBT, null);
+            unnoted = false;
+        }
+    }
+
+    private Custody.Disk inspect(Path disk) {
+        boolean hasBoot = Files.exists(disk.resolve(BOOT));
+        if (!hasBoot
+                && disk.resolve("recovery-point-offset-checkpoint").toFile().length() == 0) {
+            return new Custody.Disk(null, false, false);
+        }
+        used.add(disk);
+        try {
+            Begun last = Files.exists(disk.resolve(RUN))
+                    ? Json.read(Files.readString(disk.resolve(RUN)), Begun.class)
+                    : new Begun(Run.earlier(all.size()), changed(disk));
+            if (Files.exists(disk.resolve(CleanShutdownFileHandler.CLEAN_SHUTDOWN_FILE_NAME))) {
+                return new Custody.Disk(last.run(), false, false);
+            }
+            return new Custody.Disk(
+                    last.run(),
+                    !hasBoot || !Files.readString(disk.resolve(BOOT)).equals(boot),
+                    !last.changed().equals(changed(disk)));
+        } catch (IOException | RuntimeException e) {
+            LOG.warn("Cannot tell whether {} has lost power", disk, e);
+            return new Custody.Disk(null, true, false);
+        }
+    }
+
+    /** When a file that Kafka leaves alone was last touched. No copy of the files can keep that. */
+    private static String changed(Path disk) {
+        try {
+            return Files.getAttribute(disk.resolve("meta.properties"), "unix:ctime")
+                    .toString();
+        } catch (IOException | UnsupportedOperationException unknown) {
+            return "";
+        }
+    }
+
+    static String bootId() {
+        try {
+            return Files.readString(Path.of("/proc/sys/kernel/random/boot_id"));
+        } catch (IOException notLinux) {
+            return ProcessHandle.of(1)
+                    .flatMap(first -> first.info().startInstant())
+                    .map(Object::toString)
+                    .orElseGet(() -> UUID.randomUUID().toString());
+        }
+    }
+
+    /** Once every {@link #doubt} that must outlast this run is stored, since the next start no longer sees it. */
+    void beginRun() {
+        if (unnoted) {
+            store(DOUBT, true);
+        }
+        Run run = new Run(UUID.randomUUID(), all.size());
+        for (Path disk : all) {
+            write(disk.resolve(RUN), Json.write(new Begun(run, changed(disk))));
+            write(disk.resolve(BOOT), boot);
+        }
+    }
+
+    /**
+     * A file as each disk of the last run has it.
+     *
+     * @param absent stands for one that is not there
+     * @param damaged and this for one that cannot be read
+     */
+    <T> List<T> read(String name, Class<T> type, T absent, T damaged) {
+        List<T> found = new ArrayList<>();
+        for (Path file : used.stream().map(disk -> disk.resolve(name)).toList()) {
+            try {
+                found.add(Files.exists(file) ? Json.read(Files.readString(file), type) : absent);
+            } catch (IOException | RuntimeException e) {
+                LOG.warn("Could not read {}", file, e);
+                found.add(damaged);
+            }
+        }
+        return found;
+    }
+
+    /** @param value null removes the file */
+    void store(String name, @Nullable Object value) {
+        all.forEach(disk -> write(disk.resolve(name), value == null ? "" : Json.write(value)));
+    }
+
+    /** Without a sync, so it outlasts only the process. */
+    void jot(String name, Object value) {
+        String text = Json.write(value);
+        for (Path disk : all) {
+            try {
+                Path next = Files.writeString(disk.resolve(name + ".next"), text);
+                Files.move(next, disk.resolve(name), StandardCopyOption.ATOMIC_MOVE);
+            } catch (IOException e) {
+                LOG.debug("Could not write {} in {}", name, disk, e);
+            }
+        }
+    }
+
+    /** Kafka finds a failed disk by itself. */
+    private static void write(Path file, String text) {
+        try {
+            if (text.isEmpty()) {
+                Files.deleteIfExists(file);
+                return;
+            }
+            Path next = file.resolveSibling(file.getFileName() + ".next");
+            Files.writeString(next, text);
+            try (FileChannel written = FileChannel.open(next, StandardOpenOption.WRITE)) {
+                written.force(true);
+            }
+            Utils.atomicMoveWithFallback(next, file);
+        } catch (IOException e) {
+            LOG.warn("Could not write {}", file, e);
+        }
+    }
+}

@@ -1,0 +1,150 @@
+package io.twinlog.agent.records;
+
+import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.broker.LinkView;
+import io.twinlog.core.call.Quarantined.Testimony;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.report.Custody;
+import io.twinlog.core.report.Event;
+import io.twinlog.core.report.Suffix;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.UUID;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.kafka.common.internals.Topic;
+import org.apache.kafka.image.TopicImage;
+import org.apache.kafka.metadata.Replicas;
+
+/**
+ * At an old writer's rejoin, each broker puts in the history what it cannot show that it still has, and then its
+ * {@link Testimony} that there is nothing else. Only those of all brokers prove that the quarantine holds the whole loss.
+ */
+final class Testimonies {
+    static final String KEY = "testimony/";
+    static final Duration EVERY = Duration.ofSeconds(1);
+
+    private static final Duration PATIENCE = Duration.ofSeconds(5);
+
+    private final Broker broker;
+    private final Journal journal;
+    private final Reboots reboots;
+    private final Deletions deletions;
+    private final CatchUps catchUps;
+
+    /** By link, the last generation for which this run has given one. */
+    private final Map<UUID, Integer> given = new HashMap<>();
+
+    Testimonies(Broker broker, Journal journal, Reboots reboots, Deletions deletions, CatchUps catchUps) {
+        this.broker = broker;
+        this.journal = journal;
+        this.reboots = reboots;
+        this.deletions = deletions;
+        this.catchUps = catchUps;
+    }
+
+    /** Blocks. A broker that the rejoin did not wait for testifies by itself. */
+    void tend() {
+        Map<UUID, Link> written = broker.links().stream()
+                .filter(Reboots::holdsOnlyCopy)
+                .collect(Collectors.toMap(link -> link.spec().id(), link -> link));
+        deletions.keepOnly(written);
+        for (Link link : written.values()) {
+            if (Reboots.rejoins(link)) {
+                give(link);
+            } else if (!reboots.custody(link).isProven() || !deletions.of(link).isEmpty()) {
+                catchUps.refresh(link);
+            }
+        }
+    }
+
+    /** Blocks. */
+    synchronized void give(Link link) {
+        if (!Reboots.rejoins(link) || given.getOrDefault(link.spec().id(), -1) == link.generation()) {
+            return;
+        }
+        LinkView view = broker.view();
+        if (!isProven(reboots.custody(link))) {
+            record(
+                    link,
+                    "unsynced",
+                    link.spec().id() + "-" + link.generation() + "-" + broker.brokerId(),
+                    ("Broker %d went down with its machine, lost a disk, or came back from a backup or on disks that the"
+                                    + " witness could not tell from one, so it may have lost the end of its logs.")
+                            .formatted(broker.brokerId()),
+                    ownReplicas(view, link));
+        }
+        List<Suffix> deleted = deletions.of(link);
+        if (!deleted.isEmpty()) {
+            String same = link.spec().id() + "/" + link.generation() + deleted;
+            record(
+                    link,
+                    "missing",
+                    UUID.nameUUIDFromBytes(same.getBytes(StandardCharsets.UTF_8))
+                            .toString(),
+                    "Had deleted topics while the standby was behind, so what it lost of them is not known.",
+                    deleted);
+        }
+        String key = KEY + link.name() + "/" + link.generation() + "/" + broker.brokerId();
+        journal.put(key, new Testimony(link.name(), link.generation(), broker.brokerId(), holders(view, link)));
+        given.put(link.spec().id(), link.generation());
+    }
+
+    private boolean isProven(Custody custody) {
+        long deadline = catchUps.now() + PATIENCE.toNanos();
+        while (custody.awaitsWitness() && deadline - catchUps.now() > 0) {
+            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(50));
+        }
+        return custody.isProven()
+                && broker.server().config().logDirs().stream()
+                        .allMatch(
+                                disk -> !broker.server().logDirFailureChannel().hasOfflineLogDir(absolute(disk)));
+    }
+
+    private static String absolute(String disk) {
+        return Path.of(disk).toAbsolutePath().toString();
+    }
+
+    private List<Suffix> ownReplicas(LinkView view, Link link) {
+        List<Suffix> partitions = new ArrayList<>();
+        for (TopicImage topic : view.topics(link)) {
+            topic.partitions().forEach((index, partition) -> {
+                if (Replicas.contains(partition.replicas, broker.brokerId())) {
+                    partitions.add(new Suffix(topic.name(), index, 0, 0));
+                }
+            });
+        }
+        return partitions;
+    }
+
+    private static Set<Integer> holders(LinkView view, Link link) {
+        return Stream.concat(
+                        view.topics(link).stream(),
+                        Stream.ofNullable(view.image().topics().getTopic(Topic.TRANSACTION_STATE_TOPIC_NAME)))
+                .flatMap(topic -> topic.partitions().values().stream())
+                .flatMap(partition -> Replicas.toList(partition.replicas).stream())
+                .collect(Collectors.toCollection(TreeSet::new));
+    }
+
+    private void record(Link link, String kind, String id, String summary, List<Suffix> ranges) {
+        Event event = new Event(
+                kind + "-" + id,
+                System.currentTimeMillis(),
+                link.name(),
+                link.generation(),
+                kind,
+                summary,
+                ranges,
+                null);
+        journal.put(RecordKeeper.key(event), event);
+    }
+}
