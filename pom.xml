@@ -21,6 +21,7 @@
     <module>dist</module>
     <module>system-tests/kafka-4.3</module>
     <module>system-tests/connect</module>
+    <module>system-tests/runner</module>
     <module>system-tests</module>
   </modules>
 
@@ -101,6 +102,21 @@
         </plugin>
       </plugins>
     </pluginManagement>
+    <plugins>
+      <plugin>
+        <!-- For run-tests, which starts the tests' JVMs itself. -->
+        <artifactId>maven-dependency-plugin</artifactId>
+        <version>3.8.1</version>
+        <executions>
+          <execution>
+            <id>test-classpath</id>
+            <phase>package</phase>
+            <goals><goal>build-classpath</goal></goals>
+            <configuration><outputFile>${project.build.directory}/test-classpath.txt</outputFile></configuration>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
   </build>
 
   <profiles>

@@ -9,10 +9,6 @@
   <artifactId>twinlog-system-tests</artifactId>
   <description>Tests on real clusters, one process a node.</description>
 
-  <properties>
-    <cases.skip>false</cases.skip>
-  </properties>
-
   <dependencies>
     <dependency>
       <groupId>io.twinlog</groupId>
@@ -31,6 +27,12 @@
       <version>${project.version}</version>
       <type>pom</type>
       <exclusions><exclusion><groupId>*</groupId><artifactId>*</artifactId></exclusion></exclusions>
+    </dependency>
+    <dependency>
+      <groupId>io.twinlog</groupId>
+      <artifactId>twinlog-runner</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
     </dependency>
     <dependency>
       <groupId>org.apache.kafka</groupId>
@@ -56,11 +58,10 @@
       <plugin>
         <!-- Older Java clients, kept off the class path: each runs in a process of its own. -->
         <artifactId>maven-dependency-plugin</artifactId>
-        <version>3.8.1</version>
         <executions>
           <execution>
             <id>older-client</id>
-            <phase>pre-integration-test</phase>
+            <phase>package</phase>
             <goals><goal>copy</goal></goals>
             <configuration>
               <artifactItems>
@@ -94,73 +95,65 @@
           </execution>
         </executions>
       </plugin>
-      <plugin>
-        <!-- Failsafe orders classes by the times of its last run, which a fresh checkout lacks. -->
-        <artifactId>maven-antrun-plugin</artifactId>
-        <version>3.1.0</version>
-        <executions>
-          <execution>
-            <phase>pre-integration-test</phase>
-            <goals><goal>run</goal></goals>
-            <configuration>
-              <target><copy file="class-times.csv" tofile=".surefire-times" overwrite="true"/></target>
-            </configuration>
-          </execution>
-        </executions>
-      </plugin>
-      <plugin>
-        <artifactId>maven-failsafe-plugin</artifactId>
-        <version>3.5.6</version>
-        <configuration>
-          <!-- New classes first, then the longest. -->
-          <runOrder>balanced</runOrder>
-          <runOrderStatisticsFileChecksum>times</runOrderStatisticsFileChecksum>
-          <forkCount>${system.forks}</forkCount>
-          <reuseForks>false</reuseForks>
-          <redirectTestOutputToFile>true</redirectTestOutputToFile>
-          <forkedProcessTimeoutInSeconds>1500</forkedProcessTimeoutInSeconds>
-          <systemPropertyVariables>
-            <twinlog.root>${maven.multiModuleProjectDirectory}</twinlog.root>
-            <twinlog.test.commandLimitSeconds>300</twinlog.test.commandLimitSeconds>
-          </systemPropertyVariables>
-        </configuration>
-        <executions>
-          <execution>
-            <id>classes</id>
-            <goals><goal>integration-test</goal></goals>
-            <configuration><excludes><exclude>**/CasesIT.java</exclude></excludes></configuration>
-          </execution>
-          <execution>
-            <!-- Most cases have one broker a side, so more of them fit at a time. -->
-            <id>cases</id>
-            <goals><goal>integration-test</goal></goals>
-            <configuration>
-              <skipITs>${cases.skip}</skipITs>
-              <test>CasesIT</test>
-              <forkedProcessTimeoutInSeconds>0</forkedProcessTimeoutInSeconds>
-              <properties>
-                <configurationParameters>
-                  junit.jupiter.execution.parallel.enabled=true
-                  junit.jupiter.execution.parallel.config.dynamic.factor=0.4
-                  junit.jupiter.execution.parallel.config.dynamic.max-pool-size-factor=1
-                </configurationParameters>
-              </properties>
-            </configuration>
-          </execution>
-          <execution>
-            <id>verdict</id>
-            <goals><goal>verify</goal></goals>
-          </execution>
-        </executions>
-      </plugin>
     </plugins>
   </build>
 
   <profiles>
     <profile>
+      <!-- So that "mvn verify" runs everything too, though only after the lint and the unit tests. -->
+      <id>all-classes-and-cases</id>
+      <activation><property><name>!it.test</name></property></activation>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-antrun-plugin</artifactId>
+            <version>3.1.0</version>
+            <executions>
+              <execution>
+                <phase>integration-test</phase>
+                <goals><goal>run</goal></goals>
+                <configuration>
+                  <skip>${skipTests}</skip>
+                  <target>
+                    <java classname="io.twinlog.suite.Suite" classpathref="maven.test.classpath" fork="true" failonerror="true">
+                      <sysproperty key="twinlog.root" value="${maven.multiModuleProjectDirectory}"/>
+                      <arg value="--kinds=class,case"/>
+                    </java>
+                  </target>
+                </configuration>
+              </execution>
+            </executions>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+    <profile>
+      <!-- For single methods, and for the classes that run only by name. -->
       <id>chosen-classes</id>
       <activation><property><name>it.test</name></property></activation>
-      <properties><cases.skip>true</cases.skip></properties>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-failsafe-plugin</artifactId>
+            <version>3.5.6</version>
+            <configuration>
+              <forkCount>${system.forks}</forkCount>
+              <reuseForks>false</reuseForks>
+              <redirectTestOutputToFile>true</redirectTestOutputToFile>
+              <forkedProcessTimeoutInSeconds>1500</forkedProcessTimeoutInSeconds>
+              <systemPropertyVariables>
+                <twinlog.root>${maven.multiModuleProjectDirectory}</twinlog.root>
+                <twinlog.test.commandLimitSeconds>300</twinlog.test.commandLimitSeconds>
+              </systemPropertyVariables>
+            </configuration>
+            <executions>
+              <execution>
+                <goals><goal>integration-test</goal><goal>verify</goal></goals>
+              </execution>
+            </executions>
+          </plugin>
+        </plugins>
+      </build>
     </profile>
   </profiles>
 </project>

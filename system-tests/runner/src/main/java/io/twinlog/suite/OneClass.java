@@ -1,0 +1,79 @@
+package io.twinlog.suite;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.platform.engine.discovery.DiscoverySelectors.selectClass;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.LocalTime;
+import org.junit.platform.engine.TestExecutionResult;
+import org.junit.platform.launcher.TestExecutionListener;
+import org.junit.platform.launcher.TestIdentifier;
+import org.junit.platform.launcher.core.LauncherDiscoveryRequestBuilder;
+import org.junit.platform.launcher.core.LauncherFactory;
+import org.junit.platform.launcher.listeners.SummaryGeneratingListener;
+import org.junit.platform.launcher.listeners.TestExecutionSummary;
+
+/** The main class of a test class's JVM. Its arguments are the class and the folder for its results. */
+public final class OneClass implements TestExecutionListener {
+    static final String COUNT = "count.txt";
+    static final String FAILURES = "failures.txt";
+
+    private static final int FRAMES = 12;
+
+    private OneClass() {}
+
+    public static void main(String[] arguments) {
+        int status = 1;
+        try {
+            run(arguments[0], Path.of(arguments[1]));
+            status = 0;
+        } catch (IOException | RuntimeException | Error e) {
+            e.printStackTrace();
+        } finally {
+            // Tests leave threads behind.
+            System.exit(status);
+        }
+    }
+
+    private static void run(String name, Path folder) throws IOException {
+        SummaryGeneratingListener listener = new SummaryGeneratingListener();
+        LauncherFactory.create()
+                .execute(
+                        LauncherDiscoveryRequestBuilder.request()
+                                .selectors(selectClass(name))
+                                .build(),
+                        listener,
+                        new OneClass());
+        TestExecutionSummary summary = listener.getSummary();
+        try (PrintWriter failures = new PrintWriter(folder.resolve(FAILURES).toFile(), UTF_8)) {
+            summary.printFailuresTo(failures, FRAMES);
+        }
+        Count count = new Count(
+                summary.getTestsSucceededCount(),
+                summary.getTotalFailureCount(),
+                summary.getTestsSkippedCount() + summary.getTestsAbortedCount() + summary.getContainersAbortedCount());
+        Path draft = Files.writeString(folder.resolve(COUNT + ".new"), count.text());
+        Files.move(draft, folder.resolve(COUNT), StandardCopyOption.ATOMIC_MOVE);
+    }
+
+    @Override
+    public void executionStarted(TestIdentifier test) {
+        say("STARTED", test);
+    }
+
+    @Override
+    public void executionFinished(TestIdentifier test, TestExecutionResult result) {
+        say(result.getStatus().name(), test);
+        result.getThrowable().ifPresent(Throwable::printStackTrace);
+    }
+
+    private static void say(String what, TestIdentifier test) {
+        if (test.isTest()) {
+            System.out.println(LocalTime.now() + " " + what + " " + test.getLegacyReportingName());
+        }
+    }
+}

@@ -1,0 +1,86 @@
+package io.twinlog.suite;
+
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Decides which job starts next, and when: the longest first, once its cost fits beside those that run. The lint and
+ * the unit tests have a share of their own, so that their failures show early. See journal/suite-time.md.
+ */
+final class Schedule {
+    /** Costs are means, and the rest is for bursts. */
+    private static final double CORES_GIVEN_OUT = 0.8;
+
+    private static final double MEMORY_GIVEN_OUT = 0.75;
+    private static final double SHARE_OF_CHECKS = 0.25;
+    private static final double BUSY = 0.85;
+
+    /** A machine that others keep busy still gets this much work. */
+    private static final double LEAST_SHARE = 0.3;
+
+    /** About what starting a sandbox takes. Starts are kept apart by that over the number of cores. */
+    private static final double START_CPU_SECONDS = 64;
+
+    private final Deque<Job> checks = new ArrayDeque<>();
+    private final Deque<Job> systemTests = new ArrayDeque<>();
+    private final int cores;
+    private final long memoryMib;
+    private double nextSandboxAtSeconds;
+
+    Schedule(List<Job> jobs, int cores, long memoryMib) {
+        this.cores = cores;
+        this.memoryMib = memoryMib;
+        jobs.stream()
+                .sorted(Comparator.comparingLong(job -> -job.cost().seconds()))
+                .forEach(job -> lane(job).add(job));
+    }
+
+    int waiting() {
+        return checks.size() + systemTests.size();
+    }
+
+    /**
+     * Takes the job that may start now, if there is one.
+     *
+     * @param load how much of the machine's CPU has lately been in use, from 0 to 1
+     */
+    Optional<Job> next(Collection<Job> running, double load, double nowSeconds) {
+        Job job = isTurnOfChecks(running) ? checks.peek() : systemTests.peek();
+        if (job == null || !(running.isEmpty() || fits(job, running, load, nowSeconds))) {
+            return Optional.empty();
+        }
+        if (job.kind().startsSandboxes()) {
+            nextSandboxAtSeconds = nowSeconds + START_CPU_SECONDS / cores;
+        }
+        return Optional.of(lane(job).remove());
+    }
+
+    static double cores(Collection<Job> jobs) {
+        return jobs.stream().mapToDouble(job -> job.cost().cores()).sum();
+    }
+
+    private boolean isTurnOfChecks(Collection<Job> running) {
+        Job check = checks.peek();
+        double taken = cores(running.stream().filter(job -> lane(job) == checks).toList());
+        return check != null
+                && (systemTests.isEmpty()
+                        || taken == 0
+                        || taken + check.cost().cores() <= SHARE_OF_CHECKS * CORES_GIVEN_OUT * cores);
+    }
+
+    private boolean fits(Job job, Collection<Job> running, double load, double nowSeconds) {
+        long memoryTaken =
+                running.stream().mapToLong(one -> one.cost().memoryMib()).sum();
+        return cores(running) + job.cost().cores() <= (load < BUSY ? CORES_GIVEN_OUT : LEAST_SHARE) * cores
+                && memoryTaken + job.cost().memoryMib() <= MEMORY_GIVEN_OUT * memoryMib
+                && (!job.kind().startsSandboxes() || nowSeconds >= nextSandboxAtSeconds);
+    }
+
+    private Deque<Job> lane(Job job) {
+        return job.kind().startsSandboxes() ? systemTests : checks;
+    }
+}

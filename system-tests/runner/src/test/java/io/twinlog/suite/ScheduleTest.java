@@ -1,0 +1,73 @@
+package io.twinlog.suite;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class ScheduleTest {
+    private static final long PLENTY_MIB = 1 << 20;
+
+    @Test
+    void theLongestStartFirstBesideAShareOfChecks() {
+        List<Job> jobs = new ArrayList<>(many(Kind.UNIT, 20, 1));
+        jobs.addAll(many(Kind.CLASS, 20, 2));
+
+        List<Job> started = fill(new Schedule(jobs, 20, PLENTY_MIB), 0);
+
+        assertThat(started)
+                .extracting(Job::name)
+                .containsExactly(
+                        "UNIT20", "UNIT19", "UNIT18", "UNIT17", "CLASS20", "CLASS19", "CLASS18", "CLASS17", "CLASS16",
+                        "CLASS15");
+    }
+
+    @Test
+    void aJobLargerThanTheMachineRunsAlone() {
+        Schedule schedule = new Schedule(many(Kind.CLASS, 2, 6), 2, 100);
+
+        assertThat(fill(schedule, 1)).hasSize(1);
+        assertThat(fill(schedule, 1)).hasSize(1);
+        assertThat(schedule.waiting()).isZero();
+    }
+
+    @Test
+    void memoryLimitsAsCoresDo() {
+        assertThat(fill(new Schedule(many(Kind.CASE, 20, 1), 32, 4000), 0)).hasSize(3);
+    }
+
+    @Test
+    void aBusyMachineGetsLessButNotNothing() {
+        assertThat(fill(new Schedule(many(Kind.CASE, 40, 1), 32, PLENTY_MIB), 0.5))
+                .hasSize(25);
+        assertThat(fill(new Schedule(many(Kind.CASE, 40, 1), 32, PLENTY_MIB), 1))
+                .hasSize(9);
+    }
+
+    @Test
+    void sandboxesDoNotStartAtOnce() {
+        Schedule schedule = new Schedule(many(Kind.CASE, 2, 1), 32, PLENTY_MIB);
+        List<Job> running = List.of(schedule.next(List.of(), 0, 0).orElseThrow());
+
+        assertThat(schedule.next(running, 0, 1)).isEmpty();
+        assertThat(schedule.next(running, 0, 2)).isPresent();
+    }
+
+    private static List<Job> many(Kind kind, int count, int cores) {
+        return IntStream.rangeClosed(1, count)
+                .mapToObj(i -> new Job(kind.name() + i, kind, Path.of(""), new Cost(i, (long) i * cores, 1000)))
+                .toList();
+    }
+
+    /** All that start while none ends. */
+    private static List<Job> fill(Schedule schedule, double load) {
+        List<Job> running = new ArrayList<>();
+        for (int second = 0; second < 1000; second++) {
+            schedule.next(running, load, second).ifPresent(running::add);
+        }
+        return running;
+    }
+}
