@@ -9,6 +9,7 @@ import org.apache.kafka.common.message.DescribeClusterRequestData;
 import org.apache.kafka.common.message.DescribeClusterResponseData;
 import org.apache.kafka.common.protocol.Message;
 import org.apache.kafka.common.protocol.types.RawTaggedField;
+import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.DescribeClusterRequest;
 import org.apache.kafka.common.requests.DescribeClusterResponse;
 import org.jspecify.annotations.Nullable;
@@ -25,17 +26,21 @@ public final class Carrier {
 
     public static Reply send(Connections connections, Endpoint to, Envelope envelope) {
         Duration timeout = Duration.ofMillis(envelope.timeoutMs()).plus(MARGIN);
+        DescribeClusterRequest request = request(envelope);
+        return reply(to, connections.with(to, timeout, connection -> connection.exchange(request, timeout)));
+    }
+
+    public static DescribeClusterRequest request(Envelope envelope) {
         DescribeClusterRequestData request = new DescribeClusterRequestData();
         request.unknownTaggedFields().add(new RawTaggedField(TAG, Packet.write(envelope)));
-        byte[] reply = payload(connections
-                .with(
-                        to,
-                        timeout,
-                        connection -> connection.exchange(new DescribeClusterRequest(request, VERSION), timeout))
-                .data());
+        return new DescribeClusterRequest(request, VERSION);
+    }
+
+    public static Reply reply(Endpoint from, AbstractResponse response) {
+        byte[] reply = payload(response.data());
         if (reply == null) {
             throw new Refusal(
-                    "The Kafka node at " + to
+                    "The Kafka node at " + from
                             + " runs without the Twinlog agent; add -javaagent:twinlog-agent.jar to KAFKA_OPTS on every node and restart them one by one.");
         }
         return Packet.read(reply, Reply.class);

@@ -33,6 +33,7 @@ final class StreamedLog implements PartitionListener {
     private final int mostBytes;
     private final Consumer<StreamedLog> onStir;
     private final AtomicBoolean stirred = new AtomicBoolean();
+    private final Runnable onLocalMark = this::stir;
 
     private @Nullable Partition partition;
     private long offset;
@@ -43,7 +44,7 @@ final class StreamedLog implements PartitionListener {
     private @Nullable Long withheldNanos;
     private boolean closed;
 
-    /** @param onStir runs under the log's lock, and not again before {@link #settle} */
+    /** @param onStir runs under the log's or the partition's lock, and not again before {@link #settle} */
     StreamedLog(
             ReplicaManager replicas,
             TopicIdPartition name,
@@ -106,6 +107,9 @@ final class StreamedLog implements PartitionListener {
         if (partition == null) {
             var online = replicas.onlinePartition(name.topicPartition());
             partition = online.isDefined() && online.get().maybeAddListener(this) ? online.get() : null;
+            if (partition != null) {
+                LocalMarks.listen(name.topicPartition(), onLocalMark);
+            }
         }
         UnifiedLog log = led();
         markBeforeRead = log == null ? -1 : LocalMarks.of(log);
@@ -177,6 +181,7 @@ final class StreamedLog implements PartitionListener {
         closed = true;
         if (partition != null) {
             partition.removeListener(this);
+            LocalMarks.unlisten(name.topicPartition(), onLocalMark);
         }
     }
 }

@@ -3,6 +3,7 @@ package io.twinlog.agent.point;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.fence.Acknowledgements;
+import io.twinlog.agent.log.LocalMarks;
 import io.twinlog.core.link.PartitionId;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -51,7 +52,7 @@ final class EarlyAcks {
 
     /** A copy that reaches this offset has all that a leader has acknowledged. */
     long end(PartitionId id, UnifiedLog log) {
-        long replicated = log.highWatermark();
+        long replicated = LocalMarks.of(log);
         Long last = lastBatches.get(id);
         if (last == null) {
             return replicated;

@@ -1,6 +1,7 @@
 package io.twinlog.agent.point;
 
 import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.log.LocalMarks;
 import io.twinlog.core.call.NoAnswer;
 import io.twinlog.core.point.Mark;
 import io.twinlog.core.point.PointCalls.Led;
@@ -29,12 +30,12 @@ record LedLog(Partition partition, UnifiedLog log) {
         return log;
     }
 
-    /** A new leader's high watermark may be below what was acknowledged, until it reaches the start of its epoch. */
+    /** A new leader's local mark may be below what was acknowledged, until it reaches the start of its epoch. */
     boolean isSettled() {
-        return partition.leaderEpochStartOffsetOpt().exists(start -> log.highWatermark() >= (Long) start);
+        return partition.leaderEpochStartOffsetOpt().exists(start -> LocalMarks.of(log) >= (Long) start);
     }
 
-    /** Marks the high watermark, which the standby can reach even if the log's tail is never replicated. */
+    /** Takes the local mark, which the standby can reach even if the log's tail is never replicated. */
     @Nullable
     Mark mark() {
         return markUpTo(Long.MAX_VALUE);
@@ -46,8 +47,8 @@ record LedLog(Partition partition, UnifiedLog log) {
         if (!isSettled()) {
             return null;
         }
-        long stable = log.lastStableOffset();
-        long offset = Math.min(limit, log.highWatermark());
+        long stable = LocalMarks.stable(log);
+        long offset = Math.min(limit, LocalMarks.of(log));
         if (offset == 0) {
             return Mark.START;
         }

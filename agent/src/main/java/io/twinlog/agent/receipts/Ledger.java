@@ -1,0 +1,130 @@
+package io.twinlog.agent.receipts;
+
+import io.twinlog.agent.broker.Protections.Holding;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.receipts.Lateness;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import kafka.cluster.Partition;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.NotLeaderOrFollowerException;
+import org.jspecify.annotations.Nullable;
+
+/** What one link's standby holds of one log, in one generation and one leader epoch of this broker, and who waits for more. */
+final class Ledger {
+    final Partition partition;
+
+    private final Link first;
+    private final int leaderEpoch;
+    private final Lateness lateness;
+    private final List<Waiter> waiters = new ArrayList<>();
+    private volatile long receipt = Lateness.NO_RECEIPT;
+    private volatile long passable = Long.MAX_VALUE;
+    private volatile boolean lagsBehind;
+    private boolean abandoned;
+
+    private record Waiter(long end, CompletableFuture<Void> crossed) {}
+
+    Ledger(Link link, Partition partition, int leaderEpoch, long nowNanos) {
+        this.first = link;
+        this.partition = partition;
+        this.leaderEpoch = leaderEpoch;
+        lateness = new Lateness(partition.leaderEpochStartOffsetOpt().contains(0L), nowNanos);
+    }
+
+    String linkName() {
+        return first.name();
+    }
+
+    int leaderEpoch() {
+        return leaderEpoch;
+    }
+
+    boolean serves(@Nullable Link link) {
+        return link != null
+                && link.state().inOffice()
+                && link.generation() == first.generation()
+                && link.spec().id().equals(first.spec().id())
+                && partition.isLeader()
+                && partition.getLeaderEpoch() == leaderEpoch
+                && partition.log().isDefined();
+    }
+
+    long receipt() {
+        return receipt;
+    }
+
+    /** A new leader on the standby may know less than its predecessor did, but holds as much. */
+    synchronized void receive(long end) {
+        receipt = Math.max(receipt, end);
+    }
+
+    /** The end of the records that clients may be told of. */
+    long allowed(Holding holding) {
+        return switch (holding) {
+            case NOTHING -> Long.MAX_VALUE;
+            case UNLESS_LATE -> Math.max(receipt, passable);
+            case EVERYTHING -> Math.max(receipt, 0);
+        };
+    }
+
+    /** It ends only at a later {@link #release}. */
+    synchronized CompletableFuture<Void> await(long end) {
+        if (abandoned) {
+            return CompletableFuture.failedFuture(notLeader(partition.topicPartition()));
+        }
+        Waiter waiter = new Waiter(end, new CompletableFuture<>());
+        waiters.add(waiter);
+        return waiter.crossed();
+    }
+
+    /** 0 if nobody waits. */
+    synchronized long awaited() {
+        long awaited = 0;
+        for (Waiter waiter : waiters) {
+            awaited = Math.max(awaited, waiter.end());
+        }
+        return awaited;
+    }
+
+    /** Call it under no lock. */
+    void release(long allowed) {
+        take(allowed).forEach(waiter -> waiter.crossed().complete(null));
+    }
+
+    void abandon() {
+        synchronized (this) {
+            abandoned = true;
+        }
+        take(Long.MAX_VALUE)
+                .forEach(waiter -> waiter.crossed().completeExceptionally(notLeader(partition.topicPartition())));
+    }
+
+    /** Also drops those who have given up. */
+    private synchronized List<Waiter> take(long end) {
+        if (waiters.isEmpty()) {
+            return List.of();
+        }
+        List<Waiter> due = new ArrayList<>();
+        waiters.removeIf(waiter -> waiter.crossed().isDone() || (waiter.end() <= end && due.add(waiter)));
+        return due;
+    }
+
+    /** One thread calls it. Returns whether the log is overdue. */
+    boolean observe(long awaited, Holding holding, Duration patience, long nowNanos) {
+        lateness.observe(awaited, receipt, holding == Holding.UNLESS_LATE, patience, nowNanos);
+        passable = lateness.passable();
+        lagsBehind = lateness.lagsBehind();
+        return lateness.isOverdue();
+    }
+
+    boolean lagsBehind() {
+        return lagsBehind;
+    }
+
+    static NotLeaderOrFollowerException notLeader(TopicPartition name) {
+        return new NotLeaderOrFollowerException("This broker no longer leads " + name + " as its link's writer.");
+    }
+}

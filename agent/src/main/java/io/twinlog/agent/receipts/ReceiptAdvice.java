@@ -1,0 +1,48 @@
+package io.twinlog.agent.receipts;
+
+import java.io.IOException;
+import kafka.cluster.Partition;
+import net.bytebuddy.asm.Advice;
+import org.apache.kafka.common.TopicIdPartition;
+import org.apache.kafka.server.replica.Replica;
+import org.apache.kafka.storage.internals.log.AppendOrigin;
+import org.apache.kafka.storage.internals.log.LogOffsetMetadata;
+import org.apache.kafka.storage.internals.log.UnifiedLog;
+import scala.collection.Map;
+
+/** The advice that joins Kafka's replication to {@link ReceiptHooks}. */
+@SuppressWarnings("UnusedVariable")
+final class ReceiptAdvice {
+    private ReceiptAdvice() {}
+
+    static final class Watermark {
+        @Advice.OnMethodEnter
+        static void enter(
+                @Advice.This UnifiedLog log, @Advice.Argument(value = 0, readOnly = false) LogOffsetMetadata wanted)
+                throws IOException {
+            wanted = ReceiptHooks.watermark(log, wanted);
+        }
+    }
+
+    static final class InSync {
+        @Advice.OnMethodExit
+        static void exit(
+                @Advice.This Partition partition,
+                @Advice.Argument(0) Replica follower,
+                @Advice.Return(readOnly = false) boolean inSync) {
+            inSync = inSync && ReceiptHooks.hasLocalMark(partition, follower);
+        }
+    }
+
+    static final class Write {
+        @Advice.OnMethodEnter
+        static void enter(
+                @Advice.Argument(value = 0, readOnly = false) long timeoutMs,
+                @Advice.Argument(value = 1, readOnly = false) short acks,
+                @Advice.Argument(3) AppendOrigin origin,
+                @Advice.Argument(4) Map<TopicIdPartition, ?> records) {
+            acks = ReceiptHooks.acks(acks, records);
+            timeoutMs = ReceiptHooks.timeoutMs(timeoutMs, origin, records);
+        }
+    }
+}

@@ -1,0 +1,243 @@
+package io.twinlog.agent.receipts;
+
+import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.broker.Component;
+import io.twinlog.agent.broker.Doubts;
+import io.twinlog.agent.broker.LinkView;
+import io.twinlog.agent.broker.Openings;
+import io.twinlog.agent.broker.Protections;
+import io.twinlog.agent.broker.Protections.Holding;
+import io.twinlog.agent.broker.Receipts;
+import io.twinlog.agent.call.Access;
+import io.twinlog.agent.call.Ticker;
+import io.twinlog.agent.log.LocalMarks;
+import io.twinlog.agent.log.Logs;
+import io.twinlog.core.call.Done;
+import io.twinlog.core.call.Loop;
+import io.twinlog.core.call.NoAnswer;
+import io.twinlog.core.link.FailoverPolicy;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.link.PartitionId;
+import io.twinlog.core.link.Shadow;
+import io.twinlog.core.receipts.Receipt;
+import io.twinlog.core.receipts.SendReceipts;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import kafka.cluster.Partition;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.image.MetadataDelta;
+import org.apache.kafka.storage.internals.log.UnifiedLog;
+import org.jspecify.annotations.Nullable;
+
+/** On the writer: takes in the standby's receipts, ends the waits for them, and says which logs are late. */
+public final class ReceiptKeeper implements Component, Receipts {
+    private static final Duration REVIEW = Duration.ofMillis(25);
+    private static final Duration IDLE_REVIEW = Duration.ofMillis(250);
+
+    private final Broker broker;
+    private final Protections protections;
+    private final Openings openings;
+    private final Doubts doubts;
+    private final Loop loop;
+    private final Ticker ticker;
+    private final Ledgers ledgers;
+    private final BoundedWatermarks watermarks;
+    private final AtomicBoolean leadersChanged = new AtomicBoolean(true);
+
+    /** Stands still while this broker is frozen, since the receipts that have queued meanwhile are not late. */
+    private volatile long awakeNanos;
+
+    private long reviewedNanos;
+
+    public ReceiptKeeper(Broker broker, Protections protections, Openings openings, Doubts doubts, Loop loop) {
+        this.broker = broker;
+        this.protections = protections;
+        this.openings = openings;
+        this.doubts = doubts;
+        this.loop = loop;
+        reviewedNanos = loop.nanos();
+        ticker = new Ticker(loop, REVIEW, IDLE_REVIEW, this::review);
+        ledgers = new Ledgers(broker, () -> awakeNanos);
+        watermarks = new BoundedWatermarks(broker, protections, openings, ledgers, ticker::wake);
+        broker.calls().serve(SendReceipts.class, Access.NODE, (call, caller) -> receive(call));
+        broker.provide(Receipts.class, this);
+    }
+
+    @Override
+    public void start() {
+        ReceiptHooks.watermarks = watermarks;
+        protections.onChange(ticker::wake);
+        ticker.wake();
+    }
+
+    @Override
+    public void afterMetadata(LinkView previous, LinkView view, MetadataDelta delta) {
+        if (delta.topicsDelta() != null
+                || delta.clusterDelta() != null
+                || !previous.links().equals(view.links())) {
+            leadersChanged.set(true);
+            ticker.wake();
+        }
+    }
+
+    @Override
+    public void stop() {
+        ticker.stop();
+    }
+
+    @Override
+    public CompletableFuture<Void> crossed(Link link, TopicPartition log) {
+        var local = broker.server().replicaManager().localLog(log);
+        return crossed(link, log, local.isDefined() ? LocalMarks.of(local.get()) : Long.MAX_VALUE);
+    }
+
+    @Override
+    public CompletableFuture<Void> crossed(Link link, TopicPartition log, long endOffset) {
+        Holding holding = protections.holding(link);
+        if (holding == Holding.NOTHING) {
+            return CompletableFuture.completedFuture(null);
+        }
+        Ledger ledger = Logs.partition(broker, log)
+                .map(partition -> ledgers.open(link, partition))
+                .orElse(null);
+        if (ledger == null) {
+            return CompletableFuture.failedFuture(Ledger.notLeader(log));
+        }
+        CompletableFuture<Void> crossed =
+                endOffset <= ledger.allowed(holding) ? new CompletableFuture<>() : ledger.await(endOffset);
+        // Again, since a receipt may have come in between.
+        if (endOffset <= ledger.allowed(holding)) {
+            crossed.complete(null);
+        } else {
+            ticker.wake();
+        }
+        return crossed;
+    }
+
+    @Override
+    public boolean lagsBehind(Link link) {
+        return ledgers.all().stream().anyMatch(ledger -> ledger.lagsBehind() && ledger.serves(link));
+    }
+
+    private Done receive(SendReceipts call) {
+        LinkView view = broker.view();
+        Link link = view.links().stream()
+                .filter(each -> each.spec().id().equals(call.linkId())
+                        && each.generation() == call.generation()
+                        && each.state().inOffice())
+                .findFirst()
+                .orElseThrow(() -> new NoAnswer("the other cluster does not write generation " + call.generation()));
+        call.unpack()
+                .forEach((id, receipt) -> name(view, link, id)
+                        .flatMap(name -> Logs.partition(broker, name))
+                        .ifPresent(partition -> receive(link, partition, receipt)));
+        return Done.DONE;
+    }
+
+    /** Another leader's receipt, or one for more than this log has, speaks of other records. */
+    private void receive(Link link, Partition partition, Receipt receipt) {
+        Ledger ledger = ledgers.open(link, partition);
+        var log = partition.log();
+        if (ledger != null
+                && ledger.leaderEpoch() == receipt.sourceEpoch()
+                && log.isDefined()
+                && receipt.end() <= log.get().logEndOffset()) {
+            ledger.receive(receipt.end());
+            ledger.release(ledger.receipt());
+            watermarks.raise(partition);
+        }
+    }
+
+    private static Optional<TopicPartition> name(LinkView view, Link link, PartitionId id) {
+        for (Shadow shadow : Shadow.values()) {
+            if (id.topic().equals(shadow.pointId())) {
+                return Optional.of(new TopicPartition(shadow.sourceTopic(), id.index()));
+            }
+        }
+        return Optional.ofNullable(view.topic(link, id.topic()))
+                .map(topic -> new TopicPartition(topic.name(), id.index()));
+    }
+
+    /** Returns whether any record waits for its receipt. */
+    private boolean review() {
+        long now = loop.nanos();
+        awakeNanos = awakeNanos + Math.min(now - reviewedNanos, IDLE_REVIEW.toNanos());
+        reviewedNanos = now;
+        if (leadersChanged.getAndSet(false)) {
+            LocalMarks.tidy();
+            broker.links().stream().filter(this::keepsLedgers).forEach(ledgers::openAll);
+        }
+        LinkView view = broker.view();
+        Map<Link, Ledger> overdue = new HashMap<>();
+        boolean waits = false;
+        for (Ledger ledger : ledgers.all()) {
+            Link link = view.link(ledger.linkName());
+            if (link != null && ledger.serves(link) && keepsLedgers(link)) {
+                waits |= review(link, ledger, overdue);
+            } else if (view == broker.view()) {
+                close(link, ledger);
+            }
+        }
+        overdue.forEach((link, ledger) ->
+                protections.late(link, ledger.partition.topicPartition() + " waited too long for the standby"));
+        return waits;
+    }
+
+    private boolean keepsLedgers(Link link) {
+        return link.state().inOffice() && protections.holding(link) != Holding.NOTHING;
+    }
+
+    private void close(@Nullable Link link, Ledger ledger) {
+        if (ledger.serves(link)) {
+            // The link has become asynchronous.
+            ledger.release(Long.MAX_VALUE);
+        }
+        ledgers.close(ledger);
+        watermarks.raise(ledger.partition);
+    }
+
+    private boolean review(Link link, Ledger ledger, Map<Link, Ledger> overdue) {
+        var local = ledger.partition.log();
+        if (local.isEmpty()) {
+            return false;
+        }
+        UnifiedLog log = local.get();
+        long mark = LocalMarks.of(log);
+        long asked = ledger.awaited();
+        Holding holding = protections.holding(link);
+        boolean held = mark > log.highWatermark();
+        // Only the standby's part is timed. And while the link holds, only for records that somebody waits for.
+        long awaited = held || holding == Holding.UNLESS_LATE ? mark : Math.min(asked, mark);
+        boolean timed = awaited > Math.max(0, ledger.receipt()) && !isClosed(link, ledger.partition, log);
+        if (ledger.observe(timed ? awaited : 0, holding, patience(link), awakeNanos)) {
+            overdue.putIfAbsent(link, ledger);
+        }
+        long allowed = ledger.allowed(holding);
+        ledger.release(Math.min(allowed, Math.max(asked, ledger.receipt())));
+        if (held && allowed > log.highWatermark()) {
+            watermarks.raise(ledger.partition);
+        }
+        return timed || asked > 0;
+    }
+
+    /** Such a log must not degrade the link, or the failover that mends it would not be lossless. */
+    private boolean isClosed(Link link, Partition partition, UnifiedLog log) {
+        for (Shadow shadow : Shadow.values()) {
+            if (partition.topic().equals(shadow.sourceTopic())) {
+                return doubts.isInDoubt(link, shadow, partition.partitionId());
+            }
+        }
+        return !openings.isOpen(link, partition) || doubts.isInDoubt(link, LinkView.id(log));
+    }
+
+    /** A link that never degrades by itself still begins degraded, and must know when to return. */
+    private static Duration patience(Link link) {
+        FailoverPolicy policy = link.spec().failover();
+        return Duration.ofMillis(
+                policy.degrades() ? policy.degradeAfterMs() : FailoverPolicy.SHORTEST_DEGRADE_AFTER_MS);
+    }
+}

@@ -1,0 +1,110 @@
+package io.twinlog.core.receipts;
+
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Times one leader's wait for the receipts of one log, from frequent looks at both. A log that has been overdue is late
+ * until it has kept up for a while, by a stricter measure, so that a lag near the limit does not make the link flap.
+ */
+public final class Lateness {
+    public static final long NO_RECEIPT = -1;
+
+    /** For the first receipt: the standby must find a new leader and align with it, or first create a new partition. */
+    private static final long NEW_LEADER_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+    private static final long NEW_PARTITION_NANOS = TimeUnit.SECONDS.toNanos(10);
+    private static final long RECOVERY_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+    /** While the link is degraded, the records of a log that is not late wait for two of these at most. */
+    private static final long STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    /** However the receipt moves, no record waits longer than so many times the patience. */
+    private static final int LONGEST_WAIT = 4;
+
+    private static final int SAMPLES_A_PATIENCE = 8;
+
+    /** The records below an end have waited since about then. */
+    private record Sample(long end, long nanos) {}
+
+    private final boolean newPartition;
+    private final long graceEndNanos;
+    private final Deque<Sample> waiting = new ArrayDeque<>();
+    private long receipt = NO_RECEIPT;
+    private long movedNanos;
+    private long laggedNanos;
+    private long steppedNanos;
+    private long stepEnd;
+    private long passable;
+    private boolean overdue;
+    private boolean lags;
+    private boolean late;
+
+    public Lateness(boolean newPartition, long nowNanos) {
+        this.newPartition = newPartition;
+        graceEndNanos = nowNanos + (newPartition ? NEW_PARTITION_NANOS : NEW_LEADER_NANOS);
+        steppedNanos = nowNanos;
+    }
+
+    /**
+     * @param awaited the end of the records that need a receipt; 0 if none does
+     * @param received the latest receipt, or {@link #NO_RECEIPT}
+     * @param degraded whether records may pass their receipt now
+     * @param patience how long the receipt may stand still while records wait
+     */
+    public void observe(long awaited, long received, boolean degraded, Duration patience, long nowNanos) {
+        long limit = patience.toNanos();
+        sample(awaited, received, limit, nowNanos);
+        if (nowNanos - steppedNanos >= STEP_NANOS) {
+            passable = Math.max(passable, stepEnd);
+            stepEnd = awaited;
+            steppedNanos = nowNanos;
+        }
+        long waited = waiting.isEmpty() ? 0 : nowNanos - waiting.getFirst().nanos();
+        boolean excused = receipt == NO_RECEIPT && graceEndNanos - nowNanos > 0;
+        overdue = !excused && (Math.min(waited, nowNanos - movedNanos) > limit || waited > LONGEST_WAIT * limit);
+        // Its first receipt may be far behind, and holding it again would then only stall it.
+        boolean unknown = degraded && receipt == NO_RECEIPT && !waiting.isEmpty() && !newPartition;
+        lags = unknown || (!excused && waited > limit / 2);
+        laggedNanos = lags ? nowNanos : laggedNanos;
+        late = overdue || unknown || (late && nowNanos - laggedNanos < RECOVERY_NANOS);
+    }
+
+    private void sample(long awaited, long received, long limit, long nowNanos) {
+        if (awaited <= Math.max(0, received) || (receipt == NO_RECEIPT && received != NO_RECEIPT)) {
+            waiting.clear();
+        }
+        movedNanos = received != receipt || waiting.isEmpty() ? nowNanos : movedNanos;
+        receipt = received;
+        while (!waiting.isEmpty() && waiting.getFirst().end() <= received) {
+            waiting.removeFirst();
+        }
+        Sample last = waiting.peekLast();
+        if (awaited <= Math.max(Math.max(0, received), last == null ? 0 : last.end())) {
+            return;
+        }
+        boolean joins = last != null && nowNanos - last.nanos() < limit / SAMPLES_A_PATIENCE;
+        waiting.add(new Sample(awaited, joins ? waiting.removeLast().nanos() : nowNanos));
+        // With so many, the next oldest is overdue too.
+        if (waiting.size() > (LONGEST_WAIT + 1) * SAMPLES_A_PATIENCE) {
+            waiting.removeFirst();
+        }
+    }
+
+    /** Whether records have waited longer than the link allows, so that it should degrade. */
+    public boolean isOverdue() {
+        return overdue;
+    }
+
+    /** Whether it is too early to hold this log again, if the link is degraded. */
+    public boolean lagsBehind() {
+        return late || lags;
+    }
+
+    /** How far records may pass their receipt while the link is degraded. */
+    public long passable() {
+        return late || receipt == NO_RECEIPT ? Long.MAX_VALUE : passable;
+    }
+}

@@ -1,0 +1,23 @@
+package io.twinlog.core.receipts;
+
+import io.twinlog.core.call.Call;
+import io.twinlog.core.call.Done;
+import io.twinlog.core.link.PartitionId;
+import io.twinlog.core.link.Rows;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+
+/** From a broker of the standby to the one that leads these partitions on the writer. Nothing waits for its answer. */
+public record SendReceipts(UUID linkId, int generation, List<Rows> rows) implements Call<Done> {
+    private static final int WIDTH = 2;
+
+    public static SendReceipts of(UUID linkId, int generation, Map<PartitionId, Receipt> receipts) {
+        return new SendReceipts(
+                linkId, generation, Rows.pack(receipts, each -> List.of((long) each.sourceEpoch(), each.end())));
+    }
+
+    public Map<PartitionId, Receipt> unpack() {
+        return Rows.unpack(rows, WIDTH, row -> new Receipt(Math.toIntExact(row.get(0)), row.get(1)));
+    }
+}

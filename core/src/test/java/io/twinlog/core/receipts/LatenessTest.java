@@ -1,0 +1,116 @@
+package io.twinlog.core.receipts;
+
+import static io.twinlog.core.receipts.Lateness.NO_RECEIPT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongUnaryOperator;
+import org.junit.jupiter.api.Test;
+
+/** A log gets one record a millisecond, so its end is also the time. */
+class LatenessTest {
+    private static final long NEVER = -1;
+
+    private Lateness lateness = new Lateness(false, 0);
+    private Duration patience = Duration.ofSeconds(1);
+    private boolean degraded;
+    private long now;
+
+    /** How many milliseconds pass until the condition holds. */
+    private long until(BooleanSupplier condition, LongUnaryOperator receiptAt) {
+        for (long start = now; now < start + 60_000; ) {
+            now += 25;
+            look(now, receiptAt.applyAsLong(now));
+            if (condition.getAsBoolean()) {
+                return now - start;
+            }
+        }
+        return NEVER;
+    }
+
+    private void look(long awaited, long receipt) {
+        lateness.observe(awaited, receipt, degraded, patience, TimeUnit.MILLISECONDS.toNanos(now));
+    }
+
+    private static LongUnaryOperator lagging(long millis) {
+        return time -> Math.max(0, time - millis);
+    }
+
+    @Test
+    void aReceiptThatStandsStillIsOverdueAfterThePatience() {
+        assertThat(until(lateness::lagsBehind, lagging(100))).isEqualTo(NEVER);
+        long last = now - 100;
+        assertThat(until(lateness::isOverdue, time -> last)).isBetween(1000L, 1050L);
+    }
+
+    @Test
+    void aReceiptThatCrawlsIsOverdueOnceARecordHasWaitedFourTimesAsLong() {
+        // At half the pace, the oldest record has waited half of the time.
+        assertThat(until(lateness::isOverdue, time -> time / 2)).isBetween(7700L, 8100L);
+    }
+
+    @Test
+    void aLongerPatienceBearsALongerLag() {
+        patience = Duration.ofSeconds(10);
+        assertThat(until(lateness::isOverdue, time -> time / 2)).isEqualTo(NEVER);
+    }
+
+    @Test
+    void aLogForWhichNothingWaitsIsNeverLate() {
+        for (; now < 60_000; now += 250) {
+            look(0, NO_RECEIPT);
+        }
+        assertThat(lateness.lagsBehind()).isFalse();
+        look(1, NO_RECEIPT);
+        assertThat(lateness.isOverdue()).isFalse();
+    }
+
+    @Test
+    void aNewLeaderHasThreeSecondsAndANewPartitionTen() {
+        assertThat(until(lateness::isOverdue, time -> NO_RECEIPT)).isEqualTo(3000);
+        now = 0;
+        lateness = new Lateness(true, 0);
+        assertThat(until(lateness::isOverdue, time -> NO_RECEIPT)).isEqualTo(10_000);
+    }
+
+    @Test
+    void theWaitForAFirstReceiptDoesNotCountAgainstTheNext() {
+        lateness = new Lateness(true, 0);
+        assertThat(until(lateness::isOverdue, time -> time < 9000 ? NO_RECEIPT : time < 9200 ? 0 : time))
+                .isEqualTo(NEVER);
+    }
+
+    @Test
+    void whileDegradedALogThatIsNotLateWaitsUnderAQuarterOfASecond() {
+        degraded = true;
+        look(0, 0);
+        assertThat(until(
+                        () -> now > 250 && (lateness.passable() < now - 250 || lateness.passable() > now - 100),
+                        lagging(400)))
+                .isEqualTo(NEVER);
+    }
+
+    @Test
+    void aLateLogIsLetGoUntilItHasKeptUpForTwoSeconds() {
+        until(lateness::isOverdue, time -> 0);
+        degraded = true;
+        assertThat(lateness.passable()).isEqualTo(Long.MAX_VALUE);
+        assertThat(until(() -> !lateness.lagsBehind(), lagging(800)))
+                .as("a lag near the limit")
+                .isEqualTo(NEVER);
+        assertThat(lateness.isOverdue()).isFalse();
+        assertThat(until(() -> !lateness.lagsBehind(), lagging(100))).isBetween(1950L, 2050L);
+        assertThat(lateness.passable()).isLessThan(now);
+    }
+
+    @Test
+    void aFirstCopyIsLetGoFromItsStart() {
+        degraded = true;
+        assertThat(until(
+                        () -> !lateness.lagsBehind() || lateness.passable() < Long.MAX_VALUE,
+                        time -> time < 500 ? NO_RECEIPT : time / 100))
+                .isEqualTo(NEVER);
+    }
+}
