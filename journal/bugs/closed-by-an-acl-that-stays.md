@@ -28,6 +28,8 @@ whose names no ACL of its own closes. The other direction is still not checked f
 
 `cases/permissions/wide_grants_and_own_topics.py`, and `PlaceholdersTest`, which also shows the two that get none.
 
+That case used to ask that `check` pass while only the writer had an ACL on a prefix of transactional IDs. It now asks that it fail until the standby has one too.
+
 ## Cost
 
 With that setting, Twinlog adds ACLs, and never removes them. One takes two polls to cross, about half a second.

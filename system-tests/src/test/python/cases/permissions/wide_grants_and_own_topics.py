@@ -1,7 +1,7 @@
 """With allow.everyone.if.no.acl.found=true and a link of all topics but only some groups, a wildcard grant crosses.
 It must neither close the standby's own topics to others, nor open the log of its own groups' offsets.
 A linked topic whose only grants do not cross must be closed on the standby too, and `check` must fail for one that is
-closed on the standby alone."""
+closed on either cluster alone."""
 
 import time
 
@@ -15,7 +15,7 @@ from confluent_kafka.admin import (
 )
 
 from lib import Short, main, need, pair, until
-from rights import PASSWORD, crossed, linked, reads, topic, unset
+from rights import PASSWORD, await_ready, crossed, reads, topic, unset
 from secured import Keys
 
 PLACEHOLDER = "twinlog-placeholder"
@@ -39,7 +39,12 @@ def check():
         keys.set_password("west", "local-app", PASSWORD)
         keys.set_password("east", "etl", PASSWORD)
         everything = ("--topics", ".*", "--exclude-topics", "west-.*")
-        linked(keys, "eu", "east", "west", "--exclude-principals", "local-app", *everything)
+        made = keys.link("eu", "east", "west", "--exclude-principals", "local-app", *everything)
+        need(made.returncode == 0, f"inconclusive: link create: {made.stderr}")
+        until(lambda: "standby-opens" in keys.problems("west", "eu")[1], "check names the IDs that only east closes")
+        need(keys.problems("west", "eu")[0] == 1, "check passes while transactional IDs are closed on the writer alone")
+        keys.grant("west", "local-app", "TRANSACTIONAL_ID", "own-", "WRITE", pattern="PREFIXED")
+        await_ready(keys, "west", "eu")
         need(reads(keys, "west", "local-app", "west-only"), "inconclusive: a topic without ACLs is not open")
         wrong = []
         topic(keys, "east", "eu.audit", ["finding"])
