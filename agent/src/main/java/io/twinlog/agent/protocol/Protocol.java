@@ -5,11 +5,15 @@ import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Component;
 import io.twinlog.agent.broker.LeaseTimes;
 import io.twinlog.agent.broker.Leases;
+import io.twinlog.agent.broker.Levels;
 import io.twinlog.agent.broker.LinkView;
+import io.twinlog.agent.broker.Protections;
+import io.twinlog.agent.broker.Receipts;
 import io.twinlog.agent.call.Access;
 import io.twinlog.agent.call.CallServer;
 import io.twinlog.agent.call.WitnessTransport;
 import io.twinlog.agent.controller.ControllerCalls;
+import io.twinlog.agent.log.PowerLosses;
 import io.twinlog.agent.mirror.Restores;
 import io.twinlog.core.Futures;
 import io.twinlog.core.Refusal;
@@ -29,6 +33,7 @@ import io.twinlog.core.store.Json;
 import io.twinlog.witness.WitnessClient;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
@@ -55,7 +60,15 @@ public final class Protocol implements Component {
         this.broker = broker;
         leases = new LeaseKeeper(broker.network(), broker.threads().loop("lease"), broker);
         driverLoop = broker.threads().loop("driver");
-        driver = new Driver(broker.network(), driverLoop, broker, leases, new HistoryArchive(broker), UUID::randomUUID);
+        LedLogs logs = new LedLogs(link -> broker.service(Receipts.class).lagsBehind(link));
+        logs.add(link -> PowerLosses.isNoted(broker.view(), link)
+                ? Optional.of("a broker of the standby has lost power")
+                : Optional.empty());
+        driver = new Driver(
+                broker.network(), driverLoop, broker, leases, logs, new HistoryArchive(broker), UUID::randomUUID);
+        LeasedProtections protections = new LeasedProtections(broker::view, leases, driver, logs);
+        broker.provide(Protections.class, protections);
+        broker.provide(Levels.class, protections);
         broker.provide(WitnessTransport.class, witness::call);
         broker.provide(Leases.class, link -> leases.holds(link.spec().id(), link.generation()));
         broker.provide(LeaseTimes.class, link -> leases.left(link.spec().id(), link.generation()));

@@ -91,6 +91,7 @@ public interface Operator {
      * @param abortOpenTransactions whether a switchover aborts what is open, as a failover does
      * @param deposeLiveWriter whether a failover goes ahead although the writer is renewing its lease
      * @param id the same in each repetition by one command, so that a switchover that ran out of time stays given up
+     * @param acceptLoss whether a failover of a synchronous link goes ahead although it may not be lossless
      */
     record StartFlip(
             @Nullable String link,
@@ -102,11 +103,12 @@ public interface Operator {
             long connectMs,
             boolean abortOpenTransactions,
             boolean deposeLiveWriter,
-            @Nullable UUID id)
+            @Nullable UUID id,
+            boolean acceptLoss)
             implements Call<Progress> {
         public StartFlip(
                 @Nullable String link, FlipReport.Kind kind, boolean dryRun, long timeoutMs, boolean vouchPeerDead) {
-            this(link, kind, dryRun, timeoutMs, vouchPeerDead, 0, 0, false, false, null);
+            this(link, kind, dryRun, timeoutMs, vouchPeerDead, 0, 0, false, false, null, false);
         }
 
         public StartFlip after(long startedMs, long connectedMs) {
@@ -120,12 +122,38 @@ public interface Operator {
                     connectedMs,
                     abortOpenTransactions,
                     deposeLiveWriter,
-                    id);
+                    id,
+                    acceptLoss);
         }
 
         public StartFlip abortingOpenTransactions(boolean abort) {
             return new StartFlip(
-                    link, kind, dryRun, timeoutMs, vouchPeerDead, startMs, connectMs, abort, deposeLiveWriter, id);
+                    link,
+                    kind,
+                    dryRun,
+                    timeoutMs,
+                    vouchPeerDead,
+                    startMs,
+                    connectMs,
+                    abort,
+                    deposeLiveWriter,
+                    id,
+                    acceptLoss);
+        }
+
+        public StartFlip acceptingLoss(boolean accept) {
+            return new StartFlip(
+                    link,
+                    kind,
+                    dryRun,
+                    timeoutMs,
+                    vouchPeerDead,
+                    startMs,
+                    connectMs,
+                    abortOpenTransactions,
+                    deposeLiveWriter,
+                    id,
+                    accept);
         }
 
         public StartFlip withId(UUID command) {
@@ -139,7 +167,8 @@ public interface Operator {
                     connectMs,
                     abortOpenTransactions,
                     deposeLiveWriter,
-                    command);
+                    command,
+                    acceptLoss);
         }
 
         public StartFlip deposingLiveWriter(boolean depose) {
@@ -153,7 +182,8 @@ public interface Operator {
                     connectMs,
                     abortOpenTransactions,
                     depose,
-                    id);
+                    id,
+                    acceptLoss);
         }
     }
 

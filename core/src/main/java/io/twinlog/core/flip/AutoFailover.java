@@ -40,12 +40,16 @@ final class AutoFailover {
     private final FailoverOrder failover;
     private boolean recorded;
 
-    /** @param leftMs of the writer's last lease; positive also if the answers are too old to act on */
+    /**
+     * @param leftMs of the writer's last lease; positive also if the answers are too old to act on
+     * @param order with its verdict, on a synchronous link
+     */
     private record Sight(
             Standing witness,
             long leftMs,
             long roundTripMs,
-            @Nullable Long lossMs) {}
+            @Nullable Long lossMs,
+            Order order) {}
 
     AutoFailover(Job job, Pilot pilot, Driver.Archive archive) {
         this.job = job;
@@ -53,6 +57,10 @@ final class AutoFailover {
         this.archive = archive;
         policy = link.spec().failover();
         failover = FailoverOrder.unordered(job.site, pilot, link);
+    }
+
+    static boolean ordered(Order order) {
+        return order.orderedBy().equals(ORDERED_BY);
     }
 
     /** Beside the job of any standby. */
@@ -65,11 +73,15 @@ final class AutoFailover {
     /** For a following standby that holds. */
     CompletableFuture<?> decideAgain() {
         Hold hold = new Hold(job);
+        Order awaited = Objects.requireNonNullElseGet(link.state().awaited(), this::order);
         return hold.end(
                 look().thenCompose(sight -> hold.seal(new Hold.Look(
-                        sight.witness(), sight.leftMs() <= 0 && objection(sight).isEmpty()))),
+                        sight.witness(),
+                        sight.leftMs() <= 0
+                                && objection(sight).isEmpty()
+                                && sight.order().lossless() == awaited.lossless()))),
                 failover,
-                order());
+                awaited);
     }
 
     /** The heartbeat's answers show a writer that falls silent. A deputy may become the driver at any turn. */
@@ -110,14 +122,20 @@ final class AutoFailover {
                 .exceptionally(failure -> KeptUntil.UNKNOWN);
         return kept.thenCompose(known -> job.contacts.tellWitness(link)).thenCompose(witness -> {
             long roundTripMs = millisSince(askedNanos);
-            return job.contacts.askController(link).thenApply(own -> {
+            return job.contacts.askController(link).thenCombine(judged(witness), (own, order) -> {
                 long leftMs = Renewals.of(own, witness).leftMs();
                 long tookMs = millisSince(askedNanos);
                 Long ageMs = kept.join().ageMs();
                 Long lossMs = ageMs == null ? null : Math.max(0, ageMs + tookMs + leftMs);
-                return new Sight(witness, tookMs > STALE_MS ? Math.max(1, leftMs) : leftMs, roundTripMs, lossMs);
+                return new Sight(witness, tookMs > STALE_MS ? Math.max(1, leftMs) : leftMs, roundTripMs, lossMs, order);
             });
         });
+    }
+
+    private CompletableFuture<Order> judged(Standing witness) {
+        return link.spec().synchronous()
+                ? Lossless.doubtAtOnce(job.site, link, witness).thenApply(doubt -> order().judged(doubt.orElse(null)))
+                : completedFuture(order());
     }
 
     /** Ends with the time until the next look. */
@@ -132,10 +150,12 @@ final class AutoFailover {
         if (policy.automatic() == FailoverPolicy.Mode.OBSERVE) {
             return record(
                     "failover-observed",
-                    "only observing, and would have failed over, losing at most " + sight.lossMs() + " ms of writes");
+                    "only observing, and would have failed over, losing "
+                            + (sight.order().lossless() ? "nothing" : "at most " + sight.lossMs() + " ms of writes"));
         }
-        CompletableFuture<?> stored =
-                Hold.isUnderstood(job, sight.witness()) ? Hold.begin(job) : failover.seal(order());
+        CompletableFuture<?> stored = Hold.isUnderstood(job, sight.witness())
+                ? Hold.begin(job.site, link, link.spec().synchronous() ? sight.order() : null)
+                : failover.seal(sight.order());
         return stored.thenApply(next -> RECHECK);
     }
 
@@ -149,15 +169,22 @@ final class AutoFailover {
         if (writer != null && !writer.state().inOffice() && !job.contacts.hasSealed(link, sight.witness())) {
             return Optional.of("the other cluster answers, and is not the writer");
         }
-        return objection(sight.lossMs()).or(() -> failover.objection(sight.witness()));
+        return loss(sight).or(() -> failover.objection(sight.witness()));
     }
 
     private CompletableFuture<Duration> withhold(String reason) {
         return record("failover-withheld", "not failing over by itself, since " + reason);
     }
 
-    private Optional<String> objection(@Nullable Long lossMs) {
-        long maxLossMs = Objects.requireNonNullElse(policy.maxLossMs(), 0L);
+    private Optional<String> loss(Sight sight) {
+        if (sight.order().lossless()) {
+            return Optional.empty();
+        }
+        if (policy.maxLossMs() == null) {
+            return Optional.of("no --max-loss is set, and " + sight.order().doubt());
+        }
+        Long lossMs = sight.lossMs();
+        long maxLossMs = policy.maxLossMs();
         List<String> leaderless = job.site.cluster.leaderless();
 
         if (link.spec().paused()) {

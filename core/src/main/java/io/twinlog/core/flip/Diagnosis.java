@@ -9,6 +9,7 @@ import io.twinlog.core.link.LinkState;
 import io.twinlog.core.report.Problem;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** The protocol's part of a status: what stands between a link and a safe failover. */
@@ -33,6 +34,9 @@ final class Diagnosis {
         diagnosis.checkFailover(FailoverOrder.unordered(site, pilot, link));
         diagnosis.checkLimits();
         diagnosis.checkAutoFailover(pilot.withheld());
+        Optional<String> doubt =
+                link.spec().synchronous() ? Lossless.lastDoubt(site, link, contacts) : Optional.empty();
+        doubt.ifPresent(diagnosis::noteDegraded);
         Link peer = contacts.livePeer();
         boolean standby = link.phase().mirrors();
         Renewals renewals = standby ? contacts.renewals() : null;
@@ -48,7 +52,15 @@ final class Diagnosis {
                 standby ? contacts.witnessQuietMs() : null,
                 renewals == null ? null : renewals.quietMs(),
                 renewals == null ? null : Math.max(0, -renewals.leftMs()),
-                link.spec().synchronous() ? "the standby is not level" : null);
+                doubt.orElse(null));
+    }
+
+    private void noteDegraded(String doubt) {
+        problems.add(new Problem(
+                "degraded",
+                false,
+                "A failover would not be lossless, and needs --accept-loss, since " + doubt + ".",
+                "That ends by itself once both clusters and the witness answer, and the standby has caught up."));
     }
 
     private void checkJoining() {
@@ -207,7 +219,10 @@ final class Diagnosis {
         }
         FailoverPolicy policy = link.spec().failover();
         Long maxLossMs = policy.maxLossMs();
-        if (policy.automatic() != FailoverPolicy.Mode.OFF && maxLossMs != null && maxLossMs <= policy.leaseMs()) {
+        if (policy.automatic() != FailoverPolicy.Mode.OFF
+                && !link.spec().synchronous()
+                && maxLossMs != null
+                && maxLossMs <= policy.leaseMs()) {
             problems.add(new Problem(
                     "max-loss-too-low",
                     false,

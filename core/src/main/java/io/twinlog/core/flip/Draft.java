@@ -8,6 +8,8 @@ import io.twinlog.core.link.LinkSpec;
 import io.twinlog.core.link.LinkState;
 import io.twinlog.core.link.Order;
 import io.twinlog.core.link.Phase;
+import io.twinlog.core.link.Protection;
+import io.twinlog.core.report.FlipReport;
 import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +28,8 @@ final class Draft {
     private boolean whole;
     private @Nullable UUID hold;
     private @Nullable LinkSpec claim;
+    private Protection protection;
+    private @Nullable Order awaited;
 
     Draft(Link from, Phase... allowed) {
         if (!List.of(allowed).contains(from.phase())) {
@@ -41,6 +45,7 @@ final class Draft {
         order = from.state().order();
         change = from.state().change();
         claim = from.state().claim();
+        protection = from.state().protection();
         whole = phase == Phase.FOLLOWING || from.state().whole();
     }
 
@@ -49,21 +54,22 @@ final class Draft {
         return this;
     }
 
-    /** A generation begins unarmed, unless a switchover says otherwise. */
+    /** A generation begins unarmed and degraded, unless a switchover says otherwise. */
     Draft begin(int nextGeneration) {
         generation = nextGeneration;
-        return term(0).arming(Arming.SOLO).notWhole();
+        return term(0).arming(Arming.SOLO).notWhole().protection(Protection.NONE);
     }
 
     /** For a standby whose copy must not be opened until it has rejoined. */
     Draft notWhole() {
         whole = false;
-        return this;
+        return degrade();
     }
 
     /** It lasts only until the next transition. */
-    Draft hold(UUID next) {
+    Draft hold(UUID next, @Nullable Order failover) {
         hold = next;
+        awaited = failover;
         return this;
     }
 
@@ -80,6 +86,15 @@ final class Draft {
 
     Draft raiseTerm() {
         return term(term + 1);
+    }
+
+    Draft protection(Protection next) {
+        protection = next;
+        return this;
+    }
+
+    Draft degrade() {
+        return protection(protection.at(Protection.Stage.DEGRADED));
     }
 
     Draft arming(Arming next) {
@@ -113,7 +128,19 @@ final class Draft {
                         writer.spec().witness()));
     }
 
+    /** No transition keeps the promise of a synchronous link without these. A joining standby has yet to be compared. */
+    private boolean mayBeProtected() {
+        boolean handedOver = change == null && order != null && order.kind() == FlipReport.Kind.SWITCHOVER;
+        return spec.synchronous()
+                && !spec.paused()
+                && arming == Arming.ARMED
+                && (phase != Phase.REJOINING || handedOver);
+    }
+
     Transitions.Move because(String reason) {
+        if (!mayBeProtected()) {
+            degrade();
+        }
         long version = from.state().version() + 1;
         boolean undecided = generation == from.generation()
                 && agreement.revision() == from.state().agreement().revision();
@@ -129,8 +156,8 @@ final class Draft {
                 whole && phase == Phase.REJOINING,
                 hold,
                 undecided ? claim : null,
-                from.state().protection(),
-                null);
+                protection,
+                awaited);
         return new Transitions.Move(from, new Link(spec, state), reason, null);
     }
 }

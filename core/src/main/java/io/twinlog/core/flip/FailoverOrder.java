@@ -17,6 +17,7 @@ import io.twinlog.core.link.Phase;
 import io.twinlog.core.link.Ticket;
 import io.twinlog.core.report.FlipReport.Kind;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -54,6 +55,9 @@ final class FailoverOrder {
         if (!underWay) {
             checkPhase();
         }
+        if (link.state().awaited() != null && !call.dryRun()) {
+            return outcome(link);
+        }
         CompletableFuture<Boolean> peerLeads = call.vouchPeerDead() ? peerLeads() : completedFuture(false);
         return contacts.tellWitness(link)
                 .handle((witness, failure) -> obstacle(witness)
@@ -61,10 +65,52 @@ final class FailoverOrder {
                         .orElse(completedFuture(order))
                         .thenCompose(
                                 allowed -> writerIsSilent(underWay, witness).thenApply(silent -> allowed))
-                        .thenCompose(allowed -> call.dryRun()
-                                ? DryRuns.promotion(site, link, contacts, allowed)
-                                : seal(pilot.times.checked(allowed))))
+                        .thenCompose(allowed -> underWay ? completedFuture(allowed) : judge(allowed, witness))
+                        .thenCompose(judged -> call.dryRun()
+                                ? DryRuns.promotion(site, link, contacts, judged)
+                                : begin(pilot.times.checked(judged))))
                 .thenCompose(progress -> progress);
+    }
+
+    /** A dry run reports a doubt. An order that does not accept it waits for a silent broker, as Kafka soon replaces one. */
+    private CompletableFuture<Order> judge(Order order, @Nullable Standing witness) {
+        if (!link.spec().synchronous()) {
+            return completedFuture(order);
+        }
+        boolean goesOn = call.acceptLoss() || call.dryRun();
+        return (goesOn ? Lossless.doubtAtOnce(site, link, witness) : Lossless.doubt(site, link, witness))
+                .thenApply(found -> {
+                    String doubt = found.orElse(
+                            order.vouched() ? "only the operator's word says that the writer has stopped" : null);
+                    if (doubt != null && !goesOn) {
+                        throw new Refusal(
+                                "A failover of link '" + link.name() + "' may take back what clients were told, since "
+                                        + doubt
+                                        + ". Nothing has changed. Bring the writer back, or repeat with --accept-loss; --dry-run shows what is known of the loss.");
+                    }
+                    return order.judged(doubt);
+                });
+    }
+
+    /** The writer may degrade until the witness is sealed, and a refusal must not depose it. So a hold comes first. */
+    private CompletableFuture<Progress> begin(Order order) {
+        return order.lossless() ? Hold.begin(site, link, order).thenCompose(this::outcome) : seal(order);
+    }
+
+    /** If the hold ends without a seal, the order is checked again from the start. */
+    private CompletableFuture<Progress> outcome(Link holding) {
+        UUID id = holding.spec().id();
+        Ticket sealed = new Ticket(holding.generation() + 1, 0);
+        return site.await(() -> !site.sees(id, holding.state()::equals), Site.QUICK)
+                .thenApply(ended -> {
+                    if (!ended) {
+                        throw new NoAnswer("the witness has yet to confirm that the failover is lossless");
+                    }
+                    if (!site.sees(id, state -> state.ticket().atLeast(sealed))) {
+                        throw new Site.Overtaken(link.name());
+                    }
+                    return FlipOrders.begun(link, sealed.generation());
+                });
     }
 
     private void checkPhase() {
@@ -209,8 +255,11 @@ final class FailoverOrder {
     private Order vouch(Order order, String obstacle, boolean peerLeads) {
         String refused = "Link '" + link.name() + "' cannot fail over safely, since " + obstacle + "; ";
         if (!call.vouchPeerDead()) {
-            throw new Refusal(refused
-                    + "if you are certain that the other cluster takes no writes, repeat with --vouch-peer-dead.");
+            throw new Refusal(
+                    refused + "if you are certain that the other cluster takes no writes, repeat with --vouch-peer-dead"
+                            + (link.spec().synchronous() && !call.acceptLoss() && !waitsForWitness()
+                                    ? " and --accept-loss."
+                                    : "."));
         }
         if (peerLeads) {
             throw new Refusal(refused + "the writer answers, so it is not dead: run 'twinlog switchover'.");

@@ -5,15 +5,17 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.core.lease.LeaseCalls.Seal;
 import io.twinlog.core.lease.LeaseCalls.Standing;
+import io.twinlog.core.lease.LeaseCalls.Unbroken;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.Order;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
- * How a failover that nobody ordered is sealed, so that no lease is granted between the last look and the seal. The
+ * How a failover that nobody ordered, or a lossless one, is sealed, so that no lease is granted between the last look and the seal. The
  * standby stores that it grants none for now, and looks again. The witness then seals only if it has granted none since
  * that look, and the standby follows or lets go. The witness never waits, so a standby that dies here stops no writer.
  */
@@ -44,9 +46,24 @@ final class Hold {
         return job.site.cluster.protocolWithPeer(job.link) >= ProtocolVersion.FOURTH;
     }
 
-    static CompletableFuture<Link> begin(Job job) {
-        Generations.checkFailover(job.link, job.link.generation());
-        return job.site.commit(Transitions.hold(job.link, job.site.randomIds.get()));
+    /** @param judged on a synchronous link, the failover with its verdict */
+    static CompletableFuture<Link> begin(Site site, Link link, @Nullable Order judged) {
+        Generations.checkFailover(link, link.generation());
+        return site.commit(Transitions.hold(link, site.randomIds.get(), judged));
+    }
+
+    /** An operator's lossless failover. Only a degraded lease is in its way, since it may depose a writer that lives. */
+    CompletableFuture<?> decide(Order lossless, FailoverOrder failover) {
+        job.doing("confirming that the failover is lossless");
+        CompletableFuture<Standing> asked = job.contacts.tellWitness(link).thenCompose(witness -> {
+            Unbroken unbroken = new Unbroken(link.state().levelSince(), witness.ageMs() + VALIDITY.toMillis());
+            return Lossless.doubtAtOnce(job.site, link, witness)
+                    .thenCompose(doubt ->
+                            doubt.isEmpty() && failover.objection(witness).isEmpty()
+                                    ? send(new Seal(id, witness.boot(), -1, 0, unbroken), witness)
+                                    : completedFuture(witness));
+        });
+        return end(asked.thenApply(witness -> id.equals(witness.sealedFor())), failover, lossless);
     }
 
     /** Whether the witness has sealed with no grant since a look that began in this state. */
@@ -66,12 +83,16 @@ final class Hold {
         if (!look.due() || grants == null) {
             return completedFuture(look.witness());
         }
-        Seal seal = new Seal(id, look.witness().boot(), grants, look.witness().quietMs() + VALIDITY.toMillis());
+        long untilQuietMs = look.witness().quietMs() + VALIDITY.toMillis();
+        return send(new Seal(id, look.witness().boot(), grants, untilQuietMs, null), look.witness());
+    }
+
+    private CompletableFuture<Standing> send(Seal seal, Standing seen) {
         // Without an answer, the standby holds until the request can no longer count, whatever the clocks' rates.
         CompletableFuture<?> expired = job.sleep(VALIDITY.plus(VALIDITY.dividedBy(20)));
         return job.contacts
                 .sealWitness(link, seal)
                 .exceptionallyCompose(lost -> job.contacts.sealWitness(link, seal))
-                .exceptionallyCompose(lost -> expired.thenApply(over -> look.witness()));
+                .exceptionallyCompose(lost -> expired.thenApply(over -> seen));
     }
 }

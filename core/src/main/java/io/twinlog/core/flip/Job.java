@@ -8,6 +8,7 @@ import io.twinlog.core.call.Call;
 import io.twinlog.core.call.Done;
 import io.twinlog.core.call.NoAnswer;
 import io.twinlog.core.link.Link;
+import io.twinlog.core.link.Ticket;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -104,6 +105,17 @@ final class Job {
 
     CompletableFuture<Link> commit(Transitions.Move move) {
         return commit(move, Map::of);
+    }
+
+    /**
+     * For a writer that has raised its term, which a broker may not have seen. The standby must refuse the old one before the
+     * witness is told, because a witness that restarts learns its floor from the standby.
+     */
+    CompletableFuture<Done> refuseEarlierTerms() {
+        Ticket raised = link.state().ticket();
+        return until(() -> contacts.peerIs(peer -> peer.ticket().atLeast(raised)))
+                .thenCompose(refused -> retry(() -> contacts.tellWitness(link)))
+                .thenApply(told -> Done.DONE);
     }
 
     /** Returns once each broker that is registered, even a fenced one, has answered. */

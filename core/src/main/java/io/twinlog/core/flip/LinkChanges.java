@@ -92,6 +92,14 @@ final class LinkChanges {
             throw Words.notWriting(link);
         }
         LinkSpec spec = Specs.altered(link.spec(), call);
+        if (spec.paused()
+                && !link.spec().paused()
+                && spec.synchronous()
+                && !spec.failover().degrades()) {
+            throw new Refusal(
+                    "Link '" + link.name()
+                            + "' never lets its writer go on without the standby, so a pause would stop every write; first run 'twinlog link alter --degrade-after 1s'.");
+        }
         String before = link.state().agreement().peerWitness();
         String peerWitness = Objects.requireNonNullElse(
                 call.peerWitness(), spec.witness().equals(link.spec().witness()) ? before : spec.witness());

@@ -35,6 +35,7 @@ final class Pilot {
     private final UUID id;
     private final Driver.Archive archive;
     private final PauseWatch pauses;
+    private final ReturnPauses returns;
     private @Nullable Job job;
     private @Nullable FinalPoint finalPoint;
     /** Why the controller will not store what the news calls for, if it will not. */
@@ -52,6 +53,7 @@ final class Pilot {
         this.archive = archive;
         contacts = new Contacts(site, this::onNews);
         times = new FlipTimes(site);
+        returns = new ReturnPauses(site.loop::nanos);
     }
 
     @Nullable
@@ -121,6 +123,12 @@ final class Pilot {
     private CompletableFuture<Done> run(Job next) {
         Order order = next.link.state().order();
         Change change = next.link.state().change();
+        Order awaited = next.link.state().awaited();
+        if (awaited != null && !AutoFailover.ordered(awaited)) {
+            return new Hold(next)
+                    .decide(awaited, FailoverOrder.unordered(site, this, next.link))
+                    .thenApply(ended -> Done.DONE);
+        }
         if (next.link.phase().mirrors() && !next.link.state().takingBack()) {
             new AutoFailover(next, this, archive).start();
         }
@@ -129,13 +137,13 @@ final class Pilot {
         }
         CompletableFuture<?> work =
                 switch (next.link.phase()) {
-                    case WRITING -> new Upkeep(next, archive).run();
+                    case WRITING -> new Upkeep(next, archive, returns).run();
                     case DRAINING, FENCED -> new Handover(next, Objects.requireNonNull(order), pauses).run();
                     case REJOINING -> new Rejoin(next, archive).run(this);
                     case PROMOTING -> new Promotion(next).run(Objects.requireNonNull(order), endsFor(next.link, order));
                     case FOLLOWING ->
                         next.link.state().hold() == null
-                                ? completedFuture(Done.DONE)
+                                ? new Levelling(next).run()
                                 : new AutoFailover(next, this, archive).decideAgain();
                     case DEPOSED -> completedFuture(Done.DONE);
                 };

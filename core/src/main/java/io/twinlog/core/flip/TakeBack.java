@@ -44,8 +44,9 @@ final class TakeBack {
     }
 
     private void watch() {
-        look().thenCompose(look ->
-                        look.due() && Hold.isUnderstoodByClusters(job) ? Hold.begin(job) : completedFuture(link))
+        look().thenCompose(look -> look.due() && Hold.isUnderstoodByClusters(job)
+                        ? Hold.begin(job.site, link, null)
+                        : completedFuture(link))
                 .whenComplete(
                         (next, failure) -> job.sleep(HEAD_START.dividedBy(2)).thenRun(this::watch));
     }

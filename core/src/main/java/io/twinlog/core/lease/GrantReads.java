@@ -52,7 +52,7 @@ public final class GrantReads {
         AskStandby ask = call.ask();
         if (!call.explained() && link.phase().mirrors()) {
             last(possible, id).granted(nowNanos, 0);
-        } else if (ask != null && ask.link().equals(id) && LeaseRules.standbyGrants(link.state(), ask.ticket())) {
+        } else if (ask != null && ask.link().equals(id) && LeaseRules.standbyGrants(link.state(), ask)) {
             last(possible, id).granted(nowNanos, ask.leaseMs());
             last(certain, id).granted(nowNanos, ask.leaseMs());
         }

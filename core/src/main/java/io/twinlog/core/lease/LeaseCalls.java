@@ -15,13 +15,18 @@ public interface LeaseCalls {
      * To any broker of the standby.
      *
      * @param leaseMs how long the broker will go by the grant; 0 for the longest, as before release 0.3.0
+     * @param holding whether the broker holds every answer for the standby; otherwise it asks for a degraded lease
      */
-    record AskStandby(UUID link, Ticket ticket, long leaseMs) implements Call<Grant> {}
+    record AskStandby(UUID link, Ticket ticket, long leaseMs, boolean holding) implements Call<Grant> {}
 
-    /** @param peerClusterId the other cluster, which must have introduced itself */
-    record AskWitness(Seat seat, String peerClusterId, Ticket ticket, long leaseMs) implements Call<Grant> {
+    /**
+     * @param peerClusterId the other cluster, which must have introduced itself
+     * @param holding as in {@link AskStandby}
+     */
+    record AskWitness(Seat seat, String peerClusterId, Ticket ticket, long leaseMs, boolean holding)
+            implements Call<Grant> {
         public AskWitness(Seat seat, String peerClusterId, Ticket ticket) {
-            this(seat, peerClusterId, ticket, 0);
+            this(seat, peerClusterId, ticket, 0, false);
         }
     }
 
@@ -67,6 +72,7 @@ public interface LeaseCalls {
      * @param mirrors whether the cluster is the standby of the floor's generation; false before release 0.3.0
      * @param seal if set, asks to end the floor's generation
      * @param stamp the cluster's own in that generation; null before release 0.3.1
+     * @param unbrokenSince as in {@link LinkState#unbrokenSince}; null before release 0.5.0
      */
     record TellWitness(
             Seat seat,
@@ -76,22 +82,23 @@ public interface LeaseCalls {
             @Nullable UUID boot,
             boolean mirrors,
             @Nullable Seal seal,
-            @Nullable Long stamp)
+            @Nullable Long stamp,
+            @Nullable Ticket unbrokenSince)
             implements Call<Standing> {
         public TellWitness {
             Objects.requireNonNull(clusterId);
         }
 
         public TellWitness(Seat seat, String clusterId, Ticket floor, boolean alone, @Nullable UUID boot) {
-            this(seat, clusterId, floor, alone, boot, false, null, null);
+            this(seat, clusterId, floor, alone, boot, false, null, null, null);
         }
 
         public TellWitness sealing(Seal wanted) {
-            return new TellWitness(seat, clusterId, floor, alone, boot, mirrors, wanted, stamp);
+            return new TellWitness(seat, clusterId, floor, alone, boot, mirrors, wanted, stamp, unbrokenSince);
         }
 
         public TellWitness stamped(long own) {
-            return new TellWitness(seat, clusterId, floor, alone, boot, mirrors, seal, own);
+            return new TellWitness(seat, clusterId, floor, alone, boot, mirrors, seal, own, unbrokenSince);
         }
 
         public static TellWitness of(Link link, String clusterId, @Nullable UUID boot) {
@@ -105,7 +112,8 @@ public interface LeaseCalls {
                     boot,
                     state.phase().mirrors() && !state.takingBack(),
                     null,
-                    null);
+                    null,
+                    state.unbrokenSince());
         }
     }
 
@@ -113,8 +121,21 @@ public interface LeaseCalls {
      * A seal that the witness makes only if its boot and its count of grants are still those of a {@link Standing}.
      *
      * @param untilQuietMs its deadline, on the witness's clock: a later request may be from a hold that has ended
+     * @param unbroken if set, it takes the place of the count and that deadline
      */
-    record Seal(UUID hold, UUID boot, long grants, long untilQuietMs) {}
+    record Seal(
+            UUID hold,
+            UUID boot,
+            long grants,
+            long untilQuietMs,
+            @Nullable Unbroken unbroken) {}
+
+    /**
+     * A seal's condition that the writer has had no degraded lease from a ticket on, whatever others it still gets.
+     *
+     * @param untilAgeMs the seal's deadline, by the age of the witness's boot
+     */
+    record Unbroken(Ticket since, long untilAgeMs) {}
 
     /**
      * All that the witness knows of a link.
@@ -126,6 +147,9 @@ public interface LeaseCalls {
      * @param leftMs until the last lease that it gave that peer has run out; null before release 0.3.0
      * @param grants how many it has given that peer; null before release 0.3.1
      * @param sealedFor the hold of the last {@link Seal} that it made; never set before release 0.3.1
+     * @param unbrokenSince the first ticket from which the caller's peer has had no degraded lease here, in any boot; null
+     *     until that peer has introduced itself, and before release 0.5.0
+     * @param ageMs of this boot
      */
     record Standing(
             UUID boot,
@@ -135,7 +159,9 @@ public interface LeaseCalls {
             long quietMs,
             @Nullable Long leftMs,
             @Nullable Long grants,
-            @Nullable UUID sealedFor) {
+            @Nullable UUID sealedFor,
+            @Nullable Ticket unbrokenSince,
+            long ageMs) {
         public long left() {
             return LeaseRules.left(quietMs, leftMs);
         }

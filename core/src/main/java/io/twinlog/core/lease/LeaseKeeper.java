@@ -12,12 +12,14 @@ import io.twinlog.core.lease.LeaseCalls.Seat;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkSpec;
 import io.twinlog.core.link.LinkState;
+import io.twinlog.core.link.Protection;
 import io.twinlog.core.link.Stamps;
 import io.twinlog.core.link.Ticket;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -48,10 +50,20 @@ public final class LeaseKeeper {
         }
     }
 
+    /** The latest lease whose grantor was told that this broker may go beyond its receipts. */
+    private record Degraded(Ticket ticket, long untilNanos) {
+        Degraded later(Degraded other) {
+            boolean mine =
+                    ticket.equals(other.ticket) ? untilNanos - other.untilNanos > 0 : ticket.atLeast(other.ticket);
+            return mine ? this : other;
+        }
+    }
+
     private final Network network;
     private final Loop loop;
     private final LocalCluster cluster;
     private final Map<UUID, Lease> leases = new ConcurrentHashMap<>();
+    private final Map<UUID, Degraded> degraded = new ConcurrentHashMap<>();
     /** The links whose last request the witness has granted. */
     private final Set<UUID> witnessGranted = ConcurrentHashMap.newKeySet();
 
@@ -59,6 +71,8 @@ public final class LeaseKeeper {
     private final Map<UUID, Long> askedAtVersion = new HashMap<>();
     private volatile Runnable onGained = () -> {};
     private volatile ObjLongConsumer<Link> onStamp = (link, stamp) -> {};
+    private volatile Runnable onPassing = () -> {};
+    private volatile Consumer<Link> onDegradedWriter = link -> {};
     private long ticks;
 
     public LeaseKeeper(Network network, Loop loop, LocalCluster cluster) {
@@ -79,6 +93,36 @@ public final class LeaseKeeper {
         return lease != null && lease.generation() == generation
                 ? Duration.ofNanos(Math.max(0, lease.untilNanos() - loop.nanos()))
                 : Duration.ZERO;
+    }
+
+    /**
+     * Whether this broker of the writer may, at this instant, answer what the standby lacks. Its metadata alone cannot allow
+     * that, since a grantor must know first. For any thread; it takes no lock.
+     *
+     * @param link as this broker sees it now
+     */
+    public boolean mayPass(Link link) {
+        Protection protection = link.state().protection();
+        boolean synchronous = link.spec().synchronous();
+        if (!synchronous && protection.equals(Protection.NONE)) {
+            return true;
+        }
+        Degraded lease = degraded.get(link.spec().id());
+        return lease != null
+                && protection.degraded()
+                && lease.ticket().generation() == link.generation()
+                && lease.ticket().term() >= protection.sinceTerm()
+                && (!synchronous || (link.state().inOffice() && lease.untilNanos() - loop.nanos() > 0));
+    }
+
+    /** The listener hears, on any thread, of each grant that makes {@link #mayPass} true. */
+    public void onPassing(Runnable listener) {
+        onPassing = listener;
+    }
+
+    /** The listener hears, on any thread, of a standby that was asked for a degraded lease and still calls itself level. */
+    public void onDegradedWriter(Consumer<Link> listener) {
+        onDegradedWriter = listener;
     }
 
     /** The listener hears, on any thread, of each grant to a broker that had no lease. */
@@ -111,8 +155,14 @@ public final class LeaseKeeper {
     /** The read begins after the request was made, which orders a grant with any seal in the same metadata log. */
     public CompletableFuture<Grant> grant(AskStandby ask) {
         return network.call(Address.CONTROLLER, new Store.ReadLinks(true, ask, null), ASK_TIMEOUT)
-                .thenApply(read -> new Grant(
-                        shows(read, ask.link(), own -> LeaseRules.standbyGrants(own, ask.ticket())), stamp(ask)));
+                .thenApply(read -> {
+                    find(read, ask.link(), own -> LeaseRules.mustDegradeFirst(own, ask))
+                            .ifPresent(onDegradedWriter);
+                    return new Grant(
+                            find(read, ask.link(), own -> LeaseRules.standbyGrants(own, ask))
+                                    .isPresent(),
+                            stamp(ask));
+                });
     }
 
     private @Nullable Long stamp(AskStandby ask) {
@@ -138,6 +188,7 @@ public final class LeaseKeeper {
             renew(link);
         }
         leases.keySet().retainAll(present);
+        degraded.keySet().retainAll(present);
         witnessGranted.retainAll(present);
         askedAtVersion.keySet().retainAll(present);
         alone.keySet().retainAll(present);
@@ -152,6 +203,7 @@ public final class LeaseKeeper {
         askedAtVersion.put(spec.id(), link.state().version());
         long leaseMs = spec.failover().leaseMs();
         Lease asked = new Lease(ticket.generation(), loop.nanos() + leaseMs * 1_000_000);
+        boolean holding = link.state().protection().holdingSince() != null;
         Consumer<Grant> keep = grant -> {
             if (grant.granted()) {
                 if (grant.stamp() != null && ticket.generation() == link.generation()) {
@@ -162,17 +214,20 @@ public final class LeaseKeeper {
                 if (!held) {
                     onGained.run();
                 }
+                if (!holding) {
+                    keepDegraded(link, new Degraded(ticket, asked.untilNanos()));
+                }
             }
         };
         boolean needed = !witnessGranted.remove(spec.id());
         if (needed) {
-            network.call(Address.peer(spec), new AskStandby(spec.id(), ticket, leaseMs), ASK_TIMEOUT)
+            network.call(Address.peer(spec), new AskStandby(spec.id(), ticket, leaseMs, holding), ASK_TIMEOUT)
                     .thenAccept(keep);
         }
         if (link.state().arming().grantsItself() && (needed || ticks % TICKS_A_REMINDER == 0)) {
             askOwnController(spec.id(), ticket).thenAccept(keep);
         }
-        AskWitness ask = new AskWitness(Seat.of(link), spec.peerClusterId(), ticket, leaseMs);
+        AskWitness ask = new AskWitness(Seat.of(link), spec.peerClusterId(), ticket, leaseMs, holding);
         network.call(new Address.Witness(spec.witness()), ask, ASK_TIMEOUT).thenAccept(keep.andThen(grant -> {
             if (grant.granted()) {
                 witnessGranted.add(spec.id());
@@ -180,11 +235,20 @@ public final class LeaseKeeper {
         }));
     }
 
+    private void keepDegraded(Link link, Degraded lease) {
+        boolean passed = mayPass(link);
+        degraded.merge(link.spec().id(), lease, Degraded::later);
+        if (!passed) {
+            onPassing.run();
+        }
+    }
+
     private CompletableFuture<Grant> askOwnController(UUID id, Ticket ticket) {
         return network.call(Address.CONTROLLER, new Store.ReadLinks(true, null, alone.get(id)), ASK_TIMEOUT)
                 .thenApply(read -> {
-                    boolean granted =
-                            read.allowsOwnGrants(id) && shows(read, id, own -> LeaseRules.ownGrants(own, ticket));
+                    boolean granted = read.allowsOwnGrants(id)
+                            && find(read, id, own -> LeaseRules.ownGrants(own, ticket))
+                                    .isPresent();
                     if (granted) {
                         alone.put(id, new LeaseCalls.Alone(id, ticket));
                     }
@@ -192,7 +256,9 @@ public final class LeaseKeeper {
                 });
     }
 
-    private static boolean shows(Store.Links read, UUID id, Predicate<LinkState> rule) {
-        return read.links().stream().anyMatch(link -> link.spec().id().equals(id) && rule.test(link.state()));
+    private static Optional<Link> find(Store.Links read, UUID id, Predicate<LinkState> rule) {
+        return read.links().stream()
+                .filter(link -> link.spec().id().equals(id) && rule.test(link.state()))
+                .findFirst();
     }
 }

@@ -52,8 +52,17 @@ public final class LeaseRules {
     }
 
     /** Whether a cluster in this state grants to the other's brokers. The state must come from a linearizable read. */
-    static boolean standbyGrants(LinkState standby, Ticket ticket) {
-        return standby.phase().mirrors() && standby.hold() == null && isCurrent(standby, ticket);
+    static boolean standbyGrants(LinkState standby, LeaseCalls.AskStandby ask) {
+        return serves(standby, ask) && (ask.holding() || standby.protection().degraded());
+    }
+
+    /** A standby's only record of a degraded lease is that it has stopped calling itself level, so that comes first. */
+    static boolean mustDegradeFirst(LinkState standby, LeaseCalls.AskStandby ask) {
+        return serves(standby, ask) && !standbyGrants(standby, ask);
+    }
+
+    private static boolean serves(LinkState standby, LeaseCalls.AskStandby ask) {
+        return standby.phase().mirrors() && standby.hold() == null && isCurrent(standby, ask.ticket());
     }
 
     private static boolean isCurrent(LinkState state, Ticket ticket) {

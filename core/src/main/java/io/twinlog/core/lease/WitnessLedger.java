@@ -47,6 +47,11 @@ public final class WitnessLedger {
         /** By cluster and broker. */
         final Map<List<Object>, Long> pulses = new HashMap<>();
 
+        /** For each cluster, what its introduction said of its degraded leases, which covers the earlier boots. */
+        final Map<String, Ticket> introducedUnbroken = new HashMap<>();
+        /** For each cluster, the ticket above the last degraded lease that this boot gave the other one. */
+        final Map<String, Ticket> grantedUnbroken = new HashMap<>();
+
         Ticket floor = Ticket.LOWEST;
         Ticket aloneAt = Ticket.LOWEST;
 
@@ -56,6 +61,19 @@ public final class WitnessLedger {
         Entry(UUID boot, long bootNanos) {
             this.boot = boot;
             this.bootNanos = bootNanos;
+        }
+
+        @Nullable
+        Ticket peerUnbrokenSince(String clusterId) {
+            return introducedUnbroken.entrySet().stream()
+                    .filter(said -> !said.getKey().equals(clusterId))
+                    .map(said -> said.getValue().max(grantedUnbroken.getOrDefault(clusterId, Ticket.LOWEST)))
+                    .reduce(Ticket::max)
+                    .orElse(null);
+        }
+
+        long ageMs(long now) {
+            return (now - bootNanos) / 1_000_000;
         }
     }
 
@@ -77,6 +95,10 @@ public final class WitnessLedger {
             return new Grant(false);
         }
         last.granted(now, ask.leaseMs());
+        if (!ask.holding()) {
+            Ticket next = new Ticket(ask.ticket().generation(), ask.ticket().term() + 1);
+            seat.grantedUnbroken.merge(ask.peerClusterId(), next, Ticket::max);
+        }
         return new Grant(true, seat.stampByGeneration.get(ask.ticket().generation()));
     }
 
@@ -118,6 +140,9 @@ public final class WitnessLedger {
         if (seat.boot.equals(told.boot()) && seat.heard.size() < CLUSTERS_PER_LINK) {
             seat.heard.putIfAbsent(told.clusterId(), new LastGrant(seat.bootNanos));
         }
+        if (seat.boot.equals(told.boot()) && seat.heard.containsKey(told.clusterId()) && told.unbrokenSince() != null) {
+            seat.introducedUnbroken.merge(told.clusterId(), told.unbrokenSince(), Ticket::max);
+        }
         if (told.mirrors() && seat.heard.containsKey(told.clusterId())) {
             seat.mirrored.merge(told.clusterId(), told.floor().generation(), Math::max);
         }
@@ -132,8 +157,7 @@ public final class WitnessLedger {
         Ticket next = new Ticket(told.floor().generation() + 1, 0);
         if (seal != null
                 && seal.boot().equals(seat.boot)
-                && seal.grants() == last.count()
-                && last.quietMs(now) <= seal.untilQuietMs()
+                && stands(seal, seat, told.clusterId(), last, now)
                 && next.atLeast(seat.floor)) {
             seat.floor = next;
             seat.sealedFor = seal.hold();
@@ -146,6 +170,17 @@ public final class WitnessLedger {
                 last.quietMs(now),
                 last.leftMs(now),
                 last.count(),
-                seat.sealedFor);
+                seat.sealedFor,
+                seat.peerUnbrokenSince(told.clusterId()),
+                seat.ageMs(now));
+    }
+
+    private static boolean stands(LeaseCalls.Seal seal, Entry seat, String standby, LastGrant last, long now) {
+        LeaseCalls.Unbroken wanted = seal.unbroken();
+        if (wanted == null) {
+            return seal.grants() == last.count() && last.quietMs(now) <= seal.untilQuietMs();
+        }
+        Ticket known = seat.peerUnbrokenSince(standby);
+        return known != null && wanted.since().atLeast(known) && seat.ageMs(now) <= wanted.untilAgeMs();
     }
 }

@@ -77,6 +77,17 @@ public record LinkState(
         return phase == Phase.PROMOTING || takingBack() ? new Ticket(generation + 1, 0) : new Ticket(generation, term);
     }
 
+    /** The first ticket from which this cluster may have held every answer. It has asked for no degraded lease since. */
+    public Ticket unbrokenSince() {
+        Ticket now = ticket();
+        return new Ticket(now.generation(), Objects.requireNonNullElse(protection.holdingSince(), now.term() + 1));
+    }
+
+    /** On a standby: the ticket from which its writer must have held every answer. */
+    public Ticket levelSince() {
+        return new Ticket(generation, protection.sinceTerm());
+    }
+
     /** Whether this cluster is cutting copies that leave the link. Its recovery point stands still meanwhile. */
     public boolean releasing() {
         return change != null && !phase.writerSide();

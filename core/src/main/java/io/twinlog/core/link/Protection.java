@@ -25,6 +25,11 @@ public record Protection(Stage stage, int sinceTerm) {
         LEVEL
     }
 
+    /** A writer that holds nothing, or a standby that claims nothing. */
+    public boolean degraded() {
+        return stage == Stage.DEGRADED;
+    }
+
     public Protection at(Stage next) {
         return new Protection(next, sinceTerm);
     }

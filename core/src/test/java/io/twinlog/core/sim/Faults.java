@@ -35,6 +35,12 @@ final class Faults {
         for (Runnable kind : kinds) {
             mix.addAll(Collections.nCopies(world.pick(0, 0, 1, 5), kind));
         }
+        if (world.synchronous) {
+            for (Runnable kind :
+                    List.<Runnable>of(this::delayLog, this::dropRecords, this::losePower, this::dieByDegrees)) {
+                mix.addAll(Collections.nCopies(world.pick(0, 1, 5), kind));
+            }
+        }
     }
 
     void start() {
@@ -191,8 +197,45 @@ final class Faults {
                 until(broker + " is killed") - world.clock.millis(), () -> restart(broker.cluster, broker.id));
     }
 
-    private void restartRegion() {
+    private void delayLog() {
+        world.receipts.lateUntil = world.clock.millis() + world.random.nextInt(1000);
+    }
+
+    private void dropRecords() {
+        SimBroker broker = anyBroker();
+        broker.run(broker::dropRecords);
+    }
+
+    /** A region loses its witness and its driver, degrades, and dies. */
+    private void dieByDegrees() {
         SimCluster cluster = world.anyCluster();
+        world.network.cut(
+                cluster.id, anyWitness().url, until(cluster.id + " loses its witness") - world.clock.millis());
+        cluster.brokers.get(0).pausedUntil = until(cluster.id + " loses its driver");
+        delayLog();
+        world.clock.after(world.random.nextInt(1500), () -> {
+            if (!world.calm) {
+                long end = until(cluster.id + " is isolated");
+                cluster.brokers.forEach(broker -> broker.confinedUntil = end);
+                world.operator.act();
+            }
+        });
+    }
+
+    private void losePower() {
+        SimCluster cluster = world.anyCluster();
+        boolean lived = !cluster.dead;
+        restartRegion(cluster);
+        if (lived && cluster.dead) {
+            world.receipts.lostTail(cluster);
+        }
+    }
+
+    private void restartRegion() {
+        restartRegion(world.anyCluster());
+    }
+
+    private void restartRegion(SimCluster cluster) {
         if (!cluster.dead && world.random.nextInt(4) == 0) {
             kill(cluster);
             world.clock.after(until(cluster.id + " is killed") - world.clock.millis(), () -> {

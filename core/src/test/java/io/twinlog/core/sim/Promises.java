@@ -48,11 +48,17 @@ final class Promises {
         KNOWN_BACKUP_TAKES_NO_RECORDS,
         /** Only a writer that was restored is taken for a backup, and not again once that is accepted. */
         ONE_CHOICE_A_RESTORE,
+        /** P7: after a lossless failover the standby has all that its writer ever answered. */
+        LOSSLESS_TAKES_NOTHING_BACK,
+        /** Any other failover of a synchronous link was ordered or set up to accept a loss. */
+        LOSS_ONLY_IF_ACCEPTED,
+        /** A standby has stored that it is not level before a copy drops a record. */
+        NOT_LEVEL_BEFORE_A_DROP,
         /** A call fails only with a refusal or for want of an answer. */
         ONLY_CLEAR_ERRORS,
         /** Every promotion is in the history of the cluster that it made the writer. */
         EVERY_FLIP_RECORDED,
-        /** After healing there is one writer with every partition open, and a standby that can be promoted. */
+        /** After healing there is one writer with every partition open, and a standby that can be promoted, and is level. */
         CONVERGES
     }
 
@@ -107,11 +113,13 @@ final class Promises {
         restores++;
         promotions.removeIf(promoted -> promoted.cluster() == cluster);
         doubtfulGeneration = highestGeneration + 1;
+        world.receipts.restored(cluster);
     }
 
     /** Notes for how long the writer has gone on beyond what the standby holds. */
     void toldKeptUntil(SimBroker driver, long keptMillis) {
         exposures.put(driver, driver.cluster.peer().wroteAt - keptMillis);
+        world.receipts.toldKeptUntil(driver.cluster, keptMillis);
     }
 
     void sent(SimBroker driver, Call<?> call) {
@@ -132,7 +140,8 @@ final class Promises {
         automatic++;
         long lost = exposures.get(driver);
         FailoverPolicy policy = next.spec().failover();
-        if (policy.automatic() != FailoverPolicy.Mode.ON || lost > policy.maxLossMs()) {
+        if (policy.automatic() != FailoverPolicy.Mode.ON
+                || (!next.state().order().lossless() && lost > policy.maxLossMs())) {
             fail(Invariant.AUTOMATIC_ONLY_WITHIN_BOUND, driver + " gave up " + lost + " ms under " + policy);
         }
     }
@@ -156,6 +165,7 @@ final class Promises {
             if (broker.acceptsWrites()) {
                 writer = broker;
                 world.stamps.check(broker);
+                world.receipts.accepts(broker);
                 if (broker.view.link() != null) {
                     written.merge(broker.view.link().generation(), 1L, Long::sum);
                 }
@@ -187,6 +197,7 @@ final class Promises {
         }
         highestGeneration = Math.max(highestGeneration, now.generation());
         noteUnorderedSeal(was, now);
+        world.receipts.stored(cluster, was, now);
         if (was.phase() == Phase.PROMOTING && now.phase() == Phase.WRITING) {
             opened(cluster, was, cuts(after));
         } else if (was.phase() == Phase.REJOINING && now.phase() == Phase.FOLLOWING) {
@@ -302,6 +313,7 @@ final class Promises {
     }
 
     void checkAtEnd() {
+        world.receipts.checkVerdicts();
         checkSwitchovers();
         for (Promoted promoted : promotions) {
             if (promoted.cluster().history.values().stream()

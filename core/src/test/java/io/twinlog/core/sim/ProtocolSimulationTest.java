@@ -7,9 +7,10 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Runs the real leases, witness and driver in a simulated world. {@code -Dsimulation.seeds=N} runs more seeds, and
@@ -38,10 +39,15 @@ class ProtocolSimulationTest {
         LongAdder waived = new LongAdder();
         LongAdder leasedBackups = new LongAdder();
         LongAdder timedOut = new LongAdder();
+        LongAdder lossless = new LongAdder();
+        LongAdder degradings = new LongAdder();
         List<String> broken = LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS)
                 .parallel()
                 .mapToObj(seed -> {
-                    Promises promises = new World(seed, Weakening.NONE, null).run();
+                    World world = new World(seed, Weakening.NONE, null);
+                    Promises promises = world.run();
+                    lossless.add(world.receipts.lossless);
+                    degradings.add(world.receipts.degradings);
                     switchovers.add(promises.switchovers);
                     failovers.add(promises.failovers);
                     takenBack.add(promises.takenBack);
@@ -57,8 +63,17 @@ class ProtocolSimulationTest {
                 .toList();
 
         System.out.printf(
-                "%d seeds, %s switchovers, %s failovers (%s automatic), %s handovers taken back, %s clusters that forgot, %s runs with a known backup on a lease, %s runs with P2 waived%n",
-                SEEDS, switchovers, failovers, automatic, takenBack, restores, leasedBackups, waived);
+                "%d seeds, %s switchovers, %s failovers (%s automatic, %s lossless), %s degraded periods, %s handovers taken back, %s clusters that forgot, %s runs with a known backup on a lease, %s runs with P2 waived%n",
+                SEEDS,
+                switchovers,
+                failovers,
+                automatic,
+                lossless,
+                degradings,
+                takenBack,
+                restores,
+                leasedBackups,
+                waived);
         assertThat(broken).isEmpty();
         assertThat(switchovers.sum()).isGreaterThan(SEEDS / 2);
         assertThat(failovers.sum()).isGreaterThan(SEEDS / 2);
@@ -66,12 +81,21 @@ class ProtocolSimulationTest {
         assertThat(automatic.sum()).isGreaterThan(SEEDS / 100);
         assertThat(takenBack.sum()).isGreaterThan(resumed.sum());
         assertThat(resumed.sum()).isPositive();
+        assertThat(lossless.sum()).isGreaterThan(SEEDS / 40);
+        assertThat(degradings.sum()).isGreaterThan(SEEDS / 10);
         assertThat(leasedBackups.sum()).isGreaterThan(SEEDS / 200);
         assertThat(timedOut.sum()).isGreaterThan(SEEDS / 200);
     }
 
+    /** {@code -Dsimulation.weakenings=REGEX} chooses some. */
+    static Stream<Weakening> weakenings() {
+        String chosen = System.getProperty("simulation.weakenings", ".*");
+        return Stream.of(Weakening.values())
+                .filter(rule -> rule != Weakening.NONE && rule.name().matches(chosen));
+    }
+
     @ParameterizedTest
-    @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "NONE")
+    @MethodSource("weakenings")
     void breaksAPromiseWhenOneRuleIsWeakened(Weakening weakening) {
         assertThat(LongStream.range(0, SEEDS_TO_FIND_A_WEAKENING)
                         .parallel()

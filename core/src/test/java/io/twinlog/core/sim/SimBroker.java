@@ -10,6 +10,7 @@ import io.twinlog.core.call.Loop;
 import io.twinlog.core.call.Network;
 import io.twinlog.core.call.Store;
 import io.twinlog.core.flip.Driver;
+import io.twinlog.core.flip.DriverCalls;
 import io.twinlog.core.flip.PeerRoutes;
 import io.twinlog.core.lease.LeaseCalls;
 import io.twinlog.core.lease.LeaseKeeper;
@@ -30,7 +31,7 @@ import java.util.function.BiFunction;
 import java.util.function.Function;
 
 /** One run of a broker's process, with the real lease keeper and the real driver in it. */
-final class SimBroker implements LocalCluster, Loop, Driver.Archive, Driver.Registry {
+final class SimBroker implements LocalCluster, Loop, Driver.Archive, Driver.Logs, Driver.Registry {
     static final LocalCluster.Topic TOPIC = new LocalCluster.Topic("orders", new UUID(1, 1), 3);
 
     private static final Duration SETTLING_PAUSE = Duration.ofSeconds(1);
@@ -59,6 +60,7 @@ final class SimBroker implements LocalCluster, Loop, Driver.Archive, Driver.Regi
     private final NodeClock clock;
     private long wallClockError;
     private boolean settling;
+    private boolean dropping;
 
     /** Kafka lets a broker serve only once it has caught up with the metadata log. */
     SimBroker(World world, SimCluster cluster, int id) {
@@ -71,7 +73,7 @@ final class SimBroker implements LocalCluster, Loop, Driver.Archive, Driver.Regi
         peerRoutes = new PeerRoutes(network, this, this);
         leases = new LeaseKeeper(network, this, this);
         leases.onStamp(named::heard);
-        driver = new Driver(network, this, this, leases, this, world::randomId);
+        driver = new Driver(network, this, this, leases, this, this, world::randomId);
         driver.serveOn(this);
         serve(
                 LeaseCalls.AskStandby.class,
@@ -110,6 +112,9 @@ final class SimBroker implements LocalCluster, Loop, Driver.Archive, Driver.Regi
             world.clock.after(deafFor, () -> apply(image));
             return;
         }
+        if (acceptsWrites()) {
+            world.receipts.accepts(this);
+        }
         view = image;
         leases.metadataChanged();
         driver.metadataChanged();
@@ -126,6 +131,52 @@ final class SimBroker implements LocalCluster, Loop, Driver.Archive, Driver.Regi
                 && (leases.holds(link.spec().id(), link.generation())
                         || (world.weakened(Weakening.LEASELESS)
                                 && link.state().arming().grantsItself()));
+    }
+
+    boolean mayPass() {
+        Link link = view.link();
+        return leases.mayPass(link)
+                || (world.weakened(Weakening.METADATA_LETS_PASS)
+                        && link.state().protection().degraded());
+    }
+
+    void watchReceipts() {
+        Link link = view.link();
+        if (link != null && acceptsWrites()) {
+            world.receipts.accepts(this);
+            if (link.spec().synchronous() && world.receipts.isLate(this)) {
+                driver.late(link, "a log is late");
+            }
+        }
+    }
+
+    /** Drops records of a copy as soon as it may. */
+    void dropRecords() {
+        Link link = view.link();
+        dropping = link != null && link.spec().synchronous() && link.phase().mirrors();
+        if (dropping) {
+            (world.weakened(Weakening.DROPS_WHILE_LEVEL)
+                            ? completedFuture(Done.DONE)
+                            : driver.endLevel(link, "a copy drops records"))
+                    .whenComplete((ended, failure) -> {
+                        if (failure == null) {
+                            world.receipts.drops(this);
+                            dropping = false;
+                        } else {
+                            schedule(SETTLING_PAUSE, this::dropRecords);
+                        }
+                    });
+        }
+    }
+
+    @Override
+    public boolean lagBehind(Link link) {
+        return link.spec().failover().degrades() && world.receipts.isLate(this);
+    }
+
+    @Override
+    public Optional<String> doubt(Link link) {
+        return dropping ? Optional.of("a copy is not aligned") : Optional.empty();
     }
 
     /** If so, its partitions take no records, whatever lease it holds. */
@@ -152,6 +203,9 @@ final class SimBroker implements LocalCluster, Loop, Driver.Archive, Driver.Regi
 
     CompletableFuture<?> handle(Call<?> call) {
         Route route = routes.get(call.getClass());
+        if (call instanceof DriverCalls.AskLogs && world.weakened(Weakening.LEVEL_OUTLIVES_A_RESTART)) {
+            return completedFuture(new DriverCalls.LogsState(false, null, true));
+        }
         return route != null ? route.handler().apply(call) : world.steps.run(this, call);
     }
 
@@ -218,7 +272,7 @@ final class SimBroker implements LocalCluster, Loop, Driver.Archive, Driver.Regi
 
     @Override
     public List<String> leaderless() {
-        return List.of();
+        return cluster.leaderless;
     }
 
     @Override

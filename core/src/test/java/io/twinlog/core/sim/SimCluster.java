@@ -35,6 +35,9 @@ final class SimCluster {
     /** The brokers that have asked to give up their partitions. */
     final Set<Integer> yielded = new TreeSet<>();
 
+    /** What its metadata shows without a leader. */
+    List<String> leaderless = List.of();
+
     String clusterId;
     Image image;
 
@@ -155,6 +158,16 @@ final class SimCluster {
                         link().state().arming(),
                         link().state().order()));
             }
+            if (world.weakened(Weakening.LEVEL_GRANTS_DEGRADED)
+                    && read.ask() != null
+                    && link() != null
+                    && link().state().hold() == null) {
+                links = List.of(forced(
+                        link(),
+                        link().phase(),
+                        link().state().arming(),
+                        link().state().order()));
+            }
             return new Store.Links(links, image.offset(), stored ? null : alone, controllerEpoch);
         }
         if (call instanceof Store.CommitLink commit) {
@@ -263,6 +276,9 @@ final class SimCluster {
         }
         if (brokers.stream().anyMatch(SimBroker::acceptsWrites)) {
             wroteAt = world.clock.millis();
+        }
+        if (world.synchronous) {
+            brokers.forEach(SimBroker::watchReceipts);
         }
     }
 

@@ -74,7 +74,9 @@ final class SimNetwork {
 
     private void timeOut(Call<?> call, CompletableFuture<Object> answer) {
         if ((call instanceof Steps.ConfirmFence && world.weakened(Weakening.SILENCE_CONFIRMS_FENCE))
-                || (call instanceof DriverCalls.ConfirmView && world.weakened(Weakening.SILENCE_CONFIRMS_LINK))) {
+                || (call instanceof DriverCalls.ConfirmView
+                        && (world.weakened(Weakening.SILENCE_CONFIRMS_LINK)
+                                || world.weakened(Weakening.SILENCE_CONFIRMS_RETURN)))) {
             answer.complete(Done.DONE);
         }
         answer.completeExceptionally(SILENCE);

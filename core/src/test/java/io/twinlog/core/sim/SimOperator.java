@@ -5,9 +5,11 @@ import io.twinlog.core.call.Call;
 import io.twinlog.core.call.Operator;
 import io.twinlog.core.call.Steps;
 import io.twinlog.core.link.Change;
+import io.twinlog.core.link.FailoverPolicy;
 import io.twinlog.core.link.FailoverPolicy.Mode;
 import io.twinlog.core.link.FailoverPolicy.SetFailoverPolicy;
 import io.twinlog.core.link.Link;
+import io.twinlog.core.link.LinkMode;
 import io.twinlog.core.link.NameFilter;
 import io.twinlog.core.report.FlipReport.Kind;
 import java.util.ArrayList;
@@ -37,13 +39,21 @@ final class SimOperator {
         mix.addAll(Collections.nCopies(world.pick(0, 0, 1), this::deleteSometimes));
         mix.addAll(Collections.nCopies(unattended ? 6 : world.pick(0, 0, 3), this::setPolicy));
         mix.add(cluster -> send(cluster, new Steps.DescribeProtocol(LINK)));
+        mix.addAll(Collections.nCopies(world.synchronous ? 1 : 0, this::setMode));
     }
 
     void start() {
+        if (world.synchronous) {
+            world.clock.after(1500, () -> setMode(world.east));
+        }
+        actLater();
+    }
+
+    private void actLater() {
         world.clock.after(world.random.nextInt(2 * meanGapMillis), () -> {
             if (!world.calm) {
                 act();
-                start();
+                actLater();
             }
         });
     }
@@ -163,10 +173,13 @@ final class SimOperator {
 
     private void flip(SimCluster cluster, Kind kind, long timeoutMs, boolean vouch) {
         boolean dryRun = !world.calm && world.random.nextInt(10) == 0;
-        send(
-                cluster,
-                new Operator.StartFlip(LINK, kind, dryRun, timeoutMs, vouch)
-                        .deposingLiveWriter(world.random.nextInt(8) > 0));
+        Operator.StartFlip flip = new Operator.StartFlip(LINK, kind, dryRun, timeoutMs, vouch)
+                .deposingLiveWriter(world.random.nextInt(8) > 0);
+        if (world.synchronous) {
+            flip = flip.withId(world.randomId()).acceptingLoss(world.calm || world.random.nextInt(vouch ? 2 : 6) == 0);
+            world.receipts.ordered(flip);
+        }
+        send(cluster, flip);
     }
 
     private void alter(SimCluster cluster) {
@@ -188,7 +201,16 @@ final class SimOperator {
 
     private void setPolicy(SimCluster cluster) {
         Mode mode = world.pick(Mode.ON, Mode.ON, Mode.ON, Mode.OBSERVE, Mode.OFF);
-        send(cluster, new SetFailoverPolicy(LINK, mode, world.pick(3000L, 6000L, 30_000L), world.pick(2000L, 4000L)));
+        Long maxLossMs = world.synchronous && world.random.nextInt(8) > 0 ? null : world.pick(3000L, 6000L, 30_000L);
+        send(cluster, new SetFailoverPolicy(LINK, mode, maxLossMs, world.pick(2000L, 4000L)));
+    }
+
+    private void setMode(SimCluster cluster) {
+        LinkMode mode = world.random.nextInt(8) > 0 ? LinkMode.SYNC : LinkMode.ASYNC;
+        send(
+                cluster,
+                new SetFailoverPolicy(
+                        LINK, null, null, null, mode, world.pick(1000L, 1000L, 3000L, FailoverPolicy.NEVER)));
     }
 
     private void deleteSometimes(SimCluster cluster) {

@@ -66,12 +66,13 @@ final class SimWitness {
                 return new Grant(false);
             }
             if (world.weakened(Weakening.WITNESS_GRANTS_BOTH)) {
-                ledger.tell(
-                        new TellWitness(ask.seat(), ask.peerClusterId(), ask.ticket(), false, null, true, null, null));
+                ledger.tell(new TellWitness(
+                        ask.seat(), ask.peerClusterId(), ask.ticket(), false, null, true, null, null, null));
             }
             Grant grant = ledger.ask(
                     world.weakened(Weakening.STANDBYS_LEASE_WAITED_OUT)
-                            ? new AskWitness(ask.seat(), ask.peerClusterId(), ask.ticket(), shortestSetting())
+                            ? new AskWitness(
+                                    ask.seat(), ask.peerClusterId(), ask.ticket(), shortestSetting(), ask.holding())
                             : ask);
             hasGranted |= grant.granted();
             return world.stamps.weaken(grant, Weakening.WITNESS_NAMES_NO_STAMP);
@@ -91,18 +92,53 @@ final class SimWitness {
         }
         if (world.weakened(Weakening.WITNESS_SEALS_ANYWAY) && told.seal() != null) {
             Standing now = ledger.tell(told);
-            return ledger.tell(
-                    told.sealing(new LeaseCalls.Seal(told.seal().hold(), now.boot(), now.grants(), Long.MAX_VALUE)));
+            return ledger.tell(told.sealing(
+                    new LeaseCalls.Seal(told.seal().hold(), now.boot(), now.grants(), Long.MAX_VALUE, null)));
+        }
+        if (world.weakened(Weakening.SEAL_IGNORES_DEGRADING) && told.seal() != null) {
+            Standing now = ledger.tell(told.sealing(null));
+            return ledger.tell(told.sealing(
+                    new LeaseCalls.Seal(told.seal().hold(), now.boot(), now.grants(), Long.MAX_VALUE, null)));
+        }
+        if (world.weakened(Weakening.WITNESS_FORGETS_DEGRADING)) {
+            return ledger.tell(new TellWitness(
+                    told.seat(),
+                    told.clusterId(),
+                    told.floor(),
+                    told.alone(),
+                    told.boot(),
+                    told.mirrors(),
+                    told.seal(),
+                    told.stamp(),
+                    Ticket.LOWEST));
         }
         if (earlier) {
             Standing now = ledger.tell(told.sealing(null));
             return new Standing(
-                    now.boot(), now.floor(), now.heard(), now.aloneAt(), now.quietMs(), now.leftMs(), null, null);
+                    now.boot(),
+                    now.floor(),
+                    now.heard(),
+                    now.aloneAt(),
+                    now.quietMs(),
+                    now.leftMs(),
+                    null,
+                    null,
+                    null,
+                    0);
         }
         Standing known = ledger.tell(told);
         if (world.weakened(Weakening.CUT_LINE_IS_SILENCE) && told.mirrors()) {
             return new Standing(
-                    known.boot(), known.floor(), known.heard(), known.aloneAt(), 60_000, -56_000L, 0L, hold(told));
+                    known.boot(),
+                    known.floor(),
+                    known.heard(),
+                    known.aloneAt(),
+                    60_000,
+                    -56_000L,
+                    0L,
+                    hold(told),
+                    known.unbrokenSince(),
+                    known.ageMs());
         }
         return world.weakened(Weakening.ONLY_STANDBY_WAITED_OUT)
                         || world.weakened(Weakening.RESUMES_BY_OWN_GRANTS)
@@ -115,7 +151,9 @@ final class SimWitness {
                         Long.MAX_VALUE,
                         null,
                         0L,
-                        hold(told))
+                        hold(told),
+                        known.unbrokenSince(),
+                        known.ageMs())
                 : known;
     }
 
@@ -135,7 +173,15 @@ final class SimWitness {
 
     private static TellWitness retold(TellWitness told, Ticket floor, UUID boot) {
         return new TellWitness(
-                told.seat(), told.clusterId(), floor, told.alone(), boot, told.mirrors(), told.seal(), told.stamp());
+                told.seat(),
+                told.clusterId(),
+                floor,
+                told.alone(),
+                boot,
+                told.mirrors(),
+                told.seal(),
+                told.stamp(),
+                told.unbrokenSince());
     }
 
     /** For a witness that hides its grants, and so agrees to any seal. */

@@ -59,7 +59,25 @@ enum Weakening {
     /** A switchover takes a broker that does not answer to be fenced. */
     SILENCE_CONFIRMS_FENCE,
     /** A new link or witness is armed although a broker has not heard of it. */
-    SILENCE_CONFIRMS_LINK;
+    SILENCE_CONFIRMS_LINK,
+    /** A broker goes beyond its receipts once its metadata says DEGRADED, whatever its lease. */
+    METADATA_LETS_PASS,
+    /** A restarted witness takes it that the writer had no degraded lease before its start. */
+    WITNESS_FORGETS_DEGRADING,
+    /** A standby grants a degraded lease while it calls itself level. */
+    LEVEL_GRANTS_DEGRADED,
+    /** A return takes a broker that does not answer to be holding. */
+    SILENCE_CONFIRMS_RETURN,
+    /** The witness seals for a lossless failover although the writer has degraded since the standby looked. */
+    SEAL_IGNORES_DEGRADING,
+    /** A standby believes its stored LEVEL after all its brokers have restarted. */
+    LEVEL_OUTLIVES_A_RESTART,
+    /** A copy drops records without a word. */
+    DROPS_WHILE_LEVEL;
+
+    boolean synchronous() {
+        return compareTo(METADATA_LETS_PASS) >= 0;
+    }
 
     /** Where the rule matters, so that the search is short. */
     World.Theme theme() {
@@ -87,7 +105,8 @@ enum Weakening {
             case ACCEPTS_AT_THE_NAMED_STAMP -> Promises.Invariant.ONE_CHOICE_A_RESTORE;
             case REHEARSAL_PASSES -> Promises.Invariant.SWITCHOVER_LOSES_NOTHING;
             case RESUMES_BY_OWN_GRANTS -> Promises.Invariant.RESUMES_ONLY_IF_UNTOUCHED;
-            default -> Promises.Invariant.ONE_WRITER;
+            case DROPS_WHILE_LEVEL -> Promises.Invariant.NOT_LEVEL_BEFORE_A_DROP;
+            default -> synchronous() ? Promises.Invariant.LOSSLESS_TAKES_NOTHING_BACK : Promises.Invariant.ONE_WRITER;
         };
     }
 }

@@ -4,6 +4,7 @@ import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.core.link.Cuts;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.Phase;
+import io.twinlog.core.link.Protection;
 import io.twinlog.core.link.Ticket;
 import io.twinlog.core.store.Json;
 import java.util.HashMap;
@@ -46,11 +47,14 @@ final class World {
     final Faults faults;
     final Forgetting forgetting = new Forgetting(this);
     final SimStamps stamps = new SimStamps(this);
+    final SimReceipts receipts = new SimReceipts(this);
     final SimCluster east = new SimCluster(this, "east", true);
     final SimCluster west = new SimCluster(this, "west", false);
     final Map<String, SimWitness> witnesses = new TreeMap<>();
     final Set<Ticket> sealedEarly = new HashSet<>();
     boolean calm;
+    /** Whether the operator makes the link synchronous. */
+    boolean synchronous;
 
     /** As in the middle of an upgrade. Below the fourth nothing holds, and below the third a switchover drains. */
     int protocol = ProtocolVersion.LATEST;
@@ -68,6 +72,7 @@ final class World {
         Theme drawn =
                 pick(Theme.FAULTS, Theme.FAULTS, Theme.FAULTS, Theme.FORGETTING, Theme.FORGETTING, Theme.UNATTENDED);
         theme = weakening == Weakening.NONE ? drawn : weakening.theme();
+        synchronous = weakening == Weakening.NONE ? seed % 3 == 2 : weakening.synchronous();
         network = new SimNetwork(this);
         operator = new SimOperator(this);
         faults = new Faults(this);
@@ -76,8 +81,13 @@ final class World {
 
     /** A world without faults, where east writes and west is promotable. */
     static World atRest() {
+        return atRest(false);
+    }
+
+    static World atRest(boolean synchronous) {
         World world = new World(0, Weakening.NONE, null);
         world.calm = true;
+        world.synchronous = synchronous;
         world.begin();
         world.clock.runFor(10_000);
         return world;
@@ -163,12 +173,18 @@ final class World {
                 && link.phase() == Phase.WRITING
                 && standby.state().promotable()
                 && standby.state().ticket().equals(link.state().ticket())
+                && (!link.spec().synchronous() || isProtected(link, standby))
                 && (cuts == null || cuts.pending().isEmpty())
                 && !writer.image.attachments().containsKey("outbox")
                 && !writer.peer().image.attachments().containsKey("outbox")
                 && writer.brokers.stream().allMatch(SimBroker::acceptsWrites)
                 && writer.brokers.stream().noneMatch(SimBroker::lacksStamp)
                 && writer.peer().brokers.stream().noneMatch(SimBroker::acceptsWrites);
+    }
+
+    private static boolean isProtected(Link writer, Link standby) {
+        return writer.state().protection().stage() == Protection.Stage.HOLDING
+                && standby.state().protection().stage() == Protection.Stage.LEVEL;
     }
 
     private void heartbeats() {

@@ -1,0 +1,33 @@
+package io.twinlog.agent.protocol;
+
+import io.twinlog.core.flip.Driver;
+import io.twinlog.core.link.Link;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Function;
+import java.util.function.Predicate;
+
+/** Gathers for the driver what this broker's parts know of the logs that it leads. */
+final class LedLogs implements Driver.Logs {
+    private final Predicate<Link> lagging;
+    private final List<Function<Link, Optional<String>>> doubts = new CopyOnWriteArrayList<>();
+
+    LedLogs(Predicate<Link> lagging) {
+        this.lagging = lagging;
+    }
+
+    void add(Function<Link, Optional<String>> doubt) {
+        doubts.add(doubt);
+    }
+
+    @Override
+    public boolean lagBehind(Link link) {
+        return lagging.test(link);
+    }
+
+    @Override
+    public Optional<String> doubt(Link link) {
+        return doubts.stream().flatMap(doubt -> doubt.apply(link).stream()).findFirst();
+    }
+}

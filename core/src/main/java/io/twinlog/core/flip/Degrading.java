@@ -1,0 +1,71 @@
+package io.twinlog.core.flip;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.twinlog.core.call.Done;
+import io.twinlog.core.call.NoAnswer;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.link.Order;
+import io.twinlog.core.link.Phase;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+
+/** Ends a synchronous link's promise, on either side. Any broker may, so nothing waits for a driver. */
+final class Degrading {
+    private final Site site;
+    private final Set<UUID> storing = new HashSet<>();
+
+    Degrading(Site site) {
+        this.site = site;
+    }
+
+    /**
+     * On the writer. It lets nothing pass yet: that takes a degraded lease. The caller repeats it while it lasts.
+     *
+     * @param seen the state in which the wait was timed, so that an old wait cannot end a new period of holding
+     */
+    void late(Link seen, String why) {
+        if (seen.phase() == Phase.WRITING && seen.spec().failover().degrades()) {
+            once(
+                    seen,
+                    why,
+                    Logbook.note(
+                            site,
+                            seen,
+                            "degraded",
+                            "Writes go on without waiting for the standby, since " + why + "."));
+        }
+    }
+
+    /** On the standby, which may then grant that lease. */
+    void askedForDegradedLease(Link standby) {
+        once(standby, "the writer asks for a degraded lease", Map.of());
+    }
+
+    private void once(Link seen, String why, Map<String, String> event) {
+        UUID id = seen.spec().id();
+        if (!seen.state().protection().degraded() && storing.add(id)) {
+            site.commit(Transitions.degrade(seen, why), event).whenComplete((stored, failure) -> storing.remove(id));
+        }
+    }
+
+    /** On the standby. This broker's own view may lack a LEVEL that is stored. */
+    CompletableFuture<Done> endLevel(UUID id, String why) {
+        return site.read(id).thenCompose(found -> {
+            Link link = found.orElseThrow(() -> new NoAnswer("the link is gone"));
+            Order order = link.state().order();
+            if (link.state().awaited() != null || (order != null && order.lossless())) {
+                throw new NoAnswer("a lossless failover is under way");
+            }
+            if (!link.phase().mirrors() || link.state().protection().degraded()) {
+                return completedFuture(Done.DONE);
+            }
+            String summary = "This standby stopped being level, since " + why + ".";
+            return site.commit(Transitions.degrade(link, why), Logbook.note(site, link, "degraded", summary))
+                    .thenApply(stored -> Done.DONE);
+        });
+    }
+}

@@ -1,0 +1,105 @@
+package io.twinlog.core.flip;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.twinlog.core.beat.KeptUntil;
+import io.twinlog.core.call.Address;
+import io.twinlog.core.call.Done;
+import io.twinlog.core.call.NoAnswer;
+import io.twinlog.core.call.Steps;
+import io.twinlog.core.link.Arming;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.link.LinkState;
+import io.twinlog.core.link.Protection;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** The standby's half of ending a degraded period: it gets all that the writer acknowledged before it was HOLDING. */
+final class Levelling {
+    private final Job job;
+    private final Link link;
+    private final LinkState state;
+
+    Levelling(Job job) {
+        this.job = job;
+        this.link = job.link;
+        this.state = job.link.state();
+    }
+
+    /** For a link in FOLLOWING. */
+    CompletableFuture<?> run() {
+        if (!link.spec().synchronous() || link.spec().paused() || state.arming() != Arming.ARMED) {
+            return completedFuture(Done.DONE);
+        }
+        return switch (state.protection().stage()) {
+            case DEGRADED -> begin();
+            case LEVELLING -> catchUp();
+            // Without a writer it stays as it is, since a broker that knows better may yet answer.
+            case LEVEL -> job.site.continuity.learn(link).thenCompose(known -> known ? completedFuture(link) : begin());
+            case RETURNING, HOLDING -> completedFuture(Done.DONE);
+        };
+    }
+
+    private CompletableFuture<Link> begin() {
+        return job.retry(() -> job.until(
+                                () -> holdingSince(job.contacts.livePeer()).isPresent())
+                        .thenApply(heard -> holdingSince(job.contacts.peer()).orElseThrow(Levelling::lapsed)))
+                .thenCompose(since -> job.commit(Transitions.beginLevelling(link, since)));
+    }
+
+    private CompletableFuture<Link> catchUp() {
+        job.doing("catching up with what the writer acknowledged while it was degraded");
+        return job.retry(this::writerStillHolds)
+                .thenCompose(holds -> job.retry(
+                        () -> job.call(Address.DRIVER, new Steps.ReconcileTopics(link.at(), false), Site.LONG)))
+                .thenCompose(changes -> keepAllUntilNow())
+                // An offset or a log's start takes effect only once the beat after its own is kept.
+                .thenCompose(records -> keepAllUntilNow())
+                .thenCompose(kept ->
+                        job.retry(() -> Lossless.doubtOfCopies(job.site, link).thenAccept(doubt -> {
+                            if (doubt.isPresent()) {
+                                throw new NoAnswer(doubt.get());
+                            }
+                        })))
+                .thenCompose(intact -> job.commit(Transitions.level(link)));
+    }
+
+    /** This cluster keeps no record of the degraded leases that it granted before LEVELLING, so it asks afterwards. */
+    private CompletableFuture<Done> writerStillHolds() {
+        return job.contacts
+                .exchange(link, true)
+                .thenApply(news -> holdingSince(news.link())
+                        .filter(since -> since == state.protection().sinceTerm())
+                        .map(since -> Done.DONE)
+                        .orElseThrow(Levelling::lapsed));
+    }
+
+    private static NoAnswer lapsed() {
+        return new NoAnswer("the writer is degraded again");
+    }
+
+    private Optional<Integer> holdingSince(@Nullable Link writer) {
+        return Optional.ofNullable(writer)
+                .map(Link::state)
+                .filter(theirs -> theirs.inOffice()
+                        && theirs.protection().stage() == Protection.Stage.HOLDING
+                        && theirs.ticket().equals(state.ticket())
+                        && theirs.agreement().revision() == state.agreement().revision())
+                .map(theirs -> theirs.protection().sinceTerm());
+    }
+
+    /** The driver's clock may be 2% slower than this one. */
+    private CompletableFuture<Void> keepAllUntilNow() {
+        long beganNanos = job.site.loop.nanos();
+        return job.retry(() -> {
+            double sinceMs = (job.site.loop.nanos() - beganNanos) / 1e6;
+            return job.call(Address.DRIVER, new KeptUntil.AskKeptUntil(link.name()), Site.QUICK)
+                    .thenAccept(kept -> {
+                        if (kept.ageMs() == null || kept.ageMs() * 1.02 >= sinceMs) {
+                            throw new NoAnswer("its recovery point is behind");
+                        }
+                    });
+        });
+    }
+}

@@ -1,0 +1,331 @@
+package io.twinlog.core.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twinlog.core.Futures;
+import io.twinlog.core.Refusal;
+import io.twinlog.core.call.Call;
+import io.twinlog.core.call.Operator;
+import io.twinlog.core.call.ProtocolVersion;
+import io.twinlog.core.call.Steps;
+import io.twinlog.core.link.FailoverPolicy;
+import io.twinlog.core.link.FailoverPolicy.Mode;
+import io.twinlog.core.link.FailoverPolicy.SetFailoverPolicy;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.link.LinkMode;
+import io.twinlog.core.link.Order;
+import io.twinlog.core.link.Phase;
+import io.twinlog.core.link.Protection.Stage;
+import io.twinlog.core.report.FlipReport.Kind;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** Single stories of a synchronous link that east writes. */
+class SynchronousTest extends Stories {
+    SynchronousTest() {
+        world = World.atRest(true);
+    }
+
+    @AfterEach
+    void noPromiseIsBroken() {
+        world.receipts.checkVerdicts();
+        assertThat(world.promises.violation).isNull();
+    }
+
+    @Test
+    void aWriterThatNeverDegradesHoldsBehindACutLineAndItsDeathLosesNothing() {
+        protect(FailoverPolicy.NEVER);
+        cutLine(60_000);
+        world.clock.runFor(30_000);
+        assertThat(world.east.brokers).noneMatch(SimBroker::mayPass);
+        world.faults.kill(world.east);
+
+        assertThat(failOver(FAILOVER).lossless()).isTrue();
+        assertThat(world.west.brokers).as("a lone writer").allMatch(SimBroker::mayPass);
+
+        world.network.heal();
+        world.faults.revive(world.east);
+        world.clock.runFor(3000);
+        order(world.east, Kind.REJOIN, 0);
+        awaitZeroLoss();
+    }
+
+    @Test
+    void aDegradedWriterReturnsByItself() {
+        protect(2000);
+        cutLine(10_000);
+        world.clock.runFor(1500);
+        assertThat(world.east.brokers).noneMatch(SimBroker::mayPass);
+        world.clock.runFor(1500);
+        assertThat(world.east.brokers).allMatch(SimBroker::mayPass);
+        assertThat(view(world.west).doubt()).isEqualTo("the writer went on without the standby");
+        assertThat(view(world.east).protection()).isEqualTo("degraded");
+
+        awaitZeroLoss();
+        world.faults.kill(world.east);
+        assertThat(failOver(FAILOVER).lossless()).isTrue();
+    }
+
+    @Test
+    void anIsolatedWriterCannotDegrade() {
+        protect(1000);
+        cutLine(60_000);
+        world.network.cut("east", World.FIRST_WITNESS, 60_000);
+        world.clock.runFor(3000);
+
+        assertThat(stage(world.east)).isEqualTo(Stage.DEGRADED);
+        assertThat(world.east.brokers).noneMatch(SimBroker::mayPass);
+        assertThat(failOver(FAILOVER).lossless()).isTrue();
+    }
+
+    @Test
+    void withoutTheWitnessTheStandbyGrantsADegradedLeaseOnceItHasStoredThat() {
+        protect(1000);
+        world.witnesses.get(World.FIRST_WITNESS).restart(60_000);
+        world.receipts.lateUntil = world.clock.millis() + 60_000;
+
+        runUntil(() -> world.east.brokers.stream().anyMatch(SimBroker::mayPass));
+        assertThat(stage(world.west)).isEqualTo(Stage.DEGRADED);
+    }
+
+    @Test
+    void aRefusalDeposesNobodyAndAcceptingTheLossGoesOn() {
+        protect(1000);
+        cutLine(60_000);
+        world.clock.runFor(3000);
+
+        assertThat(refusal(FAILOVER.deposingLiveWriter(true))).contains("went on without the standby", "--accept-loss");
+        world.clock.runFor(6000);
+        assertThat(world.east.brokers).allMatch(SimBroker::acceptsWrites);
+
+        assertThat(failOver(FAILOVER.deposingLiveWriter(true).acceptingLoss(true))
+                        .doubt())
+                .contains("went on without");
+    }
+
+    @Test
+    void aWriterThatDegradesJustBeforeTheSealKeepsWriting() {
+        protect(1000);
+        SimWitness witness = world.witnesses.get(World.FIRST_WITNESS);
+        witness.slowMillis = 400;
+        List<Object> outcome = new ArrayList<>();
+        world.network.enter(world.west, FAILOVER.deposingLiveWriter(true), (ok, no) -> outcome.add(no));
+        runUntil(() -> world.west.link().state().awaited() != null);
+        world.receipts.lateUntil = world.clock.millis() + 60_000;
+        world.clock.runFor(10_000);
+
+        assertThat(outcome).singleElement().asString().contains("--accept-loss");
+        assertThat(world.east.brokers).allMatch(SimBroker::acceptsWrites);
+    }
+
+    @Test
+    void aWitnessThatRestartsCannotHideADegradedPeriod() {
+        protect(1000);
+        cutLine(60_000);
+        world.clock.runFor(3000);
+        world.faults.kill(world.east);
+        world.witnesses.get(World.FIRST_WITNESS).restart(0);
+
+        assertThat(refusal(FAILOVER)).contains("--accept-loss");
+    }
+
+    @Test
+    void aVouchedFailoverNeedsTheFlagToo() {
+        protect(1000);
+        world.faults.disaster(world.east);
+        Operator.StartFlip vouched = new Operator.StartFlip(null, Kind.FAILOVER, false, 0, true);
+
+        assertThat(refusal(FAILOVER)).contains("--vouch-peer-dead and --accept-loss");
+        assertThat(refusal(vouched)).contains("only the witness could tell");
+        assertThat(failOver(vouched.acceptingLoss(true)).lossless()).isFalse();
+    }
+
+    @Test
+    void theNextDriverKeepsTheVerdictThoughTheWitnessHasRestarted() {
+        protect(1000);
+        world.faults.kill(world.east);
+        order(world.west, Kind.FAILOVER, 0);
+        runUntil(() -> world.west.link().phase() == Phase.PROMOTING);
+        world.west.brokers.get(0).killed = true;
+        world.witnesses.get(World.FIRST_WITNESS).restart(60_000);
+        world.clock.runFor(5000);
+
+        assertThat(failOver(new Operator.StartFlip(null, Kind.FAILOVER, false, 0, true)))
+                .matches(Order::vouched)
+                .matches(Order::lossless);
+    }
+
+    @Test
+    void aStandbyThatRestartsAsAWholeIsNotLevelUntilItIsCompared() {
+        protect(FailoverPolicy.NEVER);
+        cutLine(15_000);
+        world.faults.kill(world.west);
+        world.faults.revive(world.west);
+        world.clock.runFor(2000);
+
+        assertThat(stage(world.west)).isEqualTo(Stage.LEVEL);
+        assertThat(refusal(FAILOVER.deposingLiveWriter(true))).contains("have restarted");
+        awaitZeroLoss();
+    }
+
+    @Test
+    void aRollingRestartOfTheStandbyKeepsItLevel() {
+        protect(1000);
+        world.faults.kill(world.east);
+        for (int id : SimCluster.BROKER_IDS) {
+            world.west.brokers.get(id).killed = true;
+            world.faults.revive(world.west);
+            world.clock.runFor(1000);
+        }
+
+        assertThat(failOver(FAILOVER).lossless()).isTrue();
+    }
+
+    @Test
+    void aCopyThatDropsRecordsEndsTheStandbysClaim() {
+        protect(1000);
+        world.faults.kill(world.east);
+        world.west.brokers.get(2).dropRecords();
+        world.clock.runFor(1000);
+
+        assertThat(refusal(FAILOVER)).contains("may lack");
+    }
+
+    @Test
+    void aCopyWithoutALeaderIsADoubt() {
+        protect(1000);
+        world.faults.kill(world.east);
+        world.west.leaderless = List.of("orders-2");
+
+        assertThat(refusal(FAILOVER)).contains("leads orders-2");
+    }
+
+    @Test
+    void withoutABoundOnlyALosslessFailoverIsAutomatic() {
+        protect(1000);
+        ask(world.east, new SetFailoverPolicy(null, Mode.ON, null, null));
+        cutLine(20_000);
+        world.clock.runFor(3000);
+        world.faults.kill(world.east);
+        world.clock.runFor(15_000);
+        assertThat(view(world.west).activity()).contains("no --max-loss is set");
+
+        world.faults.revive(world.east);
+        awaitZeroLoss();
+        world.faults.kill(world.east);
+        runUntil(() -> world.west.link().phase() == Phase.PROMOTING);
+        assertThat(world.west.link().state().order().lossless()).isTrue();
+    }
+
+    @Test
+    void aSwitchoverHasNoDegradedPeriodSoItsNewWriterMayDieAtOnce() {
+        protect(1000);
+        order(world.west, Kind.SWITCHOVER, 30_000);
+        runUntil(() -> world.west.brokers.stream().anyMatch(SimBroker::acceptsWrites));
+        assertThat(world.west.brokers).noneMatch(SimBroker::mayPass);
+        world.faults.kill(world.west);
+
+        order(world.east, Kind.FAILOVER, 0);
+        runUntil(() -> world.east.link().phase() == Phase.PROMOTING);
+        assertThat(world.east.link().state().order()).matches(Order::lossless).matches(Order::takesBack);
+    }
+
+    @Test
+    void aLagThatHoversAtTheLimitIsTriedEverLessOften() {
+        protect(1000);
+        long until = world.clock.millis() + 120_000;
+        while (world.clock.millis() < until) {
+            world.receipts.lateUntil = stage(world.east) == Stage.HOLDING ? world.clock.millis() + 300 : 0;
+            world.clock.runFor(250);
+        }
+
+        assertThat(world.receipts.degradings).isBetween(5, 9);
+    }
+
+    @Test
+    void goingAsynchronousBehindACutLineIsNoticed() {
+        protect(FailoverPolicy.NEVER);
+        cutLine(60_000);
+        ask(world.east, new SetFailoverPolicy(null, null, null, null, LinkMode.ASYNC, null));
+        assertThat(world.east.brokers).allMatch(SimBroker::mayPass);
+        world.faults.kill(world.east);
+
+        assertThat(refusal(FAILOVER)).contains("went on without the standby");
+    }
+
+    @Test
+    void aPauseDegradesAndIsRefusedIfTheLinkNeverDoes() {
+        Operator.AlterLink pause = new Operator.AlterLink(null, null, null, null, null, null, null, null, null, true);
+        protect(FailoverPolicy.NEVER);
+        assertThat(refusal(world.east, pause)).contains("would stop every write", "--degrade-after");
+
+        protect(60_000);
+        ask(world.east, pause);
+        world.clock.runFor(500);
+        assertThat(world.east.brokers).allMatch(SimBroker::mayPass);
+        assertThat(view(world.west).doubt()).contains("paused");
+    }
+
+    @Test
+    void theModeNeedsTheFifthProtocol() {
+        world.protocol = ProtocolVersion.FOURTH;
+
+        assertThat(refusal(world.east, new SetFailoverPolicy(null, null, null, null, LinkMode.SYNC, null)))
+                .contains("0.5.0");
+        assertThat(view(world.east).protection()).isEqualTo("asynchronous");
+    }
+
+    private void protect(long degradeAfterMs) {
+        ask(world.west, new SetFailoverPolicy(null, null, null, null, LinkMode.SYNC, degradeAfterMs));
+        awaitZeroLoss();
+    }
+
+    private void awaitZeroLoss() {
+        runUntil(() -> stage(world.east) != Stage.DEGRADED
+                && stage(world.west) != Stage.DEGRADED
+                && Stream.of(world.east, world.west)
+                        .allMatch(cluster -> view(cluster).protection().equals("zero-loss")));
+        world.clock.runFor(1000);
+    }
+
+    /** Returns the order as it was sealed, once west writes. */
+    private Order failOver(Operator.StartFlip command) {
+        Operator.StartFlip flip = command.withId(world.randomId());
+        world.receipts.ordered(flip);
+        world.network.enter(world.west, flip, (ok, no) -> {});
+        runUntil(() -> world.west.link().phase() == Phase.PROMOTING
+                && world.west.link().state().order().id().equals(flip.id()));
+        Order sealed = world.west.link().state().order();
+        runUntil(() ->
+                world.west.brokers.stream().filter(broker -> !broker.killed).allMatch(SimBroker::acceptsWrites));
+        return sealed;
+    }
+
+    private String refusal(Call<?> call) {
+        return refusal(world.west, call);
+    }
+
+    private String refusal(SimCluster cluster, Call<?> call) {
+        Link before = cluster.link();
+        Throwable failure = Futures.cause((Throwable) ask(cluster, call));
+        assertThat(failure).isInstanceOf(Refusal.class);
+        assertThat(cluster.link()).isEqualTo(before);
+        return failure.getMessage();
+    }
+
+    private void cutLine(long millis) {
+        world.network.cut("east", "west", millis);
+        world.network.cut("west", "east", millis);
+    }
+
+    private Steps.ProtocolView view(SimCluster cluster) {
+        return (Steps.ProtocolView) ask(cluster, new Steps.DescribeProtocol("main"));
+    }
+
+    private static Stage stage(SimCluster cluster) {
+        return cluster.link().state().protection().stage();
+    }
+}
