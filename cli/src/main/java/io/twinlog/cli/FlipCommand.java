@@ -182,9 +182,17 @@ abstract class FlipCommand extends ClusterCommand {
                         + "It is stopped first, and all that it has not mirrored is lost.")
         boolean deposeLiveWriter;
 
+        @Option(
+                names = "--accept-loss",
+                hidden = true,
+                description = "Fail a 'sync' link over although that may lose acknowledged writes.")
+        boolean acceptLoss;
+
         @Override
         StartFlip order(@Nullable String link) {
-            return new StartFlip(link, Kind.FAILOVER, dryRun, 0, vouchPeerDead).deposingLiveWriter(deposeLiveWriter);
+            return new StartFlip(link, Kind.FAILOVER, dryRun, 0, vouchPeerDead)
+                    .deposingLiveWriter(deposeLiveWriter)
+                    .acceptingLoss(acceptLoss);
         }
 
         @Override
