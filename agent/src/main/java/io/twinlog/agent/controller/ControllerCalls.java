@@ -25,7 +25,7 @@ public interface ControllerCalls {
     /** @param to one of the successors of {@code from} */
     record Rename(UUID from, UUID to, String name, Map<String, String> settings) {}
 
-    /** On the standby: takes copies out of the link. It does as many as fit one batch. */
+    /** Takes copies out of the link; on the writer, only under its lease. It does as many as fit one batch. */
     record SetTopicsAside(LinkVersion link, List<Rename> topics) implements Call<Applied> {}
 
     /** Makes a copy that was set aside an ordinary topic. */

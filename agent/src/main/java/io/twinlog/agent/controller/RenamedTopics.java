@@ -25,16 +25,21 @@ import org.apache.kafka.server.common.ApiMessageAndVersion;
 final class RenamedTopics {
     private final MetadataLog log;
     private final TwinlogQuorum quorum;
-    private final MirrorTopics topics;
+    private final MirrorTopics topics; private final PassedLeases leases; private final boolean deletes;
 
-    RenamedTopics(MetadataLog log, MirrorTopics topics) {
+    /** @param deletes whether this controller lets clients delete topics */
+ RenamedTopics(MetadataLog log, MirrorTopics topics, PassedLeases leases, boolean deletes) {
+ this.leases = leases; this.deletes = deletes;
         this.log = log;
         this.quorum = log.quorum();
         this.topics = topics;
     }
 
     Map<String, String> setAside(ControllerCalls.SetTopicsAside call, Batch batch) {
-        Link link = log.mirroringAt(call.link());
+        Link link = log.linkAt(call.link());
+        if (!link.phase().mirrors() && !(deletes && leases.holds(link))) {
+            throw new Refusal(deletes ? "it has no lease for link " + link.name() : "topic deletion is disabled");
+        }
         Map<String, String> refused = new TreeMap<>();
         for (ControllerCalls.Rename rename : call.topics().stream().distinct().toList()) {
             var name = quorum.topicName(LinkView.kafkaId(rename.from())).filter(link.spec()::coversTopic);

@@ -38,6 +38,7 @@ public final class Fence implements Component {
 
     private final Broker broker;
     private final Listeners listeners;
+ private final LeavingTopics leaving;
     /** Shared from each check to the end of its write, so that taking it alone waits out every write let in so far. */
     private final ReadWriteLock writes = new ReentrantReadWriteLock();
 
@@ -46,6 +47,8 @@ public final class Fence implements Component {
     public Fence(Broker broker) {
         this.broker = broker;
         listeners = new Listeners(broker);
+ leaving = new LeavingTopics(broker::view, System::nanoTime, this::awaitWrites);
+ broker.provide(LeavingTopics.class, leaving);
         broker.provide(Scope.class, new Scope(broker, listeners));
         new Acknowledgements(broker, this, listeners).register();
         new TransactionFence(broker, this, listeners).register();
@@ -86,7 +89,8 @@ public final class Fence implements Component {
             admitted = link == null
                     || (takesWrites(link)
                             && EpochBands.bandOf(leaderEpoch) == link.generation()
-                            && isOpen(link, partition));
+                            && !leaving.isClosed(partition.topic())
+ && isOpen(link, partition));
         } finally {
             if (!admitted) {
                 lock.unlock();
@@ -132,11 +136,20 @@ public final class Fence implements Component {
         if (broker.awaitLink(call.link()).phase().takesWrites()) {
             throw new Refusal("Link " + call.link().name() + " still takes writes; fence it first.");
         }
-        if (!writes.writeLock().tryLock(CONFIRM_WAIT_MILLIS, TimeUnit.MILLISECONDS)) {
-            throw new NoAnswer("a write has yet to reach its disk");
-        }
-        writes.writeLock().unlock();
+        awaitWrites();
         return Done.DONE;
+    }
+
+    private void awaitWrites() {
+        try {
+            if (writes.writeLock().tryLock(CONFIRM_WAIT_MILLIS, TimeUnit.MILLISECONDS)) {
+                writes.writeLock().unlock();
+                return;
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+        throw new NoAnswer("a write has yet to reach its disk");
     }
 
     /** Whether waiting is of no use to a client that cannot move: only an operator makes this cluster the writer. */

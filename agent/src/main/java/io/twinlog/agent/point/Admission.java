@@ -1,5 +1,6 @@
 package io.twinlog.agent.point;
 
+import io.twinlog.agent.fence.LeavingTopics;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.broker.TransactionOwners;
@@ -89,8 +90,10 @@ final class Admission implements TransactionOwners {
         if (!staysWhole(view, transactionalId, present, owners(view, added))) {
             return Errors.POLICY_VIOLATION;
         }
-        if (present.isEmpty()) {
-            beginnings.put(transactionalId, new Beginning(known.transactionMetadata(), specs(view)));
+        if (broker.service(LeavingTopics.class).keepsOut(present, added)) {
+            return Errors.CONCURRENT_TRANSACTIONS;
+        }
+        if (present.isEmpty()) { beginnings.put(transactionalId, new Beginning(known.transactionMetadata(), specs(view)));
         }
         // Every client retries this error, so the transaction begins on whichever cluster writes next.
         return present.isEmpty() && isSwitchingOver(view, added) ? Errors.CONCURRENT_TRANSACTIONS : Errors.NONE;

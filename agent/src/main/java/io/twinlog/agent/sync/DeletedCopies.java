@@ -1,5 +1,8 @@
 package io.twinlog.agent.sync;
 
+import java.util.HashMap;
+import io.twinlog.core.Refusal;
+import io.twinlog.core.sync.Leaving;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Coverage;
 import io.twinlog.agent.broker.History;
@@ -33,7 +36,7 @@ import java.util.stream.Collectors;
 import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.image.TopicImage;
 
-/** On the standby's driver: takes the copies of deleted topics out of their link, under names of Twinlog's own. */
+/** Takes the copies of deleted topics out of their link, under names of Twinlog's own. */
 final class DeletedCopies {
     private static final Duration LOOK_TIMEOUT = Duration.ofSeconds(1);
 
@@ -76,17 +79,51 @@ final class DeletedCopies {
                                 copy.settings(),
                                 held,
                                 null,
-                                marks(link, copy))));
+                                marks(link, copy), false)));
             }
         }
         if (!empty.isEmpty()) {
             metadata.change(new ControllerCalls.DropTopics(link.at(), empty));
         }
         if (!kept.isEmpty()) {
-            notes.put(kept);
-            record(link, kept, now);
-            rename(link, kept);
+            keep(link, kept, now); } }
+
+    /** Blocks. On the writer, in place of a deletion. Returns the topics that are gone from the link. */
+    List<TopicSpec> keepOwn(Link link, List<TopicSpec> topics, Leaving.Outcome outcome) {
+        Steps.Reconciled contents = look(link, topics);
+        long now = System.currentTimeMillis();
+        List<Kept> kept = new ArrayList<>();
+        for (TopicSpec topic : topics) {
+            List<Suffix> held = contents.suffixes().stream()
+                    .filter(range -> range.topic().equals(topic.name()))
+                    .toList();
+            if (held.isEmpty() && contents.done().containsAll(Orphans.partitions(List.of(topic)))) {
+                continue;
+            }
+            Map<Integer, Mark> ends = new HashMap<>();
+            outcome.ends().byPartition().forEach((partition, end) -> {
+                if (outcome.whole() && partition.topic().equals(topic.id())) {
+                    ends.put(partition.index(), end);
+                }
+            });
+            // The standby's copy takes the first, and a restore of one must not pass for the other's.
+            UUID id = Successors.of(topic.id()).stream()
+                    .filter(successor -> metadata.topic(successor).isEmpty())
+                    .reduce((one, later) -> later)
+                    .orElseThrow(() -> new Refusal("it has been set aside too often"));
+            kept.add(new Kept(id, link.name(), topic.name(), topic.id(), now, topic.settings(), held, null, ends, true));
         }
+        Map<String, String> refused = kept.isEmpty() ? Map.of() : keep(link, kept, now);
+        if (!refused.isEmpty()) {
+            throw new Refusal(refused.values().iterator().next());
+        }
+        return topics.stream().filter(topic -> metadata.topic(topic.id()).isEmpty()).toList();
+    }
+
+    private Map<String, String> keep(Link link, List<Kept> kept, long nowMs) {
+        notes.put(kept);
+        record(link, kept, nowMs);
+        return rename(link, kept);
     }
 
     private Map<Integer, Mark> marks(Link link, TopicSpec copy) {
@@ -123,28 +160,27 @@ final class DeletedCopies {
         String id = "deletion/" + Digest.of(kept.stream().map(Kept::id).toList().toString());
         String summary = "The writer deleted "
                 + Names.some(kept.stream().map(Kept::topic).toList())
-                + "; this cluster has set its copy aside, and 'twinlog link deleted-topics' says until when.";
+                + (kept.get(0).own() ? " before the standby had all of it" : "") + "; this cluster has set its copy aside, and 'twinlog link deleted-topics' says until when.";
         List<Suffix> ranges =
                 kept.stream().flatMap(each -> each.ranges().stream()).toList();
         Futures.await(broker.service(History.class)
                 .record(new Event(id, nowMs, link.name(), link.generation(), "deletion", summary, ranges, null)));
     }
 
-    private void rename(Link link, List<Kept> kept) {
+    /** Returns the reason for each that the controller refused. */
+ private Map<String, String> rename(Link link, List<Kept> kept) {
+ Map<String, String> refused = new HashMap<>();
         List<Kept> left = new ArrayList<>(kept);
         while (!left.isEmpty()) {
             List<ControllerCalls.Rename> renames = left.stream()
                     .map(each -> new ControllerCalls.Rename(
                             each.topicId(), each.id(), DeletedTopics.PREFIX + LinkView.kafkaId(each.id()), FROZEN))
                     .toList();
-            Map<String, String> refused = metadata.change(new ControllerCalls.SetTopicsAside(link.at(), renames))
-                    .refused();
+            refused.putAll(metadata.change(new ControllerCalls.SetTopicsAside(link.at(), renames)).refused());
             if (!left.removeIf(each -> metadata.topic(each.topicId())
                     .map(TopicImage::name)
                     .map(refused::containsKey)
                     .orElse(true))) {
-                throw new NoAnswer("the controller did not set " + left.get(0).topic() + " aside");
-            }
-        }
+                throw new NoAnswer("the controller did not set " + left.get(0).topic() + " aside"); } } return refused;
     }
 }

@@ -152,7 +152,7 @@ final class LocalMetadata {
         return Optional.ofNullable(image.topics().getTopic(name)).map(topic -> describe(image, topic));
     }
 
-    private static TopicSpec describe(MetadataImage image, TopicImage topic) {
+    static TopicSpec describe(MetadataImage image, TopicImage topic) {
         // A partition that is being moved has both its old and its new replicas.
         int replicas = topic.partitions().values().stream()
                 .mapToInt(partition -> partition.replicas.length - partition.removingReplicas.length)

@@ -1,5 +1,6 @@
 package io.twinlog.agent.sync;
 
+import java.util.LinkedHashSet;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.History;
 import io.twinlog.agent.broker.LinkView;
@@ -50,7 +51,7 @@ final class Orphans {
 
     private final Broker broker;
     private final LocalMetadata metadata;
-    private final Loop saver;
+    private final EarlyDeletions early; private final Loop saver;
     private final Map<Saving, CompletableFuture<List<Suffix>>> saves = new ConcurrentHashMap<>();
 
     /** To each broker: saves the whole of each of these partitions that it leads. A long save goes on between calls. */
@@ -59,7 +60,7 @@ final class Orphans {
 
     private record Saving(LinkVersion link, PartitionId partition, int leaderEpoch) {}
 
-    Orphans(Broker broker, LocalMetadata metadata) {
+    Orphans(Broker broker, LocalMetadata metadata, EarlyDeletions early) { this.early = early;
         this.broker = broker;
         this.metadata = metadata;
         saver = broker.threads().loop("orphans");
@@ -140,7 +141,8 @@ final class Orphans {
         List<TopicSpec> missing = writer.catalog().topics().stream()
                 .filter(topic -> own.getTopic(LinkView.kafkaId(topic.id())) == null)
                 .toList();
-        Cuts cuts = missing.isEmpty() ? null : LostReads.failoversCuts(broker, link);
+        Set<Suffix> gone = new LinkedHashSet<>(early.partitions(link));
+ Cuts cuts = missing.isEmpty() && gone.isEmpty() ? null : LostReads.failoversCuts(broker, link);
         if (cuts == null) {
             return;
         }
@@ -148,7 +150,7 @@ final class Orphans {
         Set<String> removedByRejoin = history.events(link.name(), "truncation").stream()
                 .map(Event::id)
                 .collect(Collectors.toSet());
-        List<Suffix> gone = new ArrayList<>();
+        
         for (TopicSpec topic : missing) {
             for (int index = 0; index < topic.partitions(); index++) {
                 PartitionId id = new PartitionId(topic.id(), index);
@@ -160,16 +162,14 @@ final class Orphans {
             }
         }
         if (!gone.isEmpty()) {
-            String summary = "No longer had topics that the failover kept, so what it lost of them is not known.";
+            String summary = "Had deleted topics that had not crossed whole, so what it lost of them is not known.";
             Futures.await(history.record(new Event(
                     eventId(link, "missing"),
                     System.currentTimeMillis(),
                     link.name(),
                     link.generation(),
                     "missing",
-                    summary,
-                    gone,
-                    null)));
+                    summary, List.copyOf(gone), null)));
         }
     }
 

@@ -21,8 +21,9 @@ public interface DeletedTopics {
      * @param ranges what its partitions held, as far as their leaders said
      * @param offsets its groups' last offsets; null for the few seconds until they are collected
      * @param marks where the recovery point lay, by partition; null before release 0.3.1
+     * @param own whether the writer kept it, since its standby lacked a part
      */
-    record Kept(
+ record Kept(
             UUID id,
             String link,
             String topic,
@@ -31,9 +32,9 @@ public interface DeletedTopics {
             Map<String, String> settings,
             List<Suffix> ranges,
             @Nullable List<GroupOffset> offsets,
-            @Nullable Map<Integer, Mark> marks) {
+            @Nullable Map<Integer, Mark> marks, boolean own) {
         public Kept with(List<GroupOffset> collected) {
-            return new Kept(id, link, topic, topicId, deletedMs, settings, ranges, collected, marks);
+            return new Kept(id, link, topic, topicId, deletedMs, settings, ranges, collected, marks, own);
         }
     }
 
