@@ -1,4 +1,5 @@
-"""A topic is deleted by accident while the standby lags in one of its partitions. `restore-topic` must not pass half a transaction
+"""A topic is deleted by accident while the standby lags in one of its partitions, and the line is then cut. The writer
+must keep its own whole copy, with its group's offset. On the standby `restore-topic` must not pass half a transaction
 for a whole one, nor hide a commit that arrived. A topic whose transactions had all crossed needs no choice.
 CONTROL=1 lets the standby catch up before the deletion."""
 
@@ -9,7 +10,8 @@ from collections import Counter
 from confluent_kafka import Producer
 
 from books import create, messages, settle, values
-from lib import CONTROL, QUIET, admin, attempt, main, need, pair, say, until
+from lib import CONTROL, QUIET, admin, attempt, committed, main, need, pair, patiently, say, until
+from linking import commit
 
 
 def transfer(producer, topic, n):
@@ -39,6 +41,15 @@ def number(message):
     return message.value().split()[0].decode()
 
 
+def check_the_writers_copy(p):
+    need("pay" not in admin(p.east).list_topics(timeout=30).topics, "the deleted topic is still there")
+    done = attempt("link", "restore-topic", "--bootstrap-server", p.east, "--topic", "pay", "--as", "own-pay")
+    need(done.returncode == 0, f"the writer has no whole copy of what the standby lacks: {done.stderr}")
+    until(lambda: "own-pay" in admin(p.east).list_topics(timeout=30).topics, "the restored topic")
+    need(len(values(p.east, "own-pay", 2)) == 121, "the writer's copy lacks records")
+    need(committed(p.east, "clerks", "own-pay") == 7, "the writer's copy lacks its group's offset")
+
+
 def check():
     with pair() as p:
         create(p, "pay", 2)
@@ -61,9 +72,15 @@ def check():
             until(lambda: len(values(p.west, "pay", 2)) == 121, "the standby shows all")
         time.sleep(1)
         live = Counter(v.split()[0] for v in values(p.west, "pay", 2))
+        patiently(lambda: commit(p.east, "clerks", "pay", 7))
+        if not CONTROL:
+            p.lag()
         east = admin(p.east)
         for deleted in east.delete_topics(["pay", "calm"]).values():
             deleted.result(60)
+        if not CONTROL:
+            check_the_writers_copy(p)
+            p.act("heal", "east")
         until(lambda: len(p.command("link deleted-topics", p.west)["topics"]) == 2, "the kept copies")
 
         done = restore(p, "calm")

@@ -93,7 +93,7 @@ def check():
         if (code, sums) != (1, {"not_whole": 1, "not_chosen": 50}):
             wrong.append(f"the replay of half a transaction exits {code} with {sums}")
         kept = sorted(copy["topic"] for copy in p.command("link deleted-topics", p.east)["topics"])
-        if kept != ["orders", "scratch"]:
+        if kept != ["credits", "orders", "scratch"]:
             wrong.append(f"the kept copies are {kept}")
         settle(p, "east")
         p.command("switchover", p.east)
