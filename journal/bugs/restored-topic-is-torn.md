@@ -1,7 +1,7 @@
 # `restore-topic` can show half of a transaction
 
 IDs: ops-1, brk-1
-State: fixed as far as can be: it takes `--accept-partial`, which lists them
+State: fixed, by [holding the deletion](../topics-enter-and-leave.md). The rest of this entry applies to a standby's copy where the writer had to keep its own
 Found by: a model testing the operator's tools
 
 ## How it showed

@@ -1,7 +1,7 @@
 # A replay wrote half of each transaction after the old writer had deleted one of its topics
 
 IDs: op5-5, bbook5-2
-State: fixed; open where the new writer lacks the topic too
+State: fixed
 Found by: a model testing the operator's tools
 
 ## How it showed
@@ -16,12 +16,13 @@ Nothing noted that the old writer lacked a topic which the failover had kept. It
 
 Before it copies any topic, the rejoin puts those in the history as `missing` (`Orphans.noteMissing`). `lost` is then incomplete, and a replay treats them as partitions with deleted records.
 
-A model testing the fix found that it misses a topic which the new writer never got, or has deleted too. No fix was tried. Only the coordinator's list of partitions still names
+A model testing the fix found that it misses a topic which the new writer never got, or has deleted too.  Only the coordinator's list of partitions still names
 such a topic, and under transaction version 1 it does not say whether a lost transaction wrote it, or one from long before.
+So the writer now notes each deletion that its standby had not caught up with (`EarlyDeletions`), until a failover would keep all that came before it. The rejoin adds those to `missing`.
 
 ## Test
 
-`cases/replay/topics_around_a_rejoin.py`. `by-hand/deleted_on_both.py` is expected to fail.
+`cases/replay/topics_around_a_rejoin.py`. `deleted_on_both.py` is beside it.
 
 ## Cost
 

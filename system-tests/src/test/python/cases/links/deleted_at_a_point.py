@@ -13,7 +13,13 @@ from lib import QUIET, admin, attempt, main, need, pair, until, write
 
 def pay(p, name, done):
     producer = Producer(
-        {"bootstrap.servers": p.east, "transactional.id": name, "linger.ms": 0, "transaction.timeout.ms": 30_000, **QUIET}
+        {
+            "bootstrap.servers": p.east,
+            "transactional.id": name,
+            "linger.ms": 0,
+            "transaction.timeout.ms": 30_000,
+            **QUIET,
+        }
     )
     producer.init_transactions(60)
     try:

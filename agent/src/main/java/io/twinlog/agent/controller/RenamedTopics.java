@@ -25,11 +25,14 @@ import org.apache.kafka.server.common.ApiMessageAndVersion;
 final class RenamedTopics {
     private final MetadataLog log;
     private final TwinlogQuorum quorum;
-    private final MirrorTopics topics; private final PassedLeases leases; private final boolean deletes;
+    private final MirrorTopics topics;
+    private final PassedLeases leases;
+    private final boolean deletes;
 
     /** @param deletes whether this controller lets clients delete topics */
- RenamedTopics(MetadataLog log, MirrorTopics topics, PassedLeases leases, boolean deletes) {
- this.leases = leases; this.deletes = deletes;
+    RenamedTopics(MetadataLog log, MirrorTopics topics, PassedLeases leases, boolean deletes) {
+        this.leases = leases;
+        this.deletes = deletes;
         this.log = log;
         this.quorum = log.quorum();
         this.topics = topics;

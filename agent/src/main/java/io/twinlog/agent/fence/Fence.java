@@ -38,7 +38,7 @@ public final class Fence implements Component {
 
     private final Broker broker;
     private final Listeners listeners;
- private final LeavingTopics leaving;
+    private final LeavingTopics leaving;
     /** Shared from each check to the end of its write, so that taking it alone waits out every write let in so far. */
     private final ReadWriteLock writes = new ReentrantReadWriteLock();
 
@@ -47,8 +47,8 @@ public final class Fence implements Component {
     public Fence(Broker broker) {
         this.broker = broker;
         listeners = new Listeners(broker);
- leaving = new LeavingTopics(broker::view, System::nanoTime, this::awaitWrites);
- broker.provide(LeavingTopics.class, leaving);
+        leaving = new LeavingTopics(broker::view, System::nanoTime, this::awaitWrites);
+        broker.provide(LeavingTopics.class, leaving);
         broker.provide(Scope.class, new Scope(broker, listeners));
         new Acknowledgements(broker, this, listeners).register();
         new TransactionFence(broker, this, listeners).register();
@@ -90,7 +90,7 @@ public final class Fence implements Component {
                     || (takesWrites(link)
                             && EpochBands.bandOf(leaderEpoch) == link.generation()
                             && !leaving.isClosed(partition.topic())
- && isOpen(link, partition));
+                            && isOpen(link, partition));
         } finally {
             if (!admitted) {
                 lock.unlock();

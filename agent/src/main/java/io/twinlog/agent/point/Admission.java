@@ -1,10 +1,10 @@
 package io.twinlog.agent.point;
 
-import io.twinlog.agent.fence.LeavingTopics;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.broker.TransactionOwners;
 import io.twinlog.agent.call.Access;
+import io.twinlog.agent.fence.LeavingTopics;
 import io.twinlog.core.call.Call;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkSpec;
@@ -93,7 +93,8 @@ final class Admission implements TransactionOwners {
         if (broker.service(LeavingTopics.class).keepsOut(present, added)) {
             return Errors.CONCURRENT_TRANSACTIONS;
         }
-        if (present.isEmpty()) { beginnings.put(transactionalId, new Beginning(known.transactionMetadata(), specs(view)));
+        if (present.isEmpty()) {
+            beginnings.put(transactionalId, new Beginning(known.transactionMetadata(), specs(view)));
         }
         // Every client retries this error, so the transaction begins on whichever cluster writes next.
         return present.isEmpty() && isSwitchingOver(view, added) ? Errors.CONCURRENT_TRANSACTIONS : Errors.NONE;

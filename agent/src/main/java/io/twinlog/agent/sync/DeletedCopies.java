@@ -1,8 +1,5 @@
 package io.twinlog.agent.sync;
 
-import java.util.HashMap;
-import io.twinlog.core.Refusal;
-import io.twinlog.core.sync.Leaving;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Coverage;
 import io.twinlog.agent.broker.History;
@@ -10,6 +7,7 @@ import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.controller.ControllerCalls;
 import io.twinlog.agent.records.KeptTopics;
 import io.twinlog.core.Futures;
+import io.twinlog.core.Refusal;
 import io.twinlog.core.call.Address;
 import io.twinlog.core.call.DeletedTopics;
 import io.twinlog.core.call.DeletedTopics.Kept;
@@ -21,11 +19,13 @@ import io.twinlog.core.point.Mark;
 import io.twinlog.core.report.Event;
 import io.twinlog.core.report.Suffix;
 import io.twinlog.core.sync.Digest;
+import io.twinlog.core.sync.Leaving;
 import io.twinlog.core.sync.Names;
 import io.twinlog.core.sync.Successors;
 import io.twinlog.core.sync.TopicSpec;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -79,14 +79,17 @@ final class DeletedCopies {
                                 copy.settings(),
                                 held,
                                 null,
-                                marks(link, copy), false)));
+                                marks(link, copy),
+                                false)));
             }
         }
         if (!empty.isEmpty()) {
             metadata.change(new ControllerCalls.DropTopics(link.at(), empty));
         }
         if (!kept.isEmpty()) {
-            keep(link, kept, now); } }
+            keep(link, kept, now);
+        }
+    }
 
     /** Blocks. On the writer, in place of a deletion. Returns the topics that are gone from the link. */
     List<TopicSpec> keepOwn(Link link, List<TopicSpec> topics, Leaving.Outcome outcome) {
@@ -111,13 +114,16 @@ final class DeletedCopies {
                     .filter(successor -> metadata.topic(successor).isEmpty())
                     .reduce((one, later) -> later)
                     .orElseThrow(() -> new Refusal("it has been set aside too often"));
-            kept.add(new Kept(id, link.name(), topic.name(), topic.id(), now, topic.settings(), held, null, ends, true));
+            kept.add(
+                    new Kept(id, link.name(), topic.name(), topic.id(), now, topic.settings(), held, null, ends, true));
         }
         Map<String, String> refused = kept.isEmpty() ? Map.of() : keep(link, kept, now);
         if (!refused.isEmpty()) {
             throw new Refusal(refused.values().iterator().next());
         }
-        return topics.stream().filter(topic -> metadata.topic(topic.id()).isEmpty()).toList();
+        return topics.stream()
+                .filter(topic -> metadata.topic(topic.id()).isEmpty())
+                .toList();
     }
 
     private Map<String, String> keep(Link link, List<Kept> kept, long nowMs) {
@@ -160,7 +166,8 @@ final class DeletedCopies {
         String id = "deletion/" + Digest.of(kept.stream().map(Kept::id).toList().toString());
         String summary = "The writer deleted "
                 + Names.some(kept.stream().map(Kept::topic).toList())
-                + (kept.get(0).own() ? " before the standby had all of it" : "") + "; this cluster has set its copy aside, and 'twinlog link deleted-topics' says until when.";
+                + (kept.get(0).own() ? " before the standby had all of it" : "")
+                + "; this cluster has set its copy aside, and 'twinlog link deleted-topics' says until when.";
         List<Suffix> ranges =
                 kept.stream().flatMap(each -> each.ranges().stream()).toList();
         Futures.await(broker.service(History.class)
@@ -168,19 +175,23 @@ final class DeletedCopies {
     }
 
     /** Returns the reason for each that the controller refused. */
- private Map<String, String> rename(Link link, List<Kept> kept) {
- Map<String, String> refused = new HashMap<>();
+    private Map<String, String> rename(Link link, List<Kept> kept) {
+        Map<String, String> refused = new HashMap<>();
         List<Kept> left = new ArrayList<>(kept);
         while (!left.isEmpty()) {
             List<ControllerCalls.Rename> renames = left.stream()
                     .map(each -> new ControllerCalls.Rename(
                             each.topicId(), each.id(), DeletedTopics.PREFIX + LinkView.kafkaId(each.id()), FROZEN))
                     .toList();
-            refused.putAll(metadata.change(new ControllerCalls.SetTopicsAside(link.at(), renames)).refused());
+            refused.putAll(metadata.change(new ControllerCalls.SetTopicsAside(link.at(), renames))
+                    .refused());
             if (!left.removeIf(each -> metadata.topic(each.topicId())
                     .map(TopicImage::name)
                     .map(refused::containsKey)
                     .orElse(true))) {
-                throw new NoAnswer("the controller did not set " + left.get(0).topic() + " aside"); } } return refused;
+                throw new NoAnswer("the controller did not set " + left.get(0).topic() + " aside");
+            }
+        }
+        return refused;
     }
 }

@@ -1,8 +1,5 @@
 package io.twinlog.agent.sync;
 
-import java.util.WeakHashMap;
-import java.util.Collections;
-import org.apache.kafka.server.config.ServerConfigs;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Leases;
 import io.twinlog.agent.broker.LinkView;
@@ -14,13 +11,14 @@ import io.twinlog.core.sync.Names;
 import io.twinlog.core.sync.TopicSpec;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.WeakHashMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.acl.AclOperation;
@@ -36,6 +34,7 @@ import org.apache.kafka.image.TopicImage;
 import org.apache.kafka.image.TopicsImage;
 import org.apache.kafka.network.Request;
 import org.apache.kafka.server.AuthHelper;
+import org.apache.kafka.server.config.ServerConfigs;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -56,7 +55,7 @@ final class Deletions {
     private final DeletedCopies copies;
     private final EarlyDeletions early;
     /** Weak, since Kafka closes the connection without an answer if it cannot forward a request. */
- private final Map<Request, List<Left>> forwarded = Collections.synchronizedMap(new WeakHashMap<>());
+    private final Map<Request, List<Left>> forwarded = Collections.synchronizedMap(new WeakHashMap<>());
 
     /** @param setAside gone from the link already, so Kafka will not find them */
     private record Left(Leaving.Pair pair, List<TopicSpec> setAside) {}
@@ -86,7 +85,8 @@ final class Deletions {
     /** Kafka has yet to authorize the request, and nobody may stop a topic who could not delete it. */
     private Map<Link, List<TopicSpec>> linked(Request request) {
         LinkView view = broker.view();
-        if (view.protocol() < ProtocolVersion.FIFTH || !broker.server().config().getBoolean(ServerConfigs.DELETE_TOPIC_ENABLE_CONFIG)) {
+        if (view.protocol() < ProtocolVersion.FIFTH
+                || !broker.server().config().getBoolean(ServerConfigs.DELETE_TOPIC_ENABLE_CONFIG)) {
             return Map.of();
         }
         TopicsImage topics = view.image().topics();
@@ -109,10 +109,15 @@ final class Deletions {
 
     private Set<String> allowed(Request request, List<String> names) {
         AuthHelper auth = broker.requests().apis().authHelper();
-        return !quietly(auth, request, ResourceType.CLUSTER, List.of(Resource.CLUSTER_NAME)).isEmpty() ? Set.copyOf(names) : quietly(auth, request, ResourceType.TOPIC, names); }
+        return !quietly(auth, request, ResourceType.CLUSTER, List.of(Resource.CLUSTER_NAME))
+                        .isEmpty()
+                ? Set.copyOf(names)
+                : quietly(auth, request, ResourceType.TOPIC, names);
+    }
 
     private static Set<String> quietly(AuthHelper auth, Request request, ResourceType type, List<String> names) {
-        return auth.filterByAuthorized(request.context(), AclOperation.DELETE, type, names, false, false, Function.identity());
+        return auth.filterByAuthorized(
+                request.context(), AclOperation.DELETE, type, names, false, false, Function.identity());
     }
 
     private void leave(Request request, Map<Link, List<TopicSpec>> byLink) {
@@ -124,7 +129,8 @@ final class Deletions {
         List<CompletableFuture<Void>> each = new ArrayList<>();
         byLink.forEach((link, topics) -> {
             Left one = new Left(
-                    calls.pair(link, topics.stream().map(TopicSpec::id).collect(Collectors.toSet())), new ArrayList<>());
+                    calls.pair(link, topics.stream().map(TopicSpec::id).collect(Collectors.toSet())),
+                    new ArrayList<>());
             left.add(one);
             each.add(CompletableFuture.runAsync(
                     () -> leave(link.name(), topics, one, patience),
@@ -169,8 +175,8 @@ final class Deletions {
         for (DeletableTopicResult result :
                 ((DeleteTopicsResponse) response).data().responses()) {
             if (setAside.stream()
-                    .anyMatch(topic -> topic.name().equals(result.name())
-                            || topic.id().equals(LinkView.id(result.topicId())))) {
+                    .anyMatch(topic ->
+                            topic.name().equals(result.name()) || topic.id().equals(LinkView.id(result.topicId())))) {
                 result.setErrorCode(Errors.NONE.code()).setErrorMessage(null);
             }
         }

@@ -49,8 +49,8 @@ final class EarlyDeletions {
     /** On an old writer. */
     List<Suffix> partitions(Link link) {
         return all(link).values().stream()
-                .flatMap(note -> IntStream.range(0, note.partitions())
-                        .mapToObj(index -> new Suffix(note.topic(), index, 0, 0)))
+                .flatMap(note ->
+                        IntStream.range(0, note.partitions()).mapToObj(index -> new Suffix(note.topic(), index, 0, 0)))
                 .toList();
     }
 

@@ -113,7 +113,8 @@ final class LeavingCalls {
 
     private static Marks joined(List<Marks> answers) {
         Map<PartitionId, Mark> all = new HashMap<>();
-        answers.forEach(marks -> marks.byPartition().forEach((partition, mark) -> all.merge(partition, mark, Mark::max)));
+        answers.forEach(
+                marks -> marks.byPartition().forEach((partition, mark) -> all.merge(partition, mark, Mark::max)));
         return new Marks(all);
     }
 
@@ -167,9 +168,11 @@ final class LeavingCalls {
     }
 
     private List<Leader> leaders(Set<UUID> topics) {
-        return Leader.of(broker, view -> topics.stream()
-                .map(id -> view.image().topics().getTopic(LinkView.kafkaId(id)))
-                .filter(Objects::nonNull)
-                .toList());
+        return Leader.of(
+                broker,
+                view -> topics.stream()
+                        .map(id -> view.image().topics().getTopic(LinkView.kafkaId(id)))
+                        .filter(Objects::nonNull)
+                        .toList());
     }
 }

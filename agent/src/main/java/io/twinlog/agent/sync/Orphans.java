@@ -1,6 +1,5 @@
 package io.twinlog.agent.sync;
 
-import java.util.LinkedHashSet;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.History;
 import io.twinlog.agent.broker.LinkView;
@@ -30,6 +29,7 @@ import io.twinlog.core.sync.TopicSpec;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -51,7 +51,8 @@ final class Orphans {
 
     private final Broker broker;
     private final LocalMetadata metadata;
-    private final EarlyDeletions early; private final Loop saver;
+    private final EarlyDeletions early;
+    private final Loop saver;
     private final Map<Saving, CompletableFuture<List<Suffix>>> saves = new ConcurrentHashMap<>();
 
     /** To each broker: saves the whole of each of these partitions that it leads. A long save goes on between calls. */
@@ -60,7 +61,8 @@ final class Orphans {
 
     private record Saving(LinkVersion link, PartitionId partition, int leaderEpoch) {}
 
-    Orphans(Broker broker, LocalMetadata metadata, EarlyDeletions early) { this.early = early;
+    Orphans(Broker broker, LocalMetadata metadata, EarlyDeletions early) {
+        this.early = early;
         this.broker = broker;
         this.metadata = metadata;
         saver = broker.threads().loop("orphans");
@@ -142,7 +144,7 @@ final class Orphans {
                 .filter(topic -> own.getTopic(LinkView.kafkaId(topic.id())) == null)
                 .toList();
         Set<Suffix> gone = new LinkedHashSet<>(early.partitions(link));
- Cuts cuts = missing.isEmpty() && gone.isEmpty() ? null : LostReads.failoversCuts(broker, link);
+        Cuts cuts = missing.isEmpty() && gone.isEmpty() ? null : LostReads.failoversCuts(broker, link);
         if (cuts == null) {
             return;
         }
@@ -150,7 +152,7 @@ final class Orphans {
         Set<String> removedByRejoin = history.events(link.name(), "truncation").stream()
                 .map(Event::id)
                 .collect(Collectors.toSet());
-        
+
         for (TopicSpec topic : missing) {
             for (int index = 0; index < topic.partitions(); index++) {
                 PartitionId id = new PartitionId(topic.id(), index);
@@ -169,7 +171,9 @@ final class Orphans {
                     link.name(),
                     link.generation(),
                     "missing",
-                    summary, List.copyOf(gone), null)));
+                    summary,
+                    List.copyOf(gone),
+                    null)));
         }
     }
 

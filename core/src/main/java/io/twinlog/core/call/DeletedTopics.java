@@ -23,7 +23,7 @@ public interface DeletedTopics {
      * @param marks where the recovery point lay, by partition; null before release 0.3.1
      * @param own whether the writer kept it, since its standby lacked a part
      */
- record Kept(
+    record Kept(
             UUID id,
             String link,
             String topic,
@@ -32,7 +32,8 @@ public interface DeletedTopics {
             Map<String, String> settings,
             List<Suffix> ranges,
             @Nullable List<GroupOffset> offsets,
-            @Nullable Map<Integer, Mark> marks, boolean own) {
+            @Nullable Map<Integer, Mark> marks,
+            boolean own) {
         public Kept with(List<GroupOffset> collected) {
             return new Kept(id, link, topic, topicId, deletedMs, settings, ranges, collected, marks, own);
         }

@@ -109,9 +109,7 @@ class LeavingSimulationTest {
             run(random.nextInt(10));
             boolean kept = copied[0] == ends[0]
                     && copied[1] == ends[1]
-                    && all.stream()
-                            .filter(each -> each.unwritten.isEmpty())
-                            .allMatch(this::isCovered);
+                    && all.stream().filter(each -> each.unwritten.isEmpty()).allMatch(this::isCovered);
             return !outcome.covered() ? Result.KEPT_ON_THE_WRITER : kept ? Result.COVERED : Result.LOST;
         }
 
