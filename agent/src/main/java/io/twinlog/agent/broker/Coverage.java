@@ -12,6 +12,9 @@ public interface Coverage {
     /** What a failover keeps of a replica: the offset of its first uncovered commit marker, or else its log end. May read the log. */
     long keepBelow(Link link, UnifiedLog log);
 
+    /** Whether a lossless failover promotes this cluster, or has. It keeps every log to its end, whatever the point. */
+    boolean keepsAll(Link link);
+
     /** Where the point lies in a partition; null if no point of the followed generation has marked it. */
     @Nullable
     Position marked(Link link, PartitionId partition);

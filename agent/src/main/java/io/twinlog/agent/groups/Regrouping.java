@@ -8,10 +8,10 @@ import org.apache.kafka.coordinator.group.Group;
 /** Lets groups form again without Kafka's usual waits, for a while after a failover. */
 final class Regrouping {
     /** Outlasts the default heartbeat interval of either protocol. */
-    private static final int SHORT_SESSION_MS = 5500;
+    static final int SHORT_SESSION_MS = 5500;
 
     /** By then the members that a failover kept have either been heard or timed out. */
-    private static final Duration FIRST_SESSION = Duration.ofMinutes(1);
+    static final Duration FIRST_SESSION = Duration.ofMinutes(1);
 
     private Regrouping() {}
 
@@ -30,7 +30,7 @@ final class Regrouping {
         } else if (now - failover.wallMillis() < FIRST_SESSION.toMillis()
                 && shard.slots(name).isEmpty()) {
             // The failover kept these members. The newcomer may replace one that died with its region.
-            shard.sessions().shorten(group, SHORT_SESSION_MS);
+            shard.sessions().shorten(group, member -> true, SHORT_SESSION_MS);
         }
     }
 }

@@ -3,6 +3,7 @@ package io.twinlog.agent.groups;
 import static io.twinlog.agent.broker.Private.method;
 import static io.twinlog.agent.broker.Private.run;
 
+import java.util.function.Predicate;
 import java.lang.reflect.Method;
 import java.util.List;
 import java.util.Objects;
@@ -103,16 +104,13 @@ final class Sessions {
     }
 
     /** A member's next heartbeat gives it a whole session again. */
-    void shorten(Group group, int sessionMs) {
+    void shorten(Group group, Predicate<String> which, int sessionMs) {
         if (group instanceof ClassicGroup classic) {
             classic.allMembers().stream()
-                    .filter(member -> !member.isAwaitingJoin())
+                    .filter(member -> !member.isAwaitingJoin() && which.test(member.memberId()))
                     .forEach(member -> run(() -> CLASSIC_SESSION.invoke(groups, classic, member, (long) sessionMs)));
         } else if (group instanceof ConsumerGroup consumers) {
-            consumers
-                    .members()
-                    .keySet()
-                    .forEach(id -> run(() -> CONSUMER_SESSION.invoke(groups, group.groupId(), id, sessionMs)));
+            consumers.members().keySet().stream().filter(which).forEach(id -> run(() -> CONSUMER_SESSION.invoke(groups, group.groupId(), id, sessionMs)));
         }
     }
 

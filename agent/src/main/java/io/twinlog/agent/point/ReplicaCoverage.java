@@ -1,5 +1,8 @@
 package io.twinlog.agent.point;
 
+import io.twinlog.core.link.Order;
+import io.twinlog.core.link.Phase;
+import io.twinlog.core.link.Cuts;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Coverage;
 import io.twinlog.agent.broker.LinkView;
@@ -69,8 +72,19 @@ final class ReplicaCoverage implements Coverage {
     public long keepBelow(Link link, UnifiedLog log) {
         // Whatever is appended meanwhile has not been judged, so the end is read first.
         long end = log.logEndOffset();
-        Replica replica = replica(log);
+ if (keepsAll(link)) {
+ return end;
+}
+ Replica replica = replica(log);
         return Math.min(end, replica.kept(mark(link, replica.id()), true).cutOffset());
+    }
+
+    @Override
+    public boolean keepsAll(Link link) {
+        Order order = link.state().order();
+        return link.phase() == Phase.PROMOTING
+                ? order != null && order.abortsOpen()
+                : broker.view().cuts(link).filter(Cuts::abortsOpen).isPresent();
     }
 
     @Override

@@ -96,6 +96,32 @@ record Entry(
                 false);
     }
 
+    /**
+     * Its transaction as a lossless failover leaves it. An open one is aborted, and its mark then has the producer abort too.
+     * Under version 1 the markers keep the epoch, since some clients cannot take another.
+     */
+    Entry interrupted() {
+        Unfinished was = Objects.requireNonNull(unfinished);
+        if (was.isDecided()) {
+            return this;
+        }
+        Marking mark = Objects.requireNonNull(id.carried(true, true).mark());
+        short epoch = (short) (id.producerEpoch() + (id.epochPerTransaction() ? 1 : 0));
+        return new Entry(
+                name,
+                new TransactionalId(id.producerId(), id.previousProducerId(), epoch, State.ENDING, id.epochPerTransaction(), mark),
+                timeoutMs,
+                System.currentTimeMillis(),
+                version,
+                new Unfinished(TransactionState.PREPARE_ABORT, was.partitions(), mark.encode(), was.nextProducerId()),
+                null,
+                false);
+    }
+
+    boolean isAborting() {
+        return unfinished != null && unfinished.state() == TransactionState.PREPARE_ABORT;
+    }
+
     Set<TopicPartition> partitions() {
         return unfinished == null ? Set.of() : unfinished.partitions();
     }

@@ -1,5 +1,6 @@
 package io.twinlog.agent.producers;
 
+import io.twinlog.agent.records.ShadowEnds;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Coverage;
 import io.twinlog.agent.broker.LinkView;
@@ -71,7 +72,7 @@ final class Settlement {
         ShadowedIds.Contents theirs = readUpToPoint(link);
         // Partitions refuse markers from a coordinator epoch below the last that they saw for the producer ID. A
         // failover's shadow may lack the last elections.
-        int lowestEpoch = terms.lossy()
+        int lowestEpoch = terms.lossy() || terms.abortsOpen()
                 ? EpochBands.firstEpoch(EpochBands.bandOf(theirs.coordinatorEpoch()) + 1)
                 : theirs.coordinatorEpoch();
         if (shard.epoch() < lowestEpoch && broker.view().protocol() >= ProtocolVersion.THIRD) {
@@ -203,11 +204,14 @@ final class Settlement {
         return seen != null && !logged.sighting().isAfter(seen.sighting());
     }
 
-    /** The shadow runs on past the final point. What completed there has its markers there too, so it is ended again. */
+    /**
+     * A switchover's shadow runs on past the final point. What completed there has its markers there too, so it is ended
+     * again. A synchronous link completes nothing before its markers have crossed.
+     */
     private Entry atFinalPoint(Logged logged) {
         Entry decision = logged.decision();
         Sighting seen = logged.sighting();
-        return decision != null && !coverage.covers(link, partition, seen.offset(), seen.leaderEpoch())
+        return decision != null && !terms.abortsOpen() && !coverage.covers(link, partition, seen.offset(), seen.leaderEpoch())
                 ? decision
                 : logged.entry();
     }
@@ -217,12 +221,18 @@ final class Settlement {
         if (!theirs.belongsTo(link, broker.view()) || (ours != null && !yields(ours, theirs))) {
             return null;
         }
-        // A shadow that has lost records may not name all its partitions.
+        if (terms.abortsOpen()) {
+ return theirs.interrupted();
+}
+ // A shadow that has lost records may not name all its partitions.
         return exact ? theirs : theirs.endingIn(theirs.partitions());
     }
 
     /** Whether an entry is older than the other cluster's unfinished transaction. */
     private boolean yields(Entry ours, Entry theirs) {
+ if (isInterrupting(ours)) {
+ return false;
+}
         if (!first) {
             return ours.isRetiredBy(link) || (ours.id().mark() != null && theirs.beganAfter(ours));
         }
@@ -246,7 +256,12 @@ final class Settlement {
 
     /** An ID in use here always stays. When settling is repeated, the dormant shadow may be older than other marks too. */
     private boolean mayReplace(Entry ours) {
-        return first ? ours.id().mark() != null : ours.isRetiredBy(link);
+        return !isInterrupting(ours) && (first ? ours.id().mark() != null : ours.isRetiredBy(link));
+    }
+
+    /** Replaced, it would never send its markers, or send them twice. */
+    private static boolean isInterrupting(Entry ours) {
+        return ours.isAborting() && ours.id().mark() != null;
     }
 
     /** A failover's shadow may be old, and the ID in use until a moment ago. Expired, it would not tell a zombie. */
@@ -261,6 +276,14 @@ final class Settlement {
     /** A shadow's new leader shows less than it has for a moment. One that stays short must not block for good. */
     private ShadowedIds.Contents readUpToPoint(Link of) {
         ShadowedIds shadow = shadows.apply(of);
+ if (coverage.keepsAll(of)) {
+  // However long that takes: a decision that was not read would be aborted.
+  long end = ShadowEnds.find(broker, of, Shadow.TRANSACTIONS, shard.index);
+  if (shadow.catchUp() < end) {
+   throw new NoAnswer("transactions shadow " + shard.index + " is not read to its end");
+  }
+  return shadow.readAll(true);
+ }
         boolean bounded = hasPoint(of) && !coverage.covers(of, partition, Long.MAX_VALUE - 1, -1);
         long deadline = System.nanoTime() + SHORT_SHADOW_NANOS;
         while (bounded && coverage.covers(of, partition, shadow.catchUp(), -1)) {

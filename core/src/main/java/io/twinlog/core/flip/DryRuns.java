@@ -22,7 +22,7 @@ final class DryRuns {
         boolean lossy = order.kind() == FlipReport.Kind.FAILOVER;
         Findings found = new Findings();
         Set<PartitionId> partitions = Rounds.partitions(site, link);
-        Steps.CutPartitions step = new Steps.CutPartitions(link.at(), null, true);
+        Steps.CutPartitions step = new Steps.CutPartitions(link.at(), null, true, false, order.lossless());
         return Rounds.ask(
                         site,
                         step,

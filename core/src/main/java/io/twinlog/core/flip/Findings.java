@@ -140,4 +140,10 @@ final class Findings {
                 takenBack,
                 lossy ? new Positions(new HashMap<>(starts)) : Positions.NONE);
     }
+
+    /** The same for a lossless failover. Its leaders name each open transaction, but some of those were decided. */
+    Cuts toEnds(int generation, Set<Long> aborting, Set<PartitionId> partitions) {
+        aborted.removeIf(open -> !aborting.contains(open.producerId()));
+        return Cuts.atEnds(generation, new Positions(new HashMap<>(cuts)), uncut(partitions), Set.copyOf(aborting));
+    }
 }

@@ -2,6 +2,7 @@ package io.twinlog.core.flip;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import java.util.HashSet;
 import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Call;
 import io.twinlog.core.call.Done;
@@ -43,7 +44,8 @@ final class Promotion {
     private final Link link;
     private Stragglers stragglers;
     private final Findings found = new Findings();
-    private boolean transactionsSettled;
+    private final Set<Long> aborting = new HashSet<>();
+ private boolean transactionsSettled;
     private boolean transactionsWait;
 
     Promotion(Job job) {
@@ -69,8 +71,17 @@ final class Promotion {
         CompletableFuture<Done> patience = job.sleep(PATIENCE)
                 .thenCompose(
                         least -> fenced.applyToEither(job.sleep(LIMIT.minus(PATIENCE.multipliedBy(2))), done -> done));
+        return (order.abortsOpen() ? keepAll(order, patience) : cutAndSettle(order, ends, patience, gaps))
+                .thenCompose(cuts -> {
+                    job.doing(fenced.isDone() ? "opening" : awaited(order));
+                    FlipReport report = Reports.of(link, order, generation, false, found, Map.of());
+                    return commit(Transitions.open(link), cuts, report, fenced.thenApply(safe -> job.timeline.whole()));
+                });
+    }
+
+    private CompletableFuture<Cuts> cutAndSettle(Order order, Positions ends, CompletableFuture<Done> patience, CompletableFuture<Done> gaps) {
         Optional<CompletableFuture<Cuts>> settling = foreseenCuts(order, ends).map(cuts -> settlePhase(cuts, order));
-        return job.phase("cut", "cutting the partitions", () -> briefly(patience, this::cutRest))
+        return cutPhase(patience)
                 .thenCompose(cut -> found.starts.isEmpty()
                                 && found.uncut(Rounds.partitions(job.site, link))
                                         .isEmpty()
@@ -78,8 +89,8 @@ final class Promotion {
                         : gaps)
                 .thenRun(() -> found.keepStartsThatRanAhead(job.site.cluster.topics(link.name()), Set.of()))
                 .thenApply(cut -> found.toCuts(
-                        generation,
-                        failover && !order.resumes(),
+                        link.generation() + 1,
+                        order.kind() == FlipReport.Kind.FAILOVER && !order.resumes(),
                         order.keepsTransactions(),
                         order.takesBack(),
                         Rounds.partitions(job.site, link)))
@@ -88,12 +99,18 @@ final class Promotion {
                         : settling.get()
                                 .thenCompose(foreseen -> foreseen.equals(cuts)
                                         ? completedFuture(cuts)
-                                        : settleGroups(cuts).thenApply(clamped -> cuts)))
-                .thenCompose(cuts -> {
-                    job.doing(fenced.isDone() ? "opening" : awaited(order));
-                    FlipReport report = Reports.of(link, order, generation, false, found, Map.of());
-                    return commit(Transitions.open(link), cuts, report, fenced.thenApply(safe -> job.timeline.whole()));
-                });
+                                        : settleGroups(cuts).thenApply(clamped -> cuts)));
+    }
+
+    /** A lossless failover cuts each log at its end, so the coordinators need not wait for the leaders. */
+    private CompletableFuture<Cuts> keepAll(Order order, CompletableFuture<Done> patience) {
+        int generation = link.generation() + 1;
+        return settlePhase(Cuts.atEnds(generation, Positions.NONE, Set.of(), Set.of()), order)
+                .thenCombine(cutPhase(patience), (settled, cut) -> found.toEnds(generation, aborting, Rounds.partitions(job.site, link)));
+    }
+
+    private CompletableFuture<Done> cutPhase(CompletableFuture<Done> patience) {
+        return job.phase("cut", "cutting the partitions", () -> briefly(patience, this::cutRest));
     }
 
     /** A switchover that aborts nothing cuts each log at its end, so the coordinators need not wait for the leaders. */
@@ -118,8 +135,8 @@ final class Promotion {
         found.cuts.putAll(earlier.positions().byPartition());
         found.starts.putAll(earlier.starts().byPartition());
         found.add(report);
-        Order order = new Order(
-                job.site.randomIds.get(), report.kind(), report.orderedBy(), report.vouched(), 0, report.phaseMs());
+        Order late = new Order(job.site.randomIds.get(), report.kind(), report.orderedBy(), report.vouched(), 0, report.phaseMs());
+ Order order = report.lossless() || report.doubt() != null ? late.judged(report.doubt()) : late;
         return job.retry(() -> cutPending(earlier))
                 .thenCompose(cuts -> settleGroups(cuts)
                         .thenCompose(settled -> commit(
@@ -178,8 +195,7 @@ final class Promotion {
             found.keepStartsThatRanAhead(
                     job.site.cluster.topics(link.name()),
                     earlier.starts().byPartition().keySet());
-            Cuts cuts = found.toCuts(
-                    earlier.generation(), earlier.lossy(), earlier.keepsTransactions(), earlier.takenBack(), pending);
+            Cuts cuts = earlier.abortsOpen() ? found.toEnds(earlier.generation(), earlier.abortedProducers(), pending) : found.toCuts(earlier.generation(), earlier.lossy(), earlier.keepsTransactions(), earlier.takenBack(), pending);
             if (cuts.pending().equals(earlier.pending())) {
                 throw new NoAnswer(cuts.pending().size() + " partitions cannot be cut yet");
             }
@@ -208,8 +224,11 @@ final class Promotion {
         }
         Steps.SettleTransactions transactions = new Steps.SettleTransactions(
                 link.at(), cuts.lossy(), cuts.abortedProducers(), cuts.keepsTransactions());
-        Supplier<CompletableFuture<Done>> round =
-                Rounds.coordinators(job.site, toEach(transactions, Site.LONG), ended -> {});
+        IntFunction<CompletableFuture<Steps.Coordinated>> ask = id -> toEach(transactions, Site.LONG).apply(id).thenApply(answer -> {
+ aborting.addAll(answer.aborting());
+ return answer;
+});
+Supplier<CompletableFuture<Done>> round = Rounds.coordinators(job.site, ask, ended -> {});
         Supplier<CompletableFuture<Done>> noted = () -> round.get().thenApply(all -> {
             transactionsSettled = true;
             return all;

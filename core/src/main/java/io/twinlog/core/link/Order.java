@@ -117,6 +117,11 @@ public record Order(
         return kind == FlipReport.Kind.FAILOVER && keepsTransactions;
     }
 
+    /** Whether this failover keeps every log to its end, and leaves it to the coordinators to abort what is open. */
+    public boolean abortsOpen() {
+        return lossless && !resumes();
+    }
+
     public Order fencedAt(int term) {
         return new Order(
                 id, kind, orderedBy, vouched, timeoutMs, phaseMs, keepsTransactions, term, takesBack, lossless, doubt);
