@@ -1,5 +1,7 @@
 package io.twinlog.agent.fence;
 
+import java.lang.reflect.Method;
+import java.util.Objects;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.broker.Private;
@@ -27,6 +29,12 @@ import org.jspecify.annotations.Nullable;
 final class DeadLetters {
     private static final Duration PAUSE = Duration.ofSeconds(1);
     private static final String TOPIC_SETTING = "errors.deadletterqueue.topic.name";
+    private static final String WRITE = "enqueue";
+
+    /** Null in Kafka 4.3, which has none of these types. */
+    private static final @Nullable Field WRITER = writer();
+
+    private static final @Nullable Method GROUP_OF_LETTER = groupOfLetter();
 
     private final Function<String, @Nullable Link> linkOfLetters;
     private final Predicate<Link> takesWrites;
@@ -39,16 +47,29 @@ final class DeadLetters {
         this.loop = loop;
     }
 
-    /** By reflection, since Kafka 4.3 has none of these types. No share partition exists yet. */
+    /** No share partition exists yet. */
     static void install(Broker broker, Predicate<Link> takesWrites) {
-        SharePartitionManager shares = broker.server().sharePartitionManager();
-        Arrays.stream(SharePartitionManager.class.getDeclaredFields())
+        if (WRITER != null) {
+            Loop loop = broker.threads().loop("dead-letters");
+            new DeadLetters(group -> linkOfLetters(broker.view(), group), takesWrites, loop)
+                    .wrap(broker.server().sharePartitionManager(), WRITER);
+        }
+    }
+
+    private static @Nullable Field writer() {
+        return Arrays.stream(SharePartitionManager.class.getDeclaredFields())
                 .filter(field -> field.getType().getSimpleName().equals("ShareGroupDLQManager"))
-                .forEach(field -> new DeadLetters(
-                                group -> linkOfLetters(broker.view(), group),
-                                takesWrites,
-                                broker.threads().loop("dead-letters"))
-                        .wrap(shares, field));
+                .findAny()
+                .orElse(null);
+    }
+
+    private static @Nullable Method groupOfLetter() {
+        for (Method method : WRITER == null ? new Method[0] : WRITER.getType().getMethods()) {
+            if (method.getName().equals(WRITE)) {
+                return Private.method(method.getParameterTypes()[0], "groupId");
+            }
+        }
+        return null;
     }
 
     private static @Nullable Link linkOfLetters(LinkView view, String group) {
@@ -65,7 +86,7 @@ final class DeadLetters {
         Class<?> type = field.getType();
         Object patient = Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, (self, method, given) -> {
             Supplier<Object> call = () -> Private.run(() -> method.invoke(kafkas, given));
-            return method.getName().equals("enqueue")
+            return method.getName().equals(WRITE)
                     ? write(groupOf(given[0]), () -> (CompletableFuture<?>) call.get())
                     : call.get();
         });
@@ -76,7 +97,7 @@ final class DeadLetters {
     }
 
     private static String groupOf(Object letter) {
-        return (String) Private.run(() -> letter.getClass().getMethod("groupId").invoke(letter));
+        return (String) Private.run(() -> Objects.requireNonNull(GROUP_OF_LETTER).invoke(letter));
     }
 
     /** Never ends once the other cluster writes. The group's start then stays below the record, which is delivered there. */
