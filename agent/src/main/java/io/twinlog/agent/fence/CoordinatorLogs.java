@@ -31,7 +31,7 @@ public interface CoordinatorLogs {
             @Override
             public CompletableFuture<Void> crossed(Link link, Shadow log, int partition) {
                 TopicPartition name = new TopicPartition(log.sourceTopic(), partition);
-                
+
                 Receipts receipts = broker.service(Receipts.class);
                 var local =
                         broker.server().replicaManager().onlinePartition(name).flatMap(Partition::log);

@@ -1,7 +1,5 @@
 package io.twinlog.agent.fence;
 
-import java.lang.reflect.Method;
-import java.util.Objects;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.broker.Private;
@@ -9,9 +7,11 @@ import io.twinlog.core.Futures;
 import io.twinlog.core.call.Loop;
 import io.twinlog.core.link.Link;
 import java.lang.reflect.Field;
+import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -97,7 +97,8 @@ final class DeadLetters {
     }
 
     private static String groupOf(Object letter) {
-        return (String) Private.run(() -> Objects.requireNonNull(GROUP_OF_LETTER).invoke(letter));
+        return (String)
+                Private.run(() -> Objects.requireNonNull(GROUP_OF_LETTER).invoke(letter));
     }
 
     /** Never ends once the other cluster writes. The group's start then stays below the record, which is delivered there. */

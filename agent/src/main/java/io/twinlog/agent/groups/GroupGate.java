@@ -44,7 +44,7 @@ final class GroupGate {
     private final CarriedMembers carried;
     private final StaleCommits staleCommits;
     private final DismissedThreads dismissedThreads = new DismissedThreads();
- private final UnheardMembers unheard = new UnheardMembers();
+    private final UnheardMembers unheard = new UnheardMembers();
 
     GroupGate(Broker broker, Coordinator.Finder coordinators) {
         this.broker = broker;
@@ -93,7 +93,7 @@ final class GroupGate {
             returns.heardFrom(shard, name, memberId, false);
             if (joins) {
                 Regrouping.joining(shard, name);
- unheard.joining(shard, name, memberId);
+                unheard.joining(shard, name, memberId);
             }
         }
     }
@@ -123,7 +123,7 @@ final class GroupGate {
         carried.heardFrom(shard, name, memberId, memberEpoch < 0);
         if (memberEpoch == 0) {
             Regrouping.joining(shard, name);
- unheard.joining(shard, name, memberId);
+            unheard.joining(shard, name, memberId);
             return;
         }
         returns.heardFrom(shard, name, memberId, true);
@@ -156,9 +156,9 @@ final class GroupGate {
             shard.sessions().renew(shard.group(name), memberId);
             throw flipping(shard);
         }
- if (shard != null) {
- unheard.heardFrom(shard, name, memberId);
-}
+        if (shard != null) {
+            unheard.heardFrom(shard, name, memberId);
+        }
         return shard;
     }
 

@@ -3,12 +3,12 @@ package io.twinlog.agent.groups;
 import static io.twinlog.agent.broker.Private.method;
 import static io.twinlog.agent.broker.Private.run;
 
-import java.util.function.Predicate;
 import java.lang.reflect.Method;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import org.apache.kafka.common.message.SyncGroupResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
@@ -110,7 +110,9 @@ final class Sessions {
                     .filter(member -> !member.isAwaitingJoin() && which.test(member.memberId()))
                     .forEach(member -> run(() -> CLASSIC_SESSION.invoke(groups, classic, member, (long) sessionMs)));
         } else if (group instanceof ConsumerGroup consumers) {
-            consumers.members().keySet().stream().filter(which).forEach(id -> run(() -> CONSUMER_SESSION.invoke(groups, group.groupId(), id, sessionMs)));
+            consumers.members().keySet().stream()
+                    .filter(which)
+                    .forEach(id -> run(() -> CONSUMER_SESSION.invoke(groups, group.groupId(), id, sessionMs)));
         }
     }
 

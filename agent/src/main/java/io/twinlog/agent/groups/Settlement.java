@@ -147,10 +147,10 @@ final class Settlement {
     }
 
     private void readToEnd(Link link) {
- if (reader.readsAll(link)) {
- reader.readAll(link);
- return;
-}
+        if (reader.readsAll(link)) {
+            reader.readAll(link);
+            return;
+        }
         long deadline = System.nanoTime() + HIGH_WATERMARK_WAIT_NANOS;
         boolean atEnd = reader.read(link, Duration.ZERO);
         while (!atEnd || (reader.isShortOfPoint(link) && deadline - System.nanoTime() > 0)) {

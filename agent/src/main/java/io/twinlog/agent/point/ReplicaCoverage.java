@@ -1,8 +1,5 @@
 package io.twinlog.agent.point;
 
-import io.twinlog.core.link.Order;
-import io.twinlog.core.link.Phase;
-import io.twinlog.core.link.Cuts;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Coverage;
 import io.twinlog.agent.broker.LinkView;
@@ -10,9 +7,12 @@ import io.twinlog.agent.broker.Openings;
 import io.twinlog.agent.mirror.Mirror;
 import io.twinlog.core.call.Loop;
 import io.twinlog.core.call.NoAnswer;
+import io.twinlog.core.link.Cuts;
 import io.twinlog.core.link.EpochBands;
 import io.twinlog.core.link.Link;
+import io.twinlog.core.link.Order;
 import io.twinlog.core.link.PartitionId;
+import io.twinlog.core.link.Phase;
 import io.twinlog.core.link.Position;
 import io.twinlog.core.link.Shadow;
 import io.twinlog.core.point.CommitTrail.Kept;
@@ -72,10 +72,10 @@ final class ReplicaCoverage implements Coverage {
     public long keepBelow(Link link, UnifiedLog log) {
         // Whatever is appended meanwhile has not been judged, so the end is read first.
         long end = log.logEndOffset();
- if (keepsAll(link)) {
- return end;
-}
- Replica replica = replica(log);
+        if (keepsAll(link)) {
+            return end;
+        }
+        Replica replica = replica(log);
         return Math.min(end, replica.kept(mark(link, replica.id()), true).cutOffset());
     }
 

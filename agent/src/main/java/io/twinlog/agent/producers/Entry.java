@@ -109,7 +109,8 @@ record Entry(
         short epoch = (short) (id.producerEpoch() + (id.epochPerTransaction() ? 1 : 0));
         return new Entry(
                 name,
-                new TransactionalId(id.producerId(), id.previousProducerId(), epoch, State.ENDING, id.epochPerTransaction(), mark),
+                new TransactionalId(
+                        id.producerId(), id.previousProducerId(), epoch, State.ENDING, id.epochPerTransaction(), mark),
                 timeoutMs,
                 System.currentTimeMillis(),
                 version,

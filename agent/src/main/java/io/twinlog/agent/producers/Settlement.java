@@ -1,10 +1,10 @@
 package io.twinlog.agent.producers;
 
-import io.twinlog.agent.records.ShadowEnds;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Coverage;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.producers.ShadowedIds.Logged;
+import io.twinlog.agent.records.ShadowEnds;
 import io.twinlog.core.call.NoAnswer;
 import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.core.link.EpochBands;
@@ -211,7 +211,9 @@ final class Settlement {
     private Entry atFinalPoint(Logged logged) {
         Entry decision = logged.decision();
         Sighting seen = logged.sighting();
-        return decision != null && !terms.abortsOpen() && !coverage.covers(link, partition, seen.offset(), seen.leaderEpoch())
+        return decision != null
+                        && !terms.abortsOpen()
+                        && !coverage.covers(link, partition, seen.offset(), seen.leaderEpoch())
                 ? decision
                 : logged.entry();
     }
@@ -222,17 +224,17 @@ final class Settlement {
             return null;
         }
         if (terms.abortsOpen()) {
- return theirs.interrupted();
-}
- // A shadow that has lost records may not name all its partitions.
+            return theirs.interrupted();
+        }
+        // A shadow that has lost records may not name all its partitions.
         return exact ? theirs : theirs.endingIn(theirs.partitions());
     }
 
     /** Whether an entry is older than the other cluster's unfinished transaction. */
     private boolean yields(Entry ours, Entry theirs) {
- if (isInterrupting(ours)) {
- return false;
-}
+        if (isInterrupting(ours)) {
+            return false;
+        }
         if (!first) {
             return ours.isRetiredBy(link) || (ours.id().mark() != null && theirs.beganAfter(ours));
         }
@@ -276,14 +278,14 @@ final class Settlement {
     /** A shadow's new leader shows less than it has for a moment. One that stays short must not block for good. */
     private ShadowedIds.Contents readUpToPoint(Link of) {
         ShadowedIds shadow = shadows.apply(of);
- if (coverage.keepsAll(of)) {
-  // However long that takes: a decision that was not read would be aborted.
-  long end = ShadowEnds.find(broker, of, Shadow.TRANSACTIONS, shard.index);
-  if (shadow.catchUp() < end) {
-   throw new NoAnswer("transactions shadow " + shard.index + " is not read to its end");
-  }
-  return shadow.readAll(true);
- }
+        if (coverage.keepsAll(of)) {
+            // However long that takes: a decision that was not read would be aborted.
+            long end = ShadowEnds.find(broker, of, Shadow.TRANSACTIONS, shard.index);
+            if (shadow.catchUp() < end) {
+                throw new NoAnswer("transactions shadow " + shard.index + " is not read to its end");
+            }
+            return shadow.readAll(true);
+        }
         boolean bounded = hasPoint(of) && !coverage.covers(of, partition, Long.MAX_VALUE - 1, -1);
         long deadline = System.nanoTime() + SHORT_SHADOW_NANOS;
         while (bounded && coverage.covers(of, partition, shadow.catchUp(), -1)) {

@@ -1,7 +1,7 @@
 package io.twinlog.agent.producers;
 
-import io.twinlog.core.call.Steps;
 import io.twinlog.agent.broker.LinkView;
+import io.twinlog.core.call.Steps;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.Order;
 import io.twinlog.core.link.Phase;
@@ -10,7 +10,8 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** What a promotion's cuts do to transactions. */
-record Terms(boolean lossy, Set<Long> abortedProducers, boolean keepsTransactions, boolean takenBack, boolean abortsOpen) {
+record Terms(
+        boolean lossy, Set<Long> abortedProducers, boolean keepsTransactions, boolean takenBack, boolean abortsOpen) {
     /** Its leaders abort nothing, and its shadow holds all that a producer was told. */
     private static final Terms LOSSLESS_FAILOVER = new Terms(false, Set.of(), true, false, true);
 
@@ -19,10 +20,19 @@ record Terms(boolean lossy, Set<Long> abortedProducers, boolean keepsTransaction
         Order order = link.state().order();
         if (link.phase() == Phase.PROMOTING && order != null) {
             boolean lossy = order.kind() == FlipReport.Kind.FAILOVER && !order.resumes();
-            return order.abortsOpen() ? LOSSLESS_FAILOVER : new Terms(lossy, Set.of(), order.keepsTransactions(), order.takesBack(), false);
+            return order.abortsOpen()
+                    ? LOSSLESS_FAILOVER
+                    : new Terms(lossy, Set.of(), order.keepsTransactions(), order.takesBack(), false);
         }
         return view.cuts(link)
-                .map(cuts -> cuts.abortsOpen() ? LOSSLESS_FAILOVER : new Terms(cuts.lossy(), cuts.abortedProducers(), cuts.keepsTransactions(), cuts.takenBack(), false))
+                .map(cuts -> cuts.abortsOpen()
+                        ? LOSSLESS_FAILOVER
+                        : new Terms(
+                                cuts.lossy(),
+                                cuts.abortedProducers(),
+                                cuts.keepsTransactions(),
+                                cuts.takenBack(),
+                                false))
                 .orElse(null);
     }
 
@@ -30,6 +40,11 @@ record Terms(boolean lossy, Set<Long> abortedProducers, boolean keepsTransaction
         Order order = link.state().order();
         return order != null && order.abortsOpen()
                 ? LOSSLESS_FAILOVER
-                : new Terms(call.lossy(), call.abortedProducers(), call.keepsTransactions(), order != null && order.takesBack(), false);
+                : new Terms(
+                        call.lossy(),
+                        call.abortedProducers(),
+                        call.keepsTransactions(),
+                        order != null && order.takesBack(),
+                        false);
     }
 }

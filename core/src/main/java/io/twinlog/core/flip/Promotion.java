@@ -2,7 +2,6 @@ package io.twinlog.core.flip;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import java.util.HashSet;
 import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Call;
 import io.twinlog.core.call.Done;
@@ -19,6 +18,7 @@ import io.twinlog.core.link.Positions;
 import io.twinlog.core.report.FlipReport;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -45,7 +45,7 @@ final class Promotion {
     private Stragglers stragglers;
     private final Findings found = new Findings();
     private final Set<Long> aborting = new HashSet<>();
- private boolean transactionsSettled;
+    private boolean transactionsSettled;
     private boolean transactionsWait;
 
     Promotion(Job job) {
@@ -79,7 +79,8 @@ final class Promotion {
                 });
     }
 
-    private CompletableFuture<Cuts> cutAndSettle(Order order, Positions ends, CompletableFuture<Done> patience, CompletableFuture<Done> gaps) {
+    private CompletableFuture<Cuts> cutAndSettle(
+            Order order, Positions ends, CompletableFuture<Done> patience, CompletableFuture<Done> gaps) {
         Optional<CompletableFuture<Cuts>> settling = foreseenCuts(order, ends).map(cuts -> settlePhase(cuts, order));
         return cutPhase(patience)
                 .thenCompose(cut -> found.starts.isEmpty()
@@ -106,7 +107,9 @@ final class Promotion {
     private CompletableFuture<Cuts> keepAll(Order order, CompletableFuture<Done> patience) {
         int generation = link.generation() + 1;
         return settlePhase(Cuts.atEnds(generation, Positions.NONE, Set.of(), Set.of()), order)
-                .thenCombine(cutPhase(patience), (settled, cut) -> found.toEnds(generation, aborting, Rounds.partitions(job.site, link)));
+                .thenCombine(
+                        cutPhase(patience),
+                        (settled, cut) -> found.toEnds(generation, aborting, Rounds.partitions(job.site, link)));
     }
 
     private CompletableFuture<Done> cutPhase(CompletableFuture<Done> patience) {
@@ -135,8 +138,9 @@ final class Promotion {
         found.cuts.putAll(earlier.positions().byPartition());
         found.starts.putAll(earlier.starts().byPartition());
         found.add(report);
-        Order late = new Order(job.site.randomIds.get(), report.kind(), report.orderedBy(), report.vouched(), 0, report.phaseMs());
- Order order = report.lossless() || report.doubt() != null ? late.judged(report.doubt()) : late;
+        Order late = new Order(
+                job.site.randomIds.get(), report.kind(), report.orderedBy(), report.vouched(), 0, report.phaseMs());
+        Order order = report.lossless() || report.doubt() != null ? late.judged(report.doubt()) : late;
         return job.retry(() -> cutPending(earlier))
                 .thenCompose(cuts -> settleGroups(cuts)
                         .thenCompose(settled -> commit(
@@ -195,7 +199,14 @@ final class Promotion {
             found.keepStartsThatRanAhead(
                     job.site.cluster.topics(link.name()),
                     earlier.starts().byPartition().keySet());
-            Cuts cuts = earlier.abortsOpen() ? found.toEnds(earlier.generation(), earlier.abortedProducers(), pending) : found.toCuts(earlier.generation(), earlier.lossy(), earlier.keepsTransactions(), earlier.takenBack(), pending);
+            Cuts cuts = earlier.abortsOpen()
+                    ? found.toEnds(earlier.generation(), earlier.abortedProducers(), pending)
+                    : found.toCuts(
+                            earlier.generation(),
+                            earlier.lossy(),
+                            earlier.keepsTransactions(),
+                            earlier.takenBack(),
+                            pending);
             if (cuts.pending().equals(earlier.pending())) {
                 throw new NoAnswer(cuts.pending().size() + " partitions cannot be cut yet");
             }
@@ -224,11 +235,12 @@ final class Promotion {
         }
         Steps.SettleTransactions transactions = new Steps.SettleTransactions(
                 link.at(), cuts.lossy(), cuts.abortedProducers(), cuts.keepsTransactions());
-        IntFunction<CompletableFuture<Steps.Coordinated>> ask = id -> toEach(transactions, Site.LONG).apply(id).thenApply(answer -> {
- aborting.addAll(answer.aborting());
- return answer;
-});
-Supplier<CompletableFuture<Done>> round = Rounds.coordinators(job.site, ask, ended -> {});
+        IntFunction<CompletableFuture<Steps.Coordinated>> ask =
+                id -> toEach(transactions, Site.LONG).apply(id).thenApply(answer -> {
+                    aborting.addAll(answer.aborting());
+                    return answer;
+                });
+        Supplier<CompletableFuture<Done>> round = Rounds.coordinators(job.site, ask, ended -> {});
         Supplier<CompletableFuture<Done>> noted = () -> round.get().thenApply(all -> {
             transactionsSettled = true;
             return all;

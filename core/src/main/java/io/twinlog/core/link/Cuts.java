@@ -22,7 +22,9 @@ public record Cuts(
         Set<PartitionId> pending,
         Set<Long> abortedProducers,
         boolean keepsTransactions,
-        boolean takenBack, Positions starts, boolean abortsOpen) {
+        boolean takenBack,
+        Positions starts,
+        boolean abortsOpen) {
     /** The name of the attachment. */
     public static final String KEY = "cuts";
 
@@ -31,11 +33,19 @@ public record Cuts(
         abortedProducers = Objects.requireNonNullElse(abortedProducers, Set.of());
     }
 
-    public Cuts(int generation, boolean lossy, Positions positions, Set<PartitionId> pending, Set<Long> abortedProducers, boolean keepsTransactions, boolean takenBack, Positions starts) {
- this(generation, lossy, positions, pending, abortedProducers, keepsTransactions, takenBack, starts, false);
-}
+    public Cuts(
+            int generation,
+            boolean lossy,
+            Positions positions,
+            Set<PartitionId> pending,
+            Set<Long> abortedProducers,
+            boolean keepsTransactions,
+            boolean takenBack,
+            Positions starts) {
+        this(generation, lossy, positions, pending, abortedProducers, keepsTransactions, takenBack, starts, false);
+    }
 
-public Cuts(
+    public Cuts(
             int generation,
             boolean lossy,
             Positions positions,
@@ -49,13 +59,13 @@ public Cuts(
         this(generation, lossy, positions, pending, Set.of(), false);
     }
 
-/** Those of a lossless failover. */
-public static Cuts atEnds(int generation, Positions ends, Set<PartitionId> pending, Set<Long> abortedProducers) {
- return new Cuts(generation, false, ends, pending, abortedProducers, true, false, Positions.NONE, true);
-}
+    /** Those of a lossless failover. */
+    public static Cuts atEnds(int generation, Positions ends, Set<PartitionId> pending, Set<Long> abortedProducers) {
+        return new Cuts(generation, false, ends, pending, abortedProducers, true, false, Positions.NONE, true);
+    }
 
-/** Whether the transactions that were open at the cut go on. */
-public boolean carriesOpen() {
- return keepsTransactions && !abortsOpen;
-}
+    /** Whether the transactions that were open at the cut go on. */
+    public boolean carriesOpen() {
+        return keepsTransactions && !abortsOpen;
+    }
 }
