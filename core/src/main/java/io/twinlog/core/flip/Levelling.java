@@ -36,9 +36,19 @@ final class Levelling {
             case DEGRADED -> begin();
             case LEVELLING -> catchUp();
             // Without a writer it stays as it is, since a broker that knows better may yet answer.
-            case LEVEL -> job.site.continuity.learn(link).thenCompose(known -> known ? completedFuture(link) : begin());
+            case LEVEL -> isContinuous().thenCompose(known -> known ? completedFuture(link) : begin());
             case RETURNING, HOLDING -> completedFuture(Done.DONE);
         };
+    }
+
+    /** The broker that stores LEVEL sees that in its metadata before it has the controller's answer. */
+    private CompletableFuture<Boolean> isContinuous() {
+        Continuity continuity = job.site.continuity;
+        return continuity
+                .learn(link)
+                .thenCompose(known -> known
+                        ? completedFuture(true)
+                        : job.sleep(Site.QUICK).thenCompose(later -> continuity.learn(link)));
     }
 
     private CompletableFuture<Link> begin() {

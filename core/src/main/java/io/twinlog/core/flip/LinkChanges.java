@@ -43,9 +43,11 @@ final class LinkChanges {
     CompletableFuture<Operator.LinkInfo> alter(Operator.AlterLink call, String orderedBy) {
         return readdress(site.named(call.link()), call.peerBootstrap(), orderedBy)
                 .thenCompose(link -> {
-                    CompletableFuture<Done> altered = !isShared(link, call)
+                    // A paused link cannot be rejoined, so a deposed writer passes that on too.
+                    boolean forwards = link.phase() == Phase.DEPOSED && call.paused() != null;
+                    CompletableFuture<Done> altered = !forwards && !isShared(link, call)
                             ? completedFuture(Done.DONE)
-                            : link.phase().mirrors()
+                            : forwards || link.phase().mirrors()
                                     ? alterAsStandby(link, call, orderedBy)
                                     : alterAsWriter(link, call, orderedBy);
                     return altered.thenApply(done -> site.describe(link));

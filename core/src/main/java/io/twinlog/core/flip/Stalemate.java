@@ -36,8 +36,13 @@ final class Stalemate {
         return fitter.thenComparing(link -> link.spec().peerClusterId()).compare(own, peer) > 0;
     }
 
+    /** A hold may have sealed the witness, and then ends in a failover. */
     private static boolean isIdle(LinkState state) {
-        return !state.inOffice() && state.phase() != Phase.PROMOTING && !state.takingBack() && !state.releasing();
+        return !state.inOffice()
+                && state.hold() == null
+                && state.phase() != Phase.PROMOTING
+                && !state.takingBack()
+                && !state.releasing();
     }
 
     static boolean isWhole(LinkState state) {

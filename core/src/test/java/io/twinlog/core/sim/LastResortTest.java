@@ -134,6 +134,21 @@ class LastResortTest extends Stories {
     }
 
     @Test
+    void anOldWriterCanResumeAPausedLinkAndThenRejoin() {
+        tune(null, true);
+        ask(world.west, FAILOVER.deposingLiveWriter(true));
+        runUntil(() -> world.west.brokers.stream().allMatch(SimBroker::acceptsWrites));
+        Operator.StartFlip rejoin = new Operator.StartFlip(null, Kind.REJOIN, false, 0, false);
+        assertThat(ask(world.east, rejoin)).asString().contains("'twinlog link resume'");
+
+        tune(null, false);
+        ask(world.east, rejoin);
+        runUntil(() -> world.east.link().state().promotable());
+
+        assertThat(world.east.link().spec().paused()).isFalse();
+    }
+
+    @Test
     void aLateCopyOfALinksCreationDoesNotBringItBackAtALaterController() {
         ask(world.east, new Operator.DeleteLink(null, false));
         assertThat(world.west.link()).isNull();

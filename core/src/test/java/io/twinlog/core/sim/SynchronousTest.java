@@ -122,6 +122,21 @@ class SynchronousTest extends Stories {
     }
 
     @Test
+    void aWriterThatAHoldHasDeposedCannotBeVouchedBack() {
+        protect(1000);
+        world.witnesses.get(World.FIRST_WITNESS).slowMillis = 400;
+        world.network.enter(world.west, FAILOVER.deposingLiveWriter(true), (ok, no) -> {});
+        runUntil(() -> world.west.link().state().awaited() != null);
+        world.west.controllerDownUntil = world.clock.millis() + 8000;
+        runUntil(() -> world.east.link().phase() == Phase.DEPOSED);
+        world.clock.runFor(500);
+
+        assertThat(refusal(world.east, new Operator.StartFlip(null, Kind.FAILOVER, false, 0, true).acceptingLoss(true)))
+                .contains("'twinlog rejoin'");
+        runUntil(() -> world.west.brokers.stream().allMatch(SimBroker::acceptsWrites));
+    }
+
+    @Test
     void aWitnessThatRestartsCannotHideADegradedPeriod() {
         protect(1000);
         cutLine(60_000);
