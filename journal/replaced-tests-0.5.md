@@ -8,3 +8,6 @@ A model that wrote none of these changes read the old and the new test, and the 
 | `TopicChangesTest` (745a6220) | A refusal is made retriable by the link's state, not by its words | As strict. All five kinds of answer and both outcomes remain, and another link's refusal is now the case of a writer's own policy. Three races are new. A flip there and back during one request is not tested |
 | `PaceTest`, `ActivityTest` (689b0dbf, unasked) | The standby's pacing and its connection for quiet partitions are gone | Fair. The rules that remain, on a backlog and on heavy traffic, are still tested. `WindowTest` and `LanesTest` take over the slow writer |
 | `AwkwardTopicsIT` (689b0dbf, unasked) | Quiet partitions must now get no connection; a huge batch must hold up no partition | As strict, and the second is stricter |
+| `permissions/wide_grants_and_own_topics.py` (ea431f5c) | `check` must now fail while only the writer closes some transactional IDs | Stricter on `check`. But the lack of a placeholder was asserted only after the standby had got an ACL of its own; its author was asked to assert it before too |
+| `replay/backup_behind_a_cut_line.py` (e215bc5d, unasked) | The writer no longer outlives its backup by ten seconds | Stricter |
+| `CasesIT` (52397e1a, unasked) | `run-tests` runs the cases | The same cases and the same meaning of their exit codes |
