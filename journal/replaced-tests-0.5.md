@@ -11,3 +11,5 @@ A model that wrote none of these changes read the old and the new test, and the 
 | `permissions/wide_grants_and_own_topics.py` (ea431f5c) | `check` must now fail while only the writer closes some transactional IDs | Stricter on `check`. But the lack of a placeholder was asserted only after the standby had got an ACL of its own; its author was asked to assert it before too |
 | `replay/backup_behind_a_cut_line.py` (e215bc5d, unasked) | The writer no longer outlives its backup by ten seconds | Stricter |
 | `CasesIT` (52397e1a, unasked) | `run-tests` runs the cases | The same cases and the same meaning of their exit codes |
+| `links/restored_topic_torn.py` | The line is cut before the deletion, which would otherwise wait | As strict: every old demand on the standby's copy stays, and the writer's own copy and offset are new |
+| `replay/topics_around_a_rejoin.py` | The old writer now also keeps `credits` | As strict: the list is still compared exactly |

@@ -57,6 +57,9 @@ public record Drill(Profile profile, long seed, Path dir, int basePort, boolean 
         Thread cleanup = new Thread(keep ? sandbox::down : sandbox::delete, "drill-cleanup");
         Runtime.getRuntime().addShutdownHook(cleanup);
         try (sandbox) {
+            if (profile.sync()) {
+                sandbox.link("--mode=sync");
+            }
             exercise(layout, workspace, sandbox, further);
         } finally {
             Runtime.getRuntime().removeShutdownHook(cleanup);
@@ -174,6 +177,9 @@ public record Drill(Profile profile, long seed, Path dir, int basePort, boolean 
                 .libfaketime(profile.libfaketime())
                 .rttMs(profile.rttMs())
                 .internalPartitions(profile.internalPartitions());
+        if (profile.sync()) {
+            options.withoutLink();
+        }
         if (profile.secured()) {
             options.secured();
         }
