@@ -12,7 +12,7 @@ import java.nio.channels.FileChannel;
 import java.nio.channels.FileLock;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
@@ -28,6 +28,9 @@ import java.util.stream.Stream;
 record ClassArchive(Path jars, Path lists, Path cache) {
     private static final String ARCHIVE = "classes.jsa";
 
+    /** For an archive that was begun and never came. */
+    private static final Duration RETRY = Duration.ofHours(1);
+
     static Path usersCache() {
         String folder = System.getenv("XDG_CACHE_HOME");
         return (folder == null || folder.isEmpty()
@@ -42,12 +45,17 @@ record ClassArchive(Path jars, Path lists, Path cache) {
         Path place = place();
         String own = jars + "/*";
         if (Files.exists(place.resolve(ARCHIVE))) {
+            String classPath = Stream.concat(
+                            Stream.of(place.resolve("jars/*")),
+                            list(jars).stream().filter(ClassArchive::isOurs))
+                    .map(Path::toString)
+                    .collect(joining(File.pathSeparator));
             // The JVM does without an archive that does not fit, but would say so on standard output.
             return List.of(
                     "-XX:SharedArchiveFile=" + place.resolve(ARCHIVE),
                     "-Xlog:cds*=off",
                     "-cp",
-                    place + "/jars/*" + File.pathSeparator + own);
+                    classPath);
         }
         return Files.isDirectory(lists)
                 ? List.of("-XX:DumpLoadedClassList=" + lists.resolve(UUID.randomUUID() + ".txt"), "-cp", own)
@@ -58,7 +66,7 @@ record ClassArchive(Path jars, Path lists, Path cache) {
         Disk.io(() -> Files.createDirectories(lists));
     }
 
-    /** Archives what was recorded, unless another process has done so or is doing so. */
+    /** Begins to archive what was recorded, unless another process has done so or is doing so. */
     void finishRecording() {
         synchronized (ClassArchive.class) {
             try {
@@ -77,8 +85,9 @@ record ClassArchive(Path jars, Path lists, Path cache) {
         Path log = place.resolve("dump.log");
         try (FileChannel file = FileChannel.open(place.resolve("lock"), CREATE, WRITE);
                 FileLock lock = file.tryLock()) {
-            // A dump that has failed would fail again.
-            if (lock == null || Files.exists(log)) {
+            if (lock == null
+                    || Files.exists(place.resolve(ARCHIVE))
+                    || log.toFile().lastModified() > System.currentTimeMillis() - RETRY.toMillis()) {
                 return;
             }
             Path shared = place.resolve("jars");
@@ -87,23 +96,22 @@ record ClassArchive(Path jars, Path lists, Path cache) {
             for (Path jar : foreignJars()) {
                 Files.copy(jar, shared.resolve(jar.getFileName()));
             }
-            Path draft = place.resolve(UUID.randomUUID() + ".new");
-            Path draftLog = place.resolve("dump.new");
-            Process dump = new ProcessBuilder(
+            // It takes longer than a sandbox's start, and may outlive this process.
+            new ProcessBuilder(
+                            "sh",
+                            "-c",
+                            "\"$@\" -XX:SharedArchiveFile=draft && mv -f draft " + ARCHIVE,
+                            "sh",
                             Installation.java(),
                             "-Xshare:dump",
                             "-Xmx1g",
                             "-XX:SharedClassListFile=" + Files.write(place.resolve("classes.txt"), classes),
-                            "-XX:SharedArchiveFile=" + draft,
                             "-cp",
                             shared + "/*")
+                    .directory(place.toFile())
                     .redirectErrorStream(true)
-                    .redirectOutput(draftLog.toFile())
+                    .redirectOutput(log.toFile())
                     .start();
-            if (dump.onExit().join().exitValue() == 0) {
-                Files.move(draft, place.resolve(ARCHIVE), StandardCopyOption.ATOMIC_MOVE);
-            }
-            Files.move(draftLog, log);
         }
     }
 
@@ -126,9 +134,11 @@ record ClassArchive(Path jars, Path lists, Path cache) {
     }
 
     private List<Path> foreignJars() {
-        return list(jars).stream()
-                .filter(jar -> !Objects.toString(jar.getFileName()).startsWith("twinlog-"))
-                .toList();
+        return list(jars).stream().filter(jar -> !isOurs(jar)).toList();
+    }
+
+    private static boolean isOurs(Path jar) {
+        return Objects.toString(jar.getFileName()).startsWith("twinlog-");
     }
 
     private static List<Path> list(Path folder) {

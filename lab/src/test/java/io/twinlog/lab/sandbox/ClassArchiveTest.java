@@ -2,9 +2,11 @@ package io.twinlog.lab.sandbox;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.HdrHistogram.HistogramLogProcessor;
@@ -24,8 +26,16 @@ class ClassArchiveTest {
 
         Disk.deleteTree(first.jars());
 
-        assertThat(run(copy("second", dir.resolve("cache"))))
-                .contains(PROGRAM.getName() + " source: shared objects file");
+        ClassArchive second = copy("second", dir.resolve("cache"));
+        Path ours = Files.copy(second.jars().resolve("program.jar"), second.jars().resolve("twinlog-new.jar"));
+        Await.until(
+                Duration.ofMinutes(3),
+                () -> second.jvmArguments().get(0).startsWith("-XX:SharedArchiveFile"),
+                () -> "No archive was made.");
+
+        assertThat(run(second)).contains(PROGRAM.getName() + " source: shared objects file");
+        // SLF4J complains of a jar that is there twice.
+        assertThat(second.jvmArguments()).last().asString().endsWith("/jars/*" + File.pathSeparator + ours);
     }
 
     @Test
