@@ -66,17 +66,23 @@ public final class Twinlog {
     }
 
     static int execute(String... arguments) {
-        // Reading the flags of every command would take longer than a switchover does.
-        List<Class<?>> named = COMMANDS.stream()
+        if (named(arguments).stream().anyMatch(ClusterCommand.class::isAssignableFrom)) {
+            Warmup.start();
+        }
+        return commandLineFor(arguments).setOut(new StandardOutput()).execute(arguments);
+    }
+
+    /** Reading the flags of every command would take longer than a switchover does. */
+    static CommandLine commandLineFor(String... arguments) {
+        List<Class<?>> named = named(arguments);
+        return commandLine(named.isEmpty() ? COMMANDS : named);
+    }
+
+    private static List<Class<?>> named(String... arguments) {
+        return COMMANDS.stream()
                 .filter(type -> arguments.length > 0
                         && type.getAnnotation(Command.class).name().equals(arguments[0]))
                 .toList();
-        if (named.stream().anyMatch(ClusterCommand.class::isAssignableFrom)) {
-            Warmup.start();
-        }
-        return commandLine(named.isEmpty() ? COMMANDS : named)
-                .setOut(new StandardOutput())
-                .execute(arguments);
     }
 
     public static CommandLine commandLine() {

@@ -12,6 +12,6 @@ public final class TwinlogTool implements ToolProvider {
 
     @Override
     public int run(PrintWriter out, PrintWriter err, String... arguments) {
-        return Twinlog.commandLine().setOut(out).setErr(err).execute(arguments);
+        return Twinlog.commandLineFor(arguments).setOut(out).setErr(err).execute(arguments);
     }
 }
