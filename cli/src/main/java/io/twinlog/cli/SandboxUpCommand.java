@@ -1,10 +1,12 @@
 package io.twinlog.cli;
 
+import io.twinlog.core.link.LinkMode;
 import io.twinlog.lab.sandbox.Sandbox;
 import io.twinlog.lab.sandbox.SandboxOptions;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -54,6 +56,10 @@ final class SandboxUpCommand extends BaseCommand {
     @Option(names = "--set", paramLabel = "NAME=VALUE", description = "A Kafka setting for every node. Repeatable.")
     Map<String, String> settings = new LinkedHashMap<>();
 
+    @Option(names = "--mode", hidden = true, paramLabel = "sync|async", description = "The link's mode.")
+    @Nullable
+    LinkMode mode;
+
     @Option(names = "--no-link", description = "Create no link.")
     boolean noLink;
 
@@ -80,7 +86,7 @@ final class SandboxUpCommand extends BaseCommand {
     @Override
     protected void run() {
         settings.forEach(options::setting);
-        options.fullSpeed(!light);
+        options.fullSpeed(!light).mode(mode);
         when(noLink, SandboxOptions::withoutLink);
         when(noAgent, SandboxOptions::withoutAgent);
         when(sameNodeIds, SandboxOptions::sameNodeIds);

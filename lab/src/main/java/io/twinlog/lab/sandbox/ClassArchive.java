@@ -51,11 +51,7 @@ record ClassArchive(Path jars, Path lists, Path cache) {
                     .map(Path::toString)
                     .collect(joining(File.pathSeparator));
             // The JVM does without an archive that does not fit, but would say so on standard output.
-            return List.of(
-                    "-XX:SharedArchiveFile=" + place.resolve(ARCHIVE),
-                    "-Xlog:cds*=off",
-                    "-cp",
-                    classPath);
+            return List.of("-XX:SharedArchiveFile=" + place.resolve(ARCHIVE), "-Xlog:cds*=off", "-cp", classPath);
         }
         return Files.isDirectory(lists)
                 ? List.of("-XX:DumpLoadedClassList=" + lists.resolve(UUID.randomUUID() + ".txt"), "-cp", own)

@@ -2,11 +2,13 @@ package io.twinlog.lab.sandbox;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.twinlog.core.Refusal;
+import io.twinlog.core.link.LinkMode;
 import io.twinlog.core.store.Json;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -140,6 +142,12 @@ public final class Sandbox implements AutoCloseable {
     /** The same with another {@code --command-config} than the operator's. */
     public CommandRun runAs(Path commandConfig, String cluster, String... arguments) {
         List<String> all = new ArrayList<>(List.of(arguments));
+        LinkMode mode = processes.layout().options().mode;
+        if (mode != null
+                && Collections.indexOfSubList(all, List.of("link", "create")) == 0
+                && all.stream().noneMatch(argument -> argument.startsWith("--mode"))) {
+            all.add("--mode=" + mode);
+        }
         all.addAll(List.of("--json", "--bootstrap-server", cluster(cluster).direct()));
         all.addAll(List.of("--command-config", commandConfig.toString()));
         return commands.run(all);

@@ -3,14 +3,16 @@ package io.twinlog.lab.sandbox;
 import com.fasterxml.jackson.annotation.JsonAutoDetect;
 import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
 import io.twinlog.core.Refusal;
+import io.twinlog.core.link.LinkMode;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
-/** What kind of sandbox to start. The defaults give a small linked pair on free ports. */
+/** What kind of sandbox to start. The defaults give a small pair with an asynchronous link, on free ports. */
 @JsonAutoDetect(fieldVisibility = Visibility.ANY)
 public final class SandboxOptions {
     int brokers = 3;
@@ -21,6 +23,10 @@ public final class SandboxOptions {
     int internalPartitions = 6;
     String heap = "768m";
     String libfaketime = "";
+
+    @Nullable
+    LinkMode mode = LinkMode.ASYNC;
+
     boolean link = true;
     boolean agent = true;
     boolean sameNodeIds;
@@ -75,6 +81,12 @@ public final class SandboxOptions {
             throw new Refusal("'" + size + "' is not a heap size; give one such as 768m or 2g.");
         }
         heap = size;
+        return this;
+    }
+
+    /** The mode of every link that is created without one. Null leaves it to {@code link create}. */
+    public SandboxOptions mode(@Nullable LinkMode ofLinks) {
+        mode = ofLinks;
         return this;
     }
 

@@ -27,7 +27,8 @@ class ClassArchiveTest {
         Disk.deleteTree(first.jars());
 
         ClassArchive second = copy("second", dir.resolve("cache"));
-        Path ours = Files.copy(second.jars().resolve("program.jar"), second.jars().resolve("twinlog-new.jar"));
+        Path ours =
+                Files.copy(second.jars().resolve("program.jar"), second.jars().resolve("twinlog-new.jar"));
         Await.until(
                 Duration.ofMinutes(3),
                 () -> second.jvmArguments().get(0).startsWith("-XX:SharedArchiveFile"),
