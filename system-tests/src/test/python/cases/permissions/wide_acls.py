@@ -103,7 +103,7 @@ def check():
     with pair("--secured", "--no-link") as p:
         keys = Keys(p)
         before_the_link(keys)
-        linked(keys)
+        linked(keys, "eu", "east", "west", "--vouch-producers-restarted")
         on_the_standby(keys)
         after_a_flip(p, keys)
         without_the_link(p, keys)

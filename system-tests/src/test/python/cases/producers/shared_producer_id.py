@@ -1,14 +1,19 @@
-"""Before the link both clusters issue the same producer ID, and the standby's producer sleeps through `link create`. The
-writer's has raised its epoch, as a library does after an error. Both must be able to write after a switchover.
-Where the epochs are the same, one's record must not be acknowledged as the other's retry, even once the link is gone."""
+"""Before the link both clusters issue the same producer ID, and the standby's producer sleeps through `link create`. Nothing
+shows it, so the command must be refused, also when it is repeated, until the operator vouches. A producer that was
+restarted meanwhile must be able to write after a switchover. One for which the word was false must not have its record
+acknowledged as the other's retry, even once the link is gone."""
 
 import struct
 
-from lib import main, need, pair, until
-from settling import links
+from confluent_kafka.admin import NewTopic
+
+from lib import admin, attempt, create_topic, main, need, pair, until
+from linking import await_ready
+from nodes import link
 from wire import OUT_OF_ORDER, Wire, text
 
 OLD_EPOCH = 47
+WORD = "--vouch-producers-restarted"
 
 
 def idempotent(address):
@@ -30,21 +35,31 @@ def check():
         need(busy.producer_id == idle.producer_id, "inconclusive: the IDs differ")
         idle.socket.close()
         idle.move(p.west)
-        links(p, 2, "pay")
+        create_topic(admin(p.east), NewTopic("pay", 2, 1))
+        peers = [p.layout["clusters"][name]["peer"] for name in ("east", "west")]
+        for more in (("--dry-run",), (), ()):
+            done = link(p, *peers, *more)
+            need(done.returncode == 1 and WORD in done.stderr, f"link create did not ask for the word: {done.stderr}")
+        restarted = idempotent(p.west)
+        need(link(p, *peers, WORD).returncode == 0, "the operator's word is no way on")
+        await_ready(p.west, "main")
         until(lambda: busy.produce("pay", 0, 1) == 0, "the writer's record in its first epoch")
         busy.epoch += 1
         until(lambda: busy.produce("pay", 0) == 0, "the writer's record")
         p.command("switchover", p.west)
         idle.timestamp = busy.timestamp + 1
         need(answer(idle, 1) == OUT_OF_ORDER, "a record is taken for the other producer's retry")
-        linked = answer(idle, 0)
+        need(answer(restarted, 0) == 0, "the restarted producer is refused")
         until(lambda: p.command("status", p.east)["promotable"], "the old writer's rejoin")
         p.command("link delete", p.west)
         need(answer(idle, 1) == OUT_OF_ORDER, "without the link, a record is taken for the other producer's retry")
-        codes = {"with the link": linked, "without it": answer(idle, 0)}
-        need(OUT_OF_ORDER not in codes.values(), f"the idle producer's first record is out of order: {codes}")
-        need(not any(codes.values()), f"the idle producer is refused for the other's epoch: {codes}")
-        return "both wrote"
+        busy.socket.close()
+        west, east = reversed(peers)
+        witness = [p.layout["clusters"][name]["witness_url"] for name in ("west", "east")]
+        ends = ("--writer", west, "--standby", east, "--witness", witness[0], "--standby-witness", witness[1])
+        again = attempt("link", "create", "--bootstrap-server", p.west, *ends)
+        need(again.returncode == 0, f"the same pair needs the word again: {again.stderr}")
+        return "the link needed the word once"
 
 
-main(check, known="refused for the other's epoch")
+main(check)

@@ -101,6 +101,12 @@ final class LinkCommands {
                 description = "Let a listener follow the link although its clients use other topics or groups.")
         boolean dropInUse;
 
+        @Option(
+                names = "--vouch-producers-restarted",
+                description =
+                        "Your word that no producer runs with an ID that the standby issued before it was first linked.")
+        boolean producersRestarted;
+
         @Override
         protected void run(Remote cluster) {
             policy.check(FailoverPolicy.DEFAULT);
@@ -119,7 +125,8 @@ final class LinkCommands {
                     dryRun,
                     throttle,
                     filters.discardDifferences,
-                    dropInUse));
+                    dropInUse,
+                    producersRestarted));
             LinkInfo info = policy.apply(cluster, created, dryRun);
             if (!dryRun && (name != null || standbyName != null)) {
                 cluster.name(naming);

@@ -38,6 +38,12 @@ final class ReplaceStandbyCommand extends ClusterCommand {
             description = "If the new standby has another cluster ID: your word that the old one will never return.")
     boolean vouchPeerDead;
 
+    @Option(
+            names = "--vouch-producers-restarted",
+            description =
+                    "Your word that no producer runs with an ID that the standby issued before it was first linked.")
+    boolean producersRestarted;
+
     @Override
     protected void run(Remote cluster) {
         LinkInfo info = cluster.order(new ReplaceStandby(
@@ -45,7 +51,8 @@ final class ReplaceStandbyCommand extends ClusterCommand {
                 standby == null ? null : standby.list(),
                 Objects.requireNonNullElse(writer, options.bootstrap).list(),
                 standbyWitness,
-                vouchPeerDead));
+                vouchPeerDead,
+                producersRestarted));
         output.result(
                 LinkText.json(info, cluster),
                 () -> LinkText.of(info, cluster)

@@ -87,7 +87,8 @@ class OutageIT {
         List.of(keys, moved, large, gapped, spoilt, noted)
                 .forEach(partition -> east.write(partition, List.of("a=1", "b=1")));
         eventually().until(() -> {
-            sandbox.link("--exclude", "own.*");
+            // The word is false, so that the idle producer keeps its ID.
+            sandbox.link("--exclude", "own.*", "--vouch-producers-restarted");
             return true;
         });
     }

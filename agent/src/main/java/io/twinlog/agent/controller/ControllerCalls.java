@@ -41,8 +41,16 @@ public interface ControllerCalls {
     record CreateOwnTopic(String name, int partitions, short replicas, Map<String, String> settings)
             implements Call<Applied> {}
 
-    /** Moves the cluster into its own range of producer IDs, if every node has the agent. */
-    record ClaimProducerIds() implements Call<Applied> {}
+    /**
+     * Moves the cluster into its own range of producer IDs, if every node has the agent.
+     *
+     * @param settledWith a cluster whose old IDs cannot meet this one's any more, if any
+     */
+    record ClaimProducerIds(@Nullable String settledWith) implements Call<Applied> {
+        public ClaimProducerIds() {
+            this(null);
+        }
+    }
 
     /**
      * Takes changes of permissions from the other cluster.

@@ -178,7 +178,7 @@ public final class TopicGuard {
         }
     }
 
-    private static ApiError failed(RuntimeException e) {
+    static ApiError failed(RuntimeException e) {
         LOG.error("Cannot tell whether a topic is linked, so the change is refused", e);
         return new ApiError(Errors.POLICY_VIOLATION, "Twinlog cannot read its links: " + Futures.message(e));
     }

@@ -8,6 +8,7 @@ import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkSpec;
 import io.twinlog.core.readiness.Expiry;
+import io.twinlog.core.sync.LinkSize;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -105,6 +106,7 @@ public final class OtherDirection implements Component {
         Instant now = Instant.now();
         all.forEach(expiry -> expiry.problem(now).ifPresent(report.problems()::add));
         if (broker.isDriver()) {
+            LinkSize.of(broker.topics(link.name())).problem().ifPresent(report.problems()::add);
             Reconcilers.problem(broker.view().image(), link, now.toEpochMilli()).ifPresent(report.problems()::add);
         }
     }

@@ -1,6 +1,7 @@
 package io.twinlog.agent.sync;
 
 import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.call.Access;
 import io.twinlog.agent.controller.ControllerCalls;
 import io.twinlog.agent.fence.Acknowledgements;
@@ -9,6 +10,7 @@ import io.twinlog.core.Refusal;
 import io.twinlog.core.call.Call;
 import io.twinlog.core.call.Unsupported;
 import io.twinlog.core.sync.Names;
+import io.twinlog.core.sync.OldProducerIds;
 import io.twinlog.core.sync.ProducerIdRanges;
 import java.time.Duration;
 import java.util.List;
@@ -64,6 +66,22 @@ final class SharedProducers {
                 .flatMap(answer -> answer.names().stream())
                 .distinct()
                 .toList();
+    }
+
+    /** Whether a producer with one of this cluster's old IDs could still meet that cluster's producer of the same ID. */
+    boolean isUnsettledWith(String clusterId) {
+        LinkView view = metadata.seen().view();
+        long next = view.image().producerIds().nextProducerId();
+        return view.attachment(OldProducerIds.OWNER, OldProducerIds.KEY, OldProducerIds.class)
+                .map(old -> !old.settledWith().contains(clusterId))
+                .orElse(next > 0 && ProducerIdRanges.isShared(next));
+    }
+
+    /** Blocks. */
+    void settleWith(String clusterId) {
+        if (isUnsettledWith(clusterId)) {
+            metadata.change(new ControllerCalls.ClaimProducerIds(clusterId));
+        }
     }
 
     /** Blocks until no transactional producer of this cluster can use a shared ID again. */

@@ -4,6 +4,8 @@ import io.twinlog.core.Refusal;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkSpec;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** The calls that find out whether a link, or a change of it, would do harm. None changes anything. */
@@ -13,6 +15,26 @@ public interface LinkChecks {
 
     /** In the details of either inspection: what clients use on a listener that would no longer serve it. */
     String LOCKED_OUT = "locked_out";
+
+    /** In a writer's inspection, as the standby is prepared with it: the operator has not vouched for old producers. */
+    String UNVOUCHED = "unvouched";
+
+    /** In a standby's: its old producer IDs may be the writer's too. */
+    String OLD_PRODUCERS = "old_producers";
+
+    static Steps.Inspection withWord(Steps.Inspection writer, boolean producersRestarted) {
+        Map<String, String> details = new TreeMap<>(writer.details());
+        details.put(UNVOUCHED, String.valueOf(!producersRestarted));
+        return new Steps.Inspection(writer.clusterId(), writer.highestBand(), writer.topics(), details);
+    }
+
+    static Refusal oldProducers(String when) {
+        return new Refusal(
+                "The standby has issued producer IDs that the writer may have issued too, and nothing shows an idle"
+                        + " producer. " + when
+                        + " restart or stop every producer that has used the standby, and repeat the command"
+                        + " with --vouch-producers-restarted.");
+    }
 
     static Refusal wouldDiscard(String records) {
         return new Refusal(

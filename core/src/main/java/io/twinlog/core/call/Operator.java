@@ -34,7 +34,8 @@ public interface Operator {
             boolean dryRun,
             long throttleBytesPerSecond,
             boolean discardDifferences,
-            boolean dropInUse)
+            boolean dropInUse,
+            boolean producersRestarted)
             implements Call<LinkInfo> {}
 
     record LinkInfo(Link link, List<LocalCluster.Topic> topics) {}
@@ -72,8 +73,18 @@ public interface Operator {
             @Nullable List<String> standbyBootstrap,
             List<String> writerBootstrap,
             @Nullable String standbyWitness,
-            boolean vouchPeerDead)
-            implements Call<LinkInfo> {}
+            boolean vouchPeerDead,
+            boolean producersRestarted)
+            implements Call<LinkInfo> {
+        public ReplaceStandby(
+                @Nullable String link,
+                @Nullable List<String> standbyBootstrap,
+                List<String> writerBootstrap,
+                @Nullable String standbyWitness,
+                boolean vouchPeerDead) {
+            this(link, standbyBootstrap, writerBootstrap, standbyWitness, vouchPeerDead, false);
+        }
+    }
 
     record DeleteLink(@Nullable String link, boolean vouchPeerDead) implements Call<Done> {}
 

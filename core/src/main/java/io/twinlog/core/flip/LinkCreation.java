@@ -91,12 +91,18 @@ final class LinkCreation {
                                 + String.join("; ", fit.lockedOut())
                                 + ". Link these too, or move their clients to another listener and add --drop-in-use.");
                     }
+                    if (call.dryRun()
+                            && !call.producersRestarted()
+                            && fit.standby().details().containsKey(LinkChecks.OLD_PRODUCERS)) {
+                        throw LinkChecks.oldProducers(
+                                "Run the command without --dry-run, which moves it to IDs of its own. Then");
+                    }
                     Change offer = new Change(Change.Kind.CREATE, fit.standbySpec(), call.standbyWitness(), orderedBy);
                     Link link = Transitions.createWriter(fit.writerSpec(), generation, offer);
                     return call.dryRun()
                             ? completedFuture(
                                     new Operator.LinkInfo(link, fit.writer().topics()))
-                            : store(link, fit, orderedBy);
+                            : store(link, fit, call.producersRestarted(), orderedBy);
                 });
     }
 
@@ -115,9 +121,11 @@ final class LinkCreation {
                         .thenApply(theirs -> new Fit(writerSpec, standbySpec, writer, theirs)));
     }
 
-    private CompletableFuture<Operator.LinkInfo> store(Link link, Fit fit, String orderedBy) {
+    private CompletableFuture<Operator.LinkInfo> store(
+            Link link, Fit fit, boolean producersRestarted, String orderedBy) {
         String summary = "Became the writer of a new link, created by " + orderedBy + ".";
-        Steps.PrepareLink standby = new Steps.PrepareLink(fit.standbySpec(), false, fit.writer());
+        Steps.PrepareLink standby =
+                new Steps.PrepareLink(fit.standbySpec(), false, LinkChecks.withWord(fit.writer(), producersRestarted));
         Steps.PrepareLink writer = new Steps.PrepareLink(fit.writerSpec(), true, fit.standby());
         return site.call(Address.peer(link.spec()), standby, Site.LONG.multipliedBy(2))
                 .thenCompose(prepared -> site.call(Address.DRIVER, writer, Site.LONG.multipliedBy(2)))
@@ -140,7 +148,12 @@ final class LinkCreation {
                 ? awaitStandby(present)
                 : replacement.replace(
                         new Operator.ReplaceStandby(
-                                call.name(), null, call.writerBootstrap(), call.standbyWitness(), false),
+                                call.name(),
+                                null,
+                                call.writerBootstrap(),
+                                call.standbyWitness(),
+                                false,
+                                call.producersRestarted()),
                         orderedBy);
     }
 

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Done;
+import io.twinlog.core.call.LinkChecks;
 import io.twinlog.core.call.Operator;
 import io.twinlog.core.call.Steps;
 import io.twinlog.core.link.Change;
@@ -116,7 +117,7 @@ final class Replacement {
                     }
                     return LinkCreation.fit(site, peers, spec, theirs);
                 })
-                .thenCompose(fit -> prepare(link, standby, fit))
+                .thenCompose(fit -> prepare(link, standby, fit, call.producersRestarted()))
                 .thenCompose(prepared -> site.commit(
                         Transitions.replaceStandby(
                                 link, spec, new Change(Change.Kind.CREATE, theirs, witness, orderedBy)),
@@ -124,13 +125,19 @@ final class Replacement {
                 .thenCompose(this::awaitStandby);
     }
 
-    private CompletableFuture<Done> prepare(Link link, Address standby, LinkCreation.Fit fit) {
+    private CompletableFuture<Done> prepare(
+            Link link, Address standby, LinkCreation.Fit fit, boolean producersRestarted) {
         if (fit.standby().highestBand() > link.generation() + 1) {
             throw new Refusal("The other cluster has been through more flips than link '" + link.name()
                     + "' has here; delete the link and create it again.");
         }
+        // The same cluster's old producers were accounted for when it was first linked.
+        boolean settled = producersRestarted
+                || fit.standby().clusterId().equals(link.spec().peerClusterId());
         return site.call(
-                standby, new Steps.PrepareLink(fit.standbySpec(), false, fit.writer()), Site.LONG.multipliedBy(2));
+                standby,
+                new Steps.PrepareLink(fit.standbySpec(), false, LinkChecks.withWord(fit.writer(), settled)),
+                Site.LONG.multipliedBy(2));
     }
 
     private CompletableFuture<Operator.LinkInfo> awaitStandby(Link link) {

@@ -137,7 +137,7 @@ final class SimOperator {
             send(
                     cluster,
                     new Operator.CreateLink(
-                            LINK, peer, peer, url, url, all, all, all, List.of(), false, 0, false, false));
+                            LINK, peer, peer, url, url, all, all, all, List.of(), false, 0, false, false, false));
         }
     }
 
