@@ -193,6 +193,10 @@ final class AutoFailover {
         if (!leaderless.isEmpty()) {
             return Optional.of("no broker here leads " + Names.some(leaderless));
         }
+        Optional<String> damage = job.site.logs.doubt(link);
+        if (damage.isPresent()) {
+            return damage;
+        }
         if (lossMs == null) {
             return Optional.of("it does not know how much that would lose");
         }

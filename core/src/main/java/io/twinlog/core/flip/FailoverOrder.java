@@ -65,11 +65,25 @@ final class FailoverOrder {
                         .orElse(completedFuture(order))
                         .thenCompose(
                                 allowed -> writerIsSilent(underWay, witness).thenApply(silent -> allowed))
-                        .thenCompose(allowed -> underWay ? completedFuture(allowed) : judge(allowed, witness))
-                        .thenCompose(judged -> call.dryRun()
-                                ? DryRuns.promotion(site, link, contacts, judged)
-                                : begin(pilot.times.checked(judged))))
+                        .thenCompose(allowed -> underWay ? begin(allowed) : takeBackOrJudge(allowed, witness)))
                 .thenCompose(progress -> progress);
+    }
+
+    /** A handover that never had a lease took no write, so taking it back needs no flag. */
+    private CompletableFuture<Progress> takeBackOrJudge(Order order, @Nullable Standing witness) {
+        Order switchover = link.state().order();
+        if (switchover == null
+                || !link.spec().synchronous()
+                || !link.state().justHandedOver()
+                || call.dryRun()
+                || order.vouched()) {
+            return judge(order, witness).thenCompose(this::begin);
+        }
+        return pilot.handoverHadNoLease(link)
+                .thenCompose(unused -> unused
+                        ? Hold.begin(site, link, switchover.takenBackBy(order.orderedBy()))
+                                .thenCompose(this::outcome)
+                        : judge(order, witness).thenCompose(this::begin));
     }
 
     /** A dry run reports a doubt. An order that does not accept it waits for a silent broker, as Kafka soon replaces one. */
@@ -94,7 +108,11 @@ final class FailoverOrder {
 
     /** The writer may degrade until the witness is sealed, and a refusal must not depose it. So a hold comes first. */
     private CompletableFuture<Progress> begin(Order order) {
-        return order.lossless() ? Hold.begin(site, link, order).thenCompose(this::outcome) : seal(order);
+        if (call.dryRun()) {
+            return DryRuns.promotion(site, link, contacts, order);
+        }
+        Order timed = pilot.times.checked(order);
+        return order.lossless() ? Hold.begin(site, link, timed).thenCompose(this::outcome) : seal(timed);
     }
 
     /** If the hold ends without a seal, the order is checked again from the start. */
@@ -104,7 +122,7 @@ final class FailoverOrder {
         return site.await(() -> !site.sees(id, holding.state()::equals), Site.QUICK)
                 .thenApply(ended -> {
                     if (!ended) {
-                        throw new NoAnswer("the witness has yet to confirm that the failover is lossless");
+                        throw new NoAnswer("the witness has yet to confirm the failover");
                     }
                     if (!site.sees(id, state -> state.ticket().atLeast(sealed))) {
                         throw new Site.Overtaken(link.name());

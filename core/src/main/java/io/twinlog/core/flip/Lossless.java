@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.twinlog.core.call.NoAnswer;
 import io.twinlog.core.lease.LeaseCalls.Standing;
 import io.twinlog.core.link.Link;
+import io.twinlog.core.link.Phase;
 import io.twinlog.core.link.Protection.Stage;
 import io.twinlog.core.link.Ticket;
 import io.twinlog.core.sync.Names;
@@ -60,6 +61,7 @@ final class Lossless {
             return Optional.of("the " + (standby == null ? "standby" : "witness") + " does not answer");
         }
         return standby.state().protection().stage() == Stage.LEVEL
+                        && standby.phase() == Phase.FOLLOWING
                         && standby.state().levelSince().equals(link.state().unbrokenSince())
                 ? Optional.ofNullable(contacts.peersDoubt())
                 : Optional.of("the standby is not level yet");
@@ -72,6 +74,10 @@ final class Lossless {
                     standby.spec().paused()
                             ? "the link is paused"
                             : "this cluster may lack what the writer acknowledged without waiting for it");
+        }
+        if (standby.phase() != Phase.FOLLOWING) {
+            // Its shadows may lack open transactions, which a lossless promotion leaves to the coordinators to abort.
+            return Optional.of("this cluster has yet to rejoin after the switchover");
         }
         if (witness == null) {
             return Optional.of("only the witness could tell whether the writer went on without the standby");

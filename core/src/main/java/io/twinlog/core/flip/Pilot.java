@@ -86,6 +86,11 @@ final class Pilot {
         react(link);
     }
 
+    /** For a link that was just handed over. */
+    CompletableFuture<Boolean> handoverHadNoLease(Link link) {
+        return job != null && job.link.equals(link) ? new TakeBack(job, this).isDue() : completedFuture(false);
+    }
+
     void adopted(Link standby, Positions point) {
         finalPoint = new FinalPoint(standby.state().ticket(), point);
     }
@@ -124,7 +129,7 @@ final class Pilot {
         Order order = next.link.state().order();
         Change change = next.link.state().change();
         Order awaited = next.link.state().awaited();
-        if (awaited != null && !AutoFailover.ordered(awaited)) {
+        if (awaited != null && awaited.lossless() && !AutoFailover.ordered(awaited)) {
             return new Hold(next)
                     .decide(awaited, FailoverOrder.unordered(site, this, next.link))
                     .thenApply(ended -> Done.DONE);

@@ -56,7 +56,8 @@ final class TakeBack {
         Hold hold = new Hold(job);
         CompletableFuture<Boolean> sealed = look().thenCompose(look ->
                 look.due() && look.witness().grants() == null ? sealEarlierWitness(look.witness()) : hold.seal(look));
-        return hold.end(sealed, failover, switchover.takenBackBy(ORDERED_BY));
+        Order ordered = link.state().awaited();
+        return hold.end(sealed, failover, ordered != null ? ordered : switchover.takenBackBy(ORDERED_BY));
     }
 
     /**
@@ -68,6 +69,11 @@ final class TakeBack {
                 .sealWitnessAtOnce(link)
                 .thenApply(witness -> witness.boot().equals(seen.boot())
                         && wasQuietAtHandover(new Renewals(witness.quietMs(), witness.left()), 0));
+    }
+
+    /** Whether the handover could be taken back now, with nothing written under it. */
+    CompletableFuture<Boolean> isDue() {
+        return look().thenApply(Hold.Look::due).exceptionally(silence -> false);
     }
 
     private CompletableFuture<Hold.Look> look() {

@@ -224,7 +224,10 @@ final class Promises {
         if (order == null || now.state().ticket().equals(was.state().ticket())) {
             return;
         }
-        if (order.orderedBy().equals("the switchover's timeout")) {
+        boolean unleased = was.state().awaited() != null
+                && was.state().awaited().takesBack()
+                && order.id().equals(was.state().awaited().id());
+        if (order.orderedBy().equals("the switchover's timeout") || unleased) {
             timedOut++;
             writtenAtSeal.put(now.generation(), 0L);
         } else if (order.orderedBy().equals("automatic failover") && world.protocol >= ProtocolVersion.FOURTH) {
@@ -269,7 +272,7 @@ final class Promises {
             fail(Invariant.CUT_OR_CLOSED, "a partition is neither cut nor closed in " + cuts);
         }
         promotions.add(new Promoted(cluster, promoting.spec().id(), cuts.generation()));
-        if (cuts.lossy()) {
+        if (cuts.lossy() || promoting.state().order().lossless()) {
             failovers++;
         } else if (!promoting.state().order().resumes()) {
             switchovers++;

@@ -50,6 +50,9 @@ final class SimBroker implements LocalCluster, Loop, Driver.Archive, Driver.Logs
     /** Until then it reaches only its own cluster. */
     long confinedUntil;
 
+    /** Whether a copy that it leads is about to drop records. */
+    boolean dropping;
+
     final PeerRoutes peerRoutes;
     final NamedStamps named = new NamedStamps();
 
@@ -60,7 +63,6 @@ final class SimBroker implements LocalCluster, Loop, Driver.Archive, Driver.Logs
     private final NodeClock clock;
     private long wallClockError;
     private boolean settling;
-    private boolean dropping;
 
     /** Kafka lets a broker serve only once it has caught up with the metadata log. */
     SimBroker(World world, SimCluster cluster, int id) {

@@ -137,6 +137,7 @@ final class SimReceipts {
         boolean allowed = !was.spec().synchronous()
                 || acceptingLoss.contains(order.id())
                 || order.orderedBy().equals("the switchover's timeout")
+                || (was.state().awaited() != null && was.state().awaited().takesBack())
                 || (order.orderedBy().equals("automatic failover")
                         && was.spec().failover().maxLossMs() != null);
         if (!allowed) {

@@ -61,23 +61,27 @@ final class SimWitness {
     }
 
     Object serve(Call<?> call) {
-        if (call instanceof AskWitness ask) {
-            if (world.sealedEarly.contains(ask.ticket())) {
-                return new Grant(false);
-            }
-            if (world.weakened(Weakening.WITNESS_GRANTS_BOTH)) {
-                ledger.tell(new TellWitness(
-                        ask.seat(), ask.peerClusterId(), ask.ticket(), false, null, true, null, null, null));
-            }
-            Grant grant = ledger.ask(
-                    world.weakened(Weakening.STANDBYS_LEASE_WAITED_OUT)
-                            ? new AskWitness(
-                                    ask.seat(), ask.peerClusterId(), ask.ticket(), shortestSetting(), ask.holding())
-                            : ask);
-            hasGranted |= grant.granted();
-            return world.stamps.weaken(grant, Weakening.WITNESS_NAMES_NO_STAMP);
+        return call instanceof AskWitness ask ? grant(ask) : tell((TellWitness) call);
+    }
+
+    private Grant grant(AskWitness ask) {
+        if (world.sealedEarly.contains(ask.ticket())) {
+            return new Grant(false);
         }
-        TellWitness told = (TellWitness) call;
+        if (world.weakened(Weakening.WITNESS_GRANTS_BOTH)) {
+            ledger.tell(new TellWitness(
+                    ask.seat(), ask.peerClusterId(), ask.ticket(), false, null, true, null, null, null));
+        }
+        Grant grant = ledger.ask(
+                world.weakened(Weakening.STANDBYS_LEASE_WAITED_OUT)
+                        ? new AskWitness(
+                                ask.seat(), ask.peerClusterId(), ask.ticket(), shortestSetting(), ask.holding())
+                        : ask);
+        hasGranted |= grant.granted();
+        return world.stamps.weaken(grant, Weakening.WITNESS_NAMES_NO_STAMP);
+    }
+
+    private Standing tell(TellWitness told) {
         world.stamps.told(this, told);
         if (told.boot() != null) {
             introductions.add(told);
@@ -126,7 +130,10 @@ final class SimWitness {
                     null,
                     0);
         }
-        Standing known = ledger.tell(told);
+        return hidingGrants(told, ledger.tell(told));
+    }
+
+    private Standing hidingGrants(TellWitness told, Standing known) {
         if (world.weakened(Weakening.CUT_LINE_IS_SILENCE) && told.mirrors()) {
             return new Standing(
                     known.boot(),

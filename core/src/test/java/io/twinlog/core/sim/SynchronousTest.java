@@ -166,6 +166,7 @@ class SynchronousTest extends Stories {
         runUntil(() -> world.west.link().phase() == Phase.PROMOTING);
         world.west.brokers.get(0).killed = true;
         world.witnesses.get(World.FIRST_WITNESS).restart(60_000);
+        world.faults.revive(world.west);
         world.clock.runFor(5000);
 
         assertThat(failOver(new Operator.StartFlip(null, Kind.FAILOVER, false, 0, true)))
@@ -236,16 +237,57 @@ class SynchronousTest extends Stories {
     }
 
     @Test
-    void aSwitchoverHasNoDegradedPeriodSoItsNewWriterMayDieAtOnce() {
+    void aSwitchoverHasNoDegradedPeriod() {
         protect(1000);
         order(world.west, Kind.SWITCHOVER, 30_000);
         runUntil(() -> world.west.brokers.stream().anyMatch(SimBroker::acceptsWrites));
-        assertThat(world.west.brokers).noneMatch(SimBroker::mayPass);
+        runUntil(() -> {
+            assertThat(world.west.brokers).noneMatch(broker -> broker.acceptsWrites() && broker.mayPass());
+            return world.east.link().phase() == Phase.FOLLOWING;
+        });
+        world.clock.runFor(600);
         world.faults.kill(world.west);
 
         order(world.east, Kind.FAILOVER, 0);
         runUntil(() -> world.east.link().phase() == Phase.PROMOTING);
-        assertThat(world.east.link().state().order()).matches(Order::lossless).matches(Order::takesBack);
+        assertThat(world.east.link().state().order().lossless()).isTrue();
+    }
+
+    @Test
+    void anOldWriterThatHasNotRejoinedCannotFailOverWithoutLoss() {
+        protect(1000);
+        order(world.west, Kind.SWITCHOVER, 30_000);
+        runUntil(() -> world.west.brokers.stream().anyMatch(SimBroker::acceptsWrites));
+        world.faults.kill(world.west);
+
+        assertThat(refusal(world.east, FAILOVER)).contains("yet to rejoin");
+    }
+
+    @Test
+    void takingBackAHandoverThatHadNoLeaseNeedsNoFlag() {
+        protect(1000);
+        world.clock.runFor(6000);
+        order(world.west, Kind.SWITCHOVER, 30_000);
+        runUntil(() -> world.east.link().state().justHandedOver());
+        world.faults.kill(world.west);
+        world.clock.runFor(200);
+
+        order(world.east, Kind.FAILOVER, 0);
+        runUntil(() -> world.east.link().phase() == Phase.PROMOTING);
+        assertThat(world.east.link().state().order())
+                .matches(Order::resumes)
+                .extracting(Order::orderedBy)
+                .isEqualTo("User:operator");
+    }
+
+    @Test
+    void copiesInDoubtSetOffNoFailoverWhateverItsBound() {
+        setPolicy(Mode.ON, 60_000, 4000);
+        world.west.brokers.forEach(broker -> broker.dropping = true);
+        world.faults.kill(world.east);
+        world.clock.runFor(10_000);
+
+        assertThat(view(world.west).activity()).contains("not failing over by itself, since a copy is not aligned");
     }
 
     @Test
