@@ -4,6 +4,7 @@ import java.io.IOException;
 import kafka.cluster.Partition;
 import net.bytebuddy.asm.Advice;
 import org.apache.kafka.common.TopicIdPartition;
+import org.apache.kafka.server.LogAppendResult;
 import org.apache.kafka.server.replica.Replica;
 import org.apache.kafka.storage.internals.log.AppendOrigin;
 import org.apache.kafka.storage.internals.log.LogOffsetMetadata;
@@ -31,6 +32,14 @@ final class ReceiptAdvice {
                 @Advice.Argument(0) Replica follower,
                 @Advice.Return(readOnly = false) boolean inSync) {
             inSync = inSync && ReceiptHooks.hasLocalMark(partition, follower);
+        }
+    }
+
+    static final class Appended {
+        @Advice.OnMethodExit
+        static void exit(
+                @Advice.Argument(0) short acks, @Advice.Return Map<TopicIdPartition, LogAppendResult> results) {
+            ReceiptHooks.appended(acks, results);
         }
     }
 

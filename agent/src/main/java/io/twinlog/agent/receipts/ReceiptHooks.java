@@ -4,6 +4,7 @@ import io.twinlog.agent.log.LocalMarks;
 import java.io.IOException;
 import kafka.cluster.Partition;
 import org.apache.kafka.common.TopicIdPartition;
+import org.apache.kafka.server.LogAppendResult;
 import org.apache.kafka.server.replica.Replica;
 import org.apache.kafka.storage.internals.log.AppendOrigin;
 import org.apache.kafka.storage.internals.log.LogOffsetMetadata;
@@ -13,10 +14,8 @@ import scala.collection.Map;
 
 /** What the advice of synchronous links calls. */
 public final class ReceiptHooks {
-    private static final short ALL = -1;
-    private static final long MARKER_TIMEOUT_MS = 1000;
-
     static volatile @Nullable BoundedWatermarks watermarks;
+    static volatile @Nullable HeldWrites writes;
 
     private ReceiptHooks() {}
 
@@ -31,18 +30,20 @@ public final class ReceiptHooks {
         return log.isDefined() && follower.stateSnapshot().logEndOffset() >= LocalMarks.of(log.get());
     }
 
-    /** Otherwise a failover could lose a result, and keep the commit that its producer made next. */
     public static short acks(short asked, Map<TopicIdPartition, ?> records) {
-        return asked == 1 && holdsAny(records) ? ALL : asked;
+        HeldWrites running = writes;
+        return running == null ? asked : running.acks(asked, records);
     }
 
-    /** A coordinator sends a broker one request of markers at a time, and repeats those that time out. */
     public static long timeoutMs(long asked, AppendOrigin origin, Map<TopicIdPartition, ?> records) {
-        return origin == AppendOrigin.COORDINATOR && holdsAny(records) ? Math.min(asked, MARKER_TIMEOUT_MS) : asked;
+        HeldWrites running = writes;
+        return running == null ? asked : running.timeoutMs(asked, origin, records);
     }
 
-    private static boolean holdsAny(Map<TopicIdPartition, ?> records) {
-        BoundedWatermarks running = watermarks;
-        return running != null && records.keySet().exists(name -> running.holds(name.topic()));
+    public static void appended(short acks, Map<TopicIdPartition, LogAppendResult> results) {
+        HeldWrites running = writes;
+        if (running != null) {
+            running.appended(acks, results);
+        }
     }
 }

@@ -70,6 +70,7 @@ public final class ReceiptKeeper implements Component, Receipts {
     @Override
     public void start() {
         ReceiptHooks.watermarks = watermarks;
+        ReceiptHooks.writes = new HeldWrites(broker.requests().apis().requestChannel(), watermarks::holds);
         protections.onChange(ticker::wake);
         ticker.wake();
     }

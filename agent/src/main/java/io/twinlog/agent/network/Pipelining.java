@@ -1,0 +1,178 @@
+package io.twinlog.agent.network;
+
+import io.twinlog.agent.broker.Private;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.reflect.Field;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import kafka.network.Processor;
+import kafka.network.RequestChannel;
+import org.apache.kafka.common.network.KafkaChannel;
+import org.apache.kafka.common.network.KafkaChannel.ChannelMuteEvent;
+import org.apache.kafka.common.network.KafkaChannel.ChannelMuteState;
+import org.apache.kafka.common.network.NetworkReceive;
+import org.apache.kafka.network.Request;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Kafka mutes a connection from a request until its answer, so answers that each wait for the standby would wait one
+ * after another. Here such a connection is muted by {@link InFlightRequests} instead, until it is idle again. Other
+ * connections are left to Kafka. See journal/overlapping-requests.md.
+ */
+public final class Pipelining {
+    private static final Field PROCESSORS = Private.field(RequestChannel.class, "processors");
+    private static final Field ANSWERED_AT = Private.field(Request.class, "responseCompleteTimeNanos");
+
+    private static final Map<Processor, Queue<Request>> ALLOWED = new ConcurrentHashMap<>();
+    private static final Map<String, Connection> CONNECTIONS = new ConcurrentHashMap<>();
+
+    private static final class Connection {
+        final InFlightRequests requests = new InFlightRequests();
+        final Processor processor;
+        final KafkaChannel channel;
+
+        @Nullable
+        NetworkReceive handshake;
+
+        Connection(Processor processor, KafkaChannel channel) {
+            this.processor = processor;
+            this.channel = channel;
+        }
+    }
+
+    private Pipelining() {}
+
+    /** From any thread, once all of the request has taken effect: lets its connection's next request be read. */
+    public static void readPast(RequestChannel channel, Request request) {
+        if (Private.get(PROCESSORS, channel, Map.class).get(request.processor()) instanceof Processor processor) {
+            ALLOWED.computeIfAbsent(processor, first -> new ConcurrentLinkedQueue<>())
+                    .add(request);
+            processor.wakeup();
+        }
+    }
+
+    /** From any thread. Ends once the connection's earlier answers have been sent. */
+    public static CompletableFuture<Void> turnOf(Request request) {
+        Connection connection = CONNECTIONS.get(request.context().connectionId);
+        return connection == null ? InFlightRequests.NOW : connection.requests.turnOf(request);
+    }
+
+    /** A write with acks=0 ends in its turn too, since Kafka reports that as it does a sent answer. */
+    public static boolean deferNoAnswer(RequestChannel channel, Request request) {
+        CompletableFuture<Void> turn = turnOf(request);
+        if (turn.isDone()) {
+            return false;
+        }
+        turn.thenRun(() -> channel.sendNoOpResponse(request));
+        return true;
+    }
+
+    public static void beforeResponses(Processor processor) {
+        Queue<Request> allowed = ALLOWED.get(processor);
+        while (allowed != null && !allowed.isEmpty()) {
+            overlap(processor, allowed.remove());
+        }
+    }
+
+    private static void overlap(Processor processor, Request request) {
+        String id = request.context().connectionId;
+        KafkaChannel channel = processor.selector().channel(id);
+        boolean answered = Private.get(ANSWERED_AT, request, Long.class) != -1;
+        // A throttle that Kafka already counts comes just before the answer.
+        if (answered || channel == null || (!CONNECTIONS.containsKey(id) && !isMuted(channel))) {
+            return;
+        }
+        Connection connection = CONNECTIONS.computeIfAbsent(id, first -> new Connection(processor, channel));
+        connection.requests.waits(request);
+        // Its records are in the log, and must not count against queued.max.request.bytes while it waits.
+        request.releaseBuffer();
+        settle(connection);
+    }
+
+    /** One poll can read a request and then lose the connection in sending an answer, which Kafka takes for a bug. */
+    public static void beforeRequests(Processor processor) throws IOException {
+        if (!ALLOWED.containsKey(processor)) {
+            return;
+        }
+        for (var received = processor.selector().completedReceives().iterator(); received.hasNext(); ) {
+            NetworkReceive request = received.next();
+            if (processor.openOrClosingChannel(request.source()).isEmpty()) {
+                received.remove();
+                request.close();
+            }
+        }
+    }
+
+    /** True if Kafka must not act on the event. */
+    public static boolean muteEvent(String id, ChannelMuteEvent event) {
+        Connection connection = CONNECTIONS.get(id);
+        if (connection == null) {
+            return false;
+        }
+        switch (event) {
+            case REQUEST_RECEIVED -> connection.requests.received();
+            case RESPONSE_SENT -> connection.requests.sent();
+            case THROTTLE_STARTED -> connection.requests.throttleStarted();
+            case THROTTLE_ENDED -> connection.requests.throttleEnded();
+        }
+        settle(connection);
+        return true;
+    }
+
+    /** A new login writes to the socket by itself, so it must wait for the answers before it. True if it waits. */
+    public static boolean deferHandshake(KafkaChannel channel, NetworkReceive handshake) {
+        Connection connection = CONNECTIONS.get(channel.id());
+        if (connection == null) {
+            return false;
+        }
+        connection.handshake = handshake;
+        settle(connection);
+        return true;
+    }
+
+    public static void closed(KafkaChannel channel) {
+        Connection connection = CONNECTIONS.remove(channel.id());
+        if (connection != null) {
+            connection.requests.closed();
+        }
+    }
+
+    /** The channel is only ever left in the two states that a connection has between stock Kafka's requests. */
+    private static void settle(Connection connection) {
+        KafkaChannel channel = connection.channel;
+        boolean idle = connection.requests.isIdle();
+        boolean reads = idle || (connection.requests.mayRead() && connection.handshake == null);
+        if (reads && isMuted(channel)) {
+            channel.handleChannelMuteEvent(ChannelMuteEvent.RESPONSE_SENT);
+            connection.processor.selector().unmute(channel.id());
+        } else if (!reads && !isMuted(channel)) {
+            connection.processor.selector().mute(channel.id());
+            channel.handleChannelMuteEvent(ChannelMuteEvent.REQUEST_RECEIVED);
+        }
+        if (idle) {
+            CONNECTIONS.remove(channel.id());
+            if (connection.handshake != null) {
+                logInAgain(channel, connection.handshake);
+            }
+        }
+    }
+
+    /** Kafka closes the connection if this throws. */
+    private static void logInAgain(KafkaChannel channel, NetworkReceive handshake) {
+        try {
+            if (!channel.maybeBeginServerReauthentication(handshake, System::nanoTime)) {
+                throw new IllegalStateException("A SASL handshake came on a connection that may not log in again.");
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static boolean isMuted(KafkaChannel channel) {
+        return channel.muteState() == ChannelMuteState.MUTED_AND_RESPONSE_PENDING;
+    }
+}

@@ -1,0 +1,69 @@
+package io.twinlog.agent.receipts;
+
+import io.twinlog.agent.broker.Private;
+import io.twinlog.agent.network.Pipelining;
+import java.util.function.Predicate;
+import kafka.network.RequestChannel;
+import kafka.server.KafkaRequestHandler$;
+import org.apache.kafka.common.TopicIdPartition;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.ProduceRequest;
+import org.apache.kafka.network.Request;
+import org.apache.kafka.server.LogAppendResult;
+import org.apache.kafka.storage.internals.log.AppendOrigin;
+import scala.collection.Map;
+
+/** Adapts the writes that must wait for a bounded watermark. */
+final class HeldWrites {
+    private static final short ALL = -1;
+    private static final long MARKER_TIMEOUT_MS = 1000;
+
+    /** Kafka sets it also where a transaction's write goes on, once its coordinator has answered. */
+    private static final ThreadLocal<?> HANDLED = Private.get(
+            Private.field(KafkaRequestHandler$.class, "kafka$server$KafkaRequestHandler$$threadCurrentRequest"),
+            KafkaRequestHandler$.MODULE$,
+            ThreadLocal.class);
+
+    private final RequestChannel channel;
+    private final Predicate<String> held;
+
+    /** @param held whether a topic's clients may have to wait for the standby */
+    HeldWrites(RequestChannel channel, Predicate<String> held) {
+        this.channel = channel;
+        this.held = held;
+    }
+
+    /** Otherwise a failover could lose a result, and keep the commit that its producer made next. */
+    short acks(short asked, Map<TopicIdPartition, ?> records) {
+        return asked == 1 && holdsAny(records) ? ALL : asked;
+    }
+
+    /** A coordinator sends a broker one request of markers at a time, and repeats those that time out. */
+    long timeoutMs(long asked, AppendOrigin origin, Map<TopicIdPartition, ?> records) {
+        return origin == AppendOrigin.COORDINATOR && holdsAny(records) ? Math.min(asked, MARKER_TIMEOUT_MS) : asked;
+    }
+
+    /**
+     * Reads the connection's next request while this one waits. Not if any of it was refused: a refusal is noted as its
+     * answer leaves, and until then the next batch could pass for the far side of a failover's gap.
+     */
+    void appended(short acks, Map<TopicIdPartition, LogAppendResult> results) {
+        if (acks == ALL
+                && holdsAny(results)
+                && HANDLED.get() instanceof Request request
+                && request.body() instanceof ProduceRequest produce
+                && results.size() == partitions(produce)
+                && results.values().forall(result -> result.error() == Errors.NONE)) {
+            Pipelining.readPast(channel, request);
+        }
+    }
+
+    /** Kafka may have dropped the request's data by now, but can still count its errors. */
+    private static int partitions(ProduceRequest produce) {
+        return produce.errorCounts(Errors.REQUEST_TIMED_OUT.exception()).getOrDefault(Errors.REQUEST_TIMED_OUT, 0);
+    }
+
+    private boolean holdsAny(Map<TopicIdPartition, ?> partitions) {
+        return partitions.keySet().exists(name -> held.test(name.topic()));
+    }
+}
