@@ -40,7 +40,12 @@ final class BeatHealth {
             TopicImage topic = view.topic(link, partition.topic());
             if (topic != null) {
                 lags.add(new PartitionLag(
-                        topic.name(), partition.index(), null, lag.arrivedMs(), lag.replicatedMs(), lag.keptMs()));
+                        topic.name(),
+                        partition.index(),
+                        lag.records(),
+                        lag.arrivedMs(),
+                        lag.replicatedMs(),
+                        lag.keptMs()));
             }
         });
         return lags;

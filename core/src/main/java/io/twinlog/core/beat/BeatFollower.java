@@ -79,7 +79,7 @@ public final class BeatFollower {
     }
 
     /** Each is 0 for a copy that reaches the end of the latest beat. */
-    public record Lag(long arrivedMs, long replicatedMs, long keptMs) {}
+    public record Lag(long records, long arrivedMs, long replicatedMs, long keptMs) {}
 
     /**
      * @param beatAgeMs of the latest complete beat; null if there was none
@@ -183,6 +183,7 @@ public final class BeatFollower {
                 .forEach((partition, track) -> lags.put(
                         partition,
                         new Lag(
+                                track.lacked(),
                                 millisSince(track.until(Stage.ARRIVED), now),
                                 millisSince(track.until(Stage.REPLICATED), now),
                                 millisSince(track.until(Stage.KEPT), now))));

@@ -70,6 +70,13 @@ final class Track {
         return keptUntilNanos;
     }
 
+    /** The offsets that the copy's replicas lack; 0 unless both ends are known. */
+    long lacked() {
+        return written.isKnown() && copy.isKnown() && !isLevel(Stage.REPLICATED)
+                ? Math.max(0, written.replicated() - copy.replicated())
+                : 0;
+    }
+
     /** Whether the copy has lost records that it had, as when it is copied again. */
     boolean hasShrunk() {
         return copy.isKnown() && copy.arrived() < mostKept && !isLevel(Stage.KEPT);

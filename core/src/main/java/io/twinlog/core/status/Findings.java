@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -74,7 +75,10 @@ public record Findings(
                 Stream.concat(lags.stream(), missing).sorted(WORST_FIRST).toList(), figures, syncs, problems);
     }
 
-    /** Adds the times that the stream of positions gives, to the partitions that are being mirrored. */
+    /**
+     * Adds what the stream of positions gives to the partitions that are being mirrored: the times, and the records that a
+     * copy has not heard of, since on a full line its news is as old as its records.
+     */
     public Findings timed(List<PartitionLag> times) {
         Map<List<Object>, PartitionLag> byPartition = new HashMap<>();
         times.forEach(time -> byPartition.put(List.of(time.topic(), time.partition()), time));
@@ -85,7 +89,7 @@ public record Findings(
                     : new PartitionLag(
                             lag.topic(),
                             lag.partition(),
-                            lag.lagRecords(),
+                            Math.max(lag.lagRecords(), Objects.requireNonNullElse(time.lagRecords(), 0L)),
                             time.arrivedMs(),
                             time.lagMs(),
                             time.keptMs());
