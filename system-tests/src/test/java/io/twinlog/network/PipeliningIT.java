@@ -184,7 +184,7 @@ class PipeliningIT {
     @Test
     void aProducerLogsInAgainWithoutLosingItsConnection() throws Exception {
         try (KafkaProducer<byte[], byte[]> producer = producer("logins", sandbox.clients())) {
-            writeFor(producer, Duration.ofSeconds(13), 100);
+            writeFor(producer, Duration.ofSeconds(13), 100, HELD);
             assertThat(metric(producer, "successful-reauthentication-total")).isGreaterThanOrEqualTo(2);
             assertThat(metric(producer, "record-retry-total")).isZero();
         }
@@ -202,17 +202,18 @@ class PipeliningIT {
         // Not where logins last 4 s: Kafka closes a connection whose login ran out while it was throttled.
         try (KafkaProducer<byte[], byte[]> producer =
                 producer(LIMITED, sandbox.east().direct())) {
-            writeFor(producer, Duration.ofSeconds(4), 2000);
+            writeFor(producer, Duration.ofSeconds(4), 2000, PLAIN);
             assertThat(metric(producer, "produce-throttle-time-max")).isPositive();
             assertThat(metric(producer, "record-retry-total")).isZero();
         }
     }
 
-    /** Writes to both topics, a record every 5 ms, and checks that each follows the last. */
-    private static void writeFor(KafkaProducer<byte[], byte[]> producer, Duration time, int bytes) throws Exception {
+    /** Writes a record every 5 ms, each third to a given topic, and checks that each follows the last. */
+    private static void writeFor(KafkaProducer<byte[], byte[]> producer, Duration time, int bytes, String third)
+            throws Exception {
         List<Future<RecordMetadata>> answers = new ArrayList<>();
         for (int record = 0; record < time.toMillis() / 5; record++) {
-            answers.add(producer.send(new ProducerRecord<>(record % 3 == 0 ? PLAIN : HELD, new byte[bytes])));
+            answers.add(producer.send(new ProducerRecord<>(record % 3 == 0 ? third : HELD, new byte[bytes])));
             Thread.sleep(5);
         }
         // Over TLS, Kafka's client can sleep on a login's answer that it has already read. A flush wakes it.

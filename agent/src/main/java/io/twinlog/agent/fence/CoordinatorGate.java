@@ -1,6 +1,7 @@
 package io.twinlog.agent.fence;
 
 import io.twinlog.agent.broker.Requests;
+import io.twinlog.agent.network.Pipelining;
 import io.twinlog.core.call.Loop;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.NameFilter;
@@ -65,6 +66,10 @@ final class CoordinatorGate {
         for (Statement statement : statements.in(request, response)) {
             answer = answer.thenCombine(
                     stands(statement), (sofar, stands) -> stands ? sofar : withdrawn(request, sofar, statement));
+        }
+        if (!answer.isDone() && request.header().apiKey() == ApiKeys.OFFSET_COMMIT) {
+            // A member may commit at each poll, and its heartbeats must not queue behind that.
+            Pipelining.readPast(requests.apis().requestChannel(), request);
         }
         return answer;
     }
