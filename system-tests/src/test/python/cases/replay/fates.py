@@ -29,6 +29,7 @@ from books import (
     fail_over,
     lost,
     messages,
+    precise_now,
     replay,
     replay_args,
     send,
@@ -98,7 +99,7 @@ def check():
             create(p, topic, settings=settings)
         settle(p, "west")
         stop_mirroring(p, "east")
-        now = int(time.time() * 1000)
+        now = precise_now()
         repeated = {
             "tolls": [{"key": f"car-{i}", "value": "1.50"} for i in range(10)],
             "due": [{"value": value, "timestamp": now + 15 * 60_000} for value in named("p", 0, 3000)],

@@ -20,6 +20,7 @@ from books import (
     delete_records,
     fail_over,
     lost,
+    precise_now,
     replay,
     send,
     settle,
@@ -68,7 +69,7 @@ def check():
         until(lambda: os.path.getsize(copy), "the debit on the standby")
         settle(p, "east")
         stop_mirroring(p, "west")
-        retry = {"value": "again", "timestamp": int(time.time() * 1000)}
+        retry = {"value": "again", "timestamp": precise_now()}
         for topic in ("dropped", "retried"):
             write(p.west, topic, named("d", 0, 5))
             delete_records(p.west, topic)

@@ -35,6 +35,10 @@ public final class ClusterOptions {
 
     /** To other addresses, with the same client settings unless others are given. */
     public Remote connect(List<String> addresses, @Nullable Path config) {
-        return new Remote(addresses, config == null ? commandConfig : config);
+        return connect(addresses, config, null);
+    }
+
+    Remote connect(List<String> addresses, @Nullable Path config, @Nullable String unwantedCluster) {
+        return new Remote(addresses, config == null ? commandConfig : config, unwantedCluster);
     }
 }

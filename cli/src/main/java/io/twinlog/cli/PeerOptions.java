@@ -28,7 +28,9 @@ public final class PeerOptions {
 
     /** @param cluster the one that holds the link */
     public Remote connect(Remote cluster, LinkSpec link, ClusterOptions local) {
-        return local.connect(bootstrap == null ? addresses(cluster, link) : bootstrap.list(), commandConfig);
+        return bootstrap == null
+                ? local.connect(addresses(cluster, link), commandConfig, cluster.clusterId())
+                : local.connect(bootstrap.list(), commandConfig);
     }
 
     /** The brokers at a link's own addresses may be down, or long gone. */

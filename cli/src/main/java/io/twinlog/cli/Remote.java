@@ -1,5 +1,6 @@
 package io.twinlog.cli;
 
+import io.twinlog.core.call.Reply;
 import io.twinlog.client.Carrier;
 import io.twinlog.client.ClusterClient;
 import io.twinlog.client.Connections;
@@ -49,19 +50,33 @@ public final class Remote implements AutoCloseable {
 
     private final List<String> bootstrap;
     private final Map<String, String> settings;
+    private final @Nullable String unwanted;
     private final Connections connections;
     private final ClusterClient client;
     private volatile boolean greeted;
     private volatile long relearnNanos = System.nanoTime();
     private volatile ClusterNames.@Nullable Named names;
 
-    Remote(List<String> bootstrap, @Nullable Path commandConfig) {
+    /** @param unwanted the ID of a cluster to which some of the addresses may lead by now, as an alias can; or null */
+    Remote(List<String> bootstrap, @Nullable Path commandConfig, @Nullable String unwanted) {
+        this.unwanted = unwanted;
         this.bootstrap = bootstrap;
         this.settings = commandConfig == null
                 ? Map.of()
                 : SettingsFile.checked(commandConfig, SettingsFile.kafkaClientNames(), key -> true);
         this.connections = new Connections(Dialer.of(() -> settings));
-        this.client = new ClusterClient(connections, bootstrap, null);
+        this.client = new ClusterClient(connections, bootstrap, null, this::vet);
+    }
+
+    private void vet(KafkaConnection connection, Duration timeout) {
+        if (unwanted == null) {
+            return;
+        }
+        var call = new ClusterNames.ReadNames();
+        Reply reply = Carrier.reply(connection.endpoint(), connection.exchange(Carrier.request(Envelope.of(call, timeout, null)), timeout));
+        if (reply.error() == null && reply.open(call).clusterId().equals(unwanted)) {
+            throw new NoAnswer(connection.endpoint() + " leads to this cluster, and not to the other");
+        }
     }
 
     /** Sends a call that changes nothing. */
@@ -149,7 +164,11 @@ public final class Remote implements AutoCloseable {
     /** Settings for one of Kafka's own clients of this cluster. */
     public Map<String, Object> clientSettings() {
         Map<String, Object> all = new HashMap<>(settings);
-        all.put("bootstrap.servers", String.join(",", bootstrap));
+        all.put(
+                "bootstrap.servers",
+                unwanted == null
+                        ? String.join(",", bootstrap)
+                        : reach(() -> client.withBroker(GREETING_LIMIT, Endpoint::toString), ASK_AGAIN));
         return all;
     }
 

@@ -1,5 +1,6 @@
 package io.twinlog.client;
 
+import java.util.function.BiConsumer;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.call.Call;
 import io.twinlog.core.call.Envelope;
@@ -22,10 +23,21 @@ public final class ClusterClient {
     private final List<Endpoint> bootstrap;
     private final @Nullable String clusterId;
     private final AtomicReference<Endpoint> preferred;
+    private final BiConsumer<KafkaConnection, Duration> vet;
     private volatile List<Endpoint> known;
 
     /** @param clusterId the ID that the cluster must have; null for any */
     public ClusterClient(Connections connections, List<String> bootstrap, @Nullable String clusterId) {
+        this(connections, bootstrap, clusterId, (connection, timeout) -> {});
+    }
+
+    /** @param vet throws to pass over an address at which Kafka answers, as if nothing did */
+    public ClusterClient(
+            Connections connections,
+            List<String> bootstrap,
+            @Nullable String clusterId,
+            BiConsumer<KafkaConnection, Duration> vet) {
+        this.vet = vet;
         if (bootstrap.isEmpty()) {
             throw new Refusal("No address was given; write one as HOST:PORT.");
         }
@@ -78,7 +90,9 @@ public final class ClusterClient {
 
     /** A proxy accepts connections for a broker that is down, and only an answer shows the difference. */
     private Endpoint greet(Endpoint broker, Duration timeout) {
-        return connections.with(
-                broker, timeout, connection -> connection.greeted(timeout).endpoint());
+        return connections.with(broker, timeout, connection -> {
+            vet.accept(connection.greeted(timeout), timeout);
+            return broker;
+        });
     }
 }

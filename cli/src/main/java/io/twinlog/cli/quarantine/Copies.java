@@ -21,7 +21,7 @@ final class Copies {
     private Copies() {}
 
     /** The record as it is written again, with the headers for which its topic has room. */
-    static ProducerRecord<byte[], byte[]> of(RangeReplay range, LostRecord record, int topicLimit, boolean compresses) {
+    static ProducerRecord<byte[], byte[]> of(RangeReplay range, LostRecord record, WriterLogs.Topic topic, boolean compresses) {
         ProducerRecord<byte[], byte[]> copy = new ProducerRecord<>(
                 record.topic(),
                 record.partition(),
@@ -31,8 +31,11 @@ final class Copies {
         record.headers().stream()
                 .filter(header -> !header.key().equals(Name.HEADER))
                 .forEach(header -> copy.headers().add(header.key(), header.value()));
-        boolean fitsOnlyCompressed = compresses && record.bytes() > topicLimit;
-        long room = fitsOnlyCompressed ? Long.MAX_VALUE : (long) topicLimit - record.bytes() - FRAMING_BYTES;
+        boolean fitsOnlyCompressed = compresses && record.bytes() > topic.maxBytes();
+        long limit = Math.min(
+                fitsOnlyCompressed ? Long.MAX_VALUE : topic.maxBytes(),
+                compresses ? topic.maxDecompressedBytes() : Long.MAX_VALUE);
+        long room = limit - record.bytes() - FRAMING_BYTES;
         for (var header : List.of(
                 Map.entry(MARK, range.saved.id() + "#" + record.offset()),
                 Map.entry(Name.HEADER, range.name(record).text()))) {

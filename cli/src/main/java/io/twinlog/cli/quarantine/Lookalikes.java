@@ -17,6 +17,10 @@ final class Lookalikes {
     private final LongSummaryStatistics lostTimes = new LongSummaryStatistics();
     private final Set<Retry> retries = new HashSet<>();
     private final Map<Look, Map<Source, Integer>> others = new HashMap<>();
+
+    /** Those with a lost record whose timestamp tells its moment. One in whole seconds may be a booking day, which many share. */
+    private final Set<Source> precise = new HashSet<>();
+
     private boolean appendTime;
 
     /**
@@ -63,6 +67,9 @@ final class Lookalikes {
                     .computeIfAbsent(source, first -> new LongSummaryStatistics())
                     .accept(lost.sequence());
         }
+        if (lost.timestamp() > 0 && lost.timestamp() % 1000 != 0) {
+            precise.add(source);
+        }
         lostTimes.accept(lost.timestamp());
         appendTime |= lost.appendTime();
     }
@@ -88,9 +95,11 @@ final class Lookalikes {
 
     /** Within one epoch of a producer the sequence decides, and otherwise its own timestamp. Nothing else can. */
     Fate take(Name name, long timestamp, Source source, int sequence) {
-        if (retries.contains(new Retry(source, sequence, name.content()))
-                || take(new Look(name.content(), timestamp), source, name)) {
+        if (retries.contains(new Retry(source, sequence, name.content()))) {
             return Fate.RESENT;
+        }
+        if (take(new Look(name.content(), timestamp), source, name)) {
+            return precise.contains(source) ? Fate.RESENT : Fate.DOUBTFUL;
         }
         return take(new Look(name.content(), NO_TIME), source, name) ? Fate.DOUBTFUL : Fate.GONE;
     }

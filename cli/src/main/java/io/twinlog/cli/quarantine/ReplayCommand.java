@@ -152,7 +152,7 @@ final class ReplayCommand extends ClusterCommand {
             try (ReplayProducer producer = dryRun
                     ? null
                     : new ReplayProducer(
-                            target.clientSettings(), survey.codec(), Math.max(largest, survey.largestBatch()))) {
+                            target, survey.codec(), Math.max(largest, survey.largestBatch()))) {
                 var destination = new Replayer.Target(logs, producer, overwriteNewer, writeDoubtful, producersDone);
                 show(ranges, replay(holder, ranges, survey, destination));
             }

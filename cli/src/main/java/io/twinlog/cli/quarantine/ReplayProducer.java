@@ -1,5 +1,10 @@
 package io.twinlog.cli.quarantine;
 
+import org.apache.kafka.common.requests.InitProducerIdResponse;
+import org.apache.kafka.common.requests.InitProducerIdRequest;
+import org.apache.kafka.common.message.InitProducerIdRequestData;
+import org.apache.kafka.common.protocol.Errors;
+import io.twinlog.cli.Remote;
 import io.twinlog.core.Futures;
 import io.twinlog.core.Refusal;
 import java.time.Duration;
@@ -56,11 +61,11 @@ final class ReplayProducer implements AutoCloseable {
     private long throttledMs;
 
     /** @param largestBytes the most that must go in one transaction */
-    ReplayProducer(Map<String, Object> writerSettings, CompressionType codec, long largestBytes) {
-        Map<String, Object> settings = new HashMap<>(writerSettings);
+    ReplayProducer(Remote writer, CompressionType codec, long largestBytes) {
+        Map<String, Object> settings = new HashMap<>(writer.clientSettings());
         settings.put(ProducerConfig.TRANSACTIONAL_ID_CONFIG, Copies.TRANSACTIONAL_ID);
-        settings.putIfAbsent(ProducerConfig.TRANSACTION_TIMEOUT_CONFIG, (int)
-                Math.min(600_000, TIMEOUT_MS + largestBytes / SLOWEST_BYTES_A_MS));
+        int wantedMs = (int) Math.min(600_000, TIMEOUT_MS + largestBytes / SLOWEST_BYTES_A_MS);
+        settings.computeIfAbsent(ProducerConfig.TRANSACTION_TIMEOUT_CONFIG, unset -> allowedMs(writer, wantedMs));
         settings.put(ProducerConfig.COMPRESSION_TYPE_CONFIG, codec.name);
         // A copy is known by its content, so one that an interceptor had changed would be written again.
         settings.remove(ProducerConfig.INTERCEPTOR_CLASSES_CONFIG);
@@ -81,6 +86,16 @@ final class ReplayProducer implements AutoCloseable {
             throw e;
         }
         Runtime.getRuntime().addShutdownHook(onSignal);
+    }
+
+    /** Any broker refuses a timeout above transaction.max.timeout.ms, and the login may not be allowed to read that. */
+    private static int allowedMs(Remote writer, int wantedMs) {
+        InitProducerIdResponse answer = writer.request(new InitProducerIdRequest.Builder(new InitProducerIdRequestData()
+                .setTransactionalId(Copies.TRANSACTIONAL_ID)
+                .setTransactionTimeoutMs(wantedMs)));
+        return answer.error() == Errors.INVALID_TRANSACTION_TIMEOUT && wantedMs > 1
+                ? allowedMs(writer, wantedMs * 3 / 4)
+                : wantedMs;
     }
 
     boolean compresses() {

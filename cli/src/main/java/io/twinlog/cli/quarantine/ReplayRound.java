@@ -173,7 +173,7 @@ final class ReplayRound {
                         .map(item -> Copies.of(
                                 item.range(),
                                 item.record(),
-                                target.logs().topic(item.record().topic()).maxBytes(),
+                                target.logs().topic(item.record().topic()),
                                 producer.compresses()))
                         .toList())
                 .toList();

@@ -1,5 +1,6 @@
 package io.twinlog.cli.quarantine;
 
+import org.apache.kafka.clients.admin.ConfigEntry;
 import io.twinlog.cli.Remote;
 import io.twinlog.cli.verify.Side;
 import io.twinlog.client.Endpoint;
@@ -59,8 +60,11 @@ final class WriterLogs implements AutoCloseable {
         }
     }
 
-    /** @param remembersMs for how long a compacted topic surely shows that a key was written or deleted */
-    record Topic(int maxBytes, boolean compacted, boolean deletes, long remembersMs) {
+    /**
+     * @param maxDecompressedBytes of a record in a compressed batch
+     * @param remembersMs for how long a compacted topic surely shows that a key was written or deleted
+     */
+    record Topic(int maxBytes, int maxDecompressedBytes, boolean compacted, boolean deletes, long remembersMs) {
         static Topic of(Config config) {
             String policy = config.get(TopicConfig.CLEANUP_POLICY_CONFIG).value();
             long tombstonesMs = Long.parseLong(
@@ -68,9 +72,12 @@ final class WriterLogs implements AutoCloseable {
             long recordsMs =
                     Long.parseLong(config.get(TopicConfig.RETENTION_MS_CONFIG).value());
             boolean expires = policy.contains(TopicConfig.CLEANUP_POLICY_DELETE) && recordsMs >= 0;
+            // Kafka 4.3 has no such setting.
+            ConfigEntry decompressed = config.get("max.decompressed.message.bytes");
             return new Topic(
                     Integer.parseInt(
                             config.get(TopicConfig.MAX_MESSAGE_BYTES_CONFIG).value()),
+                    decompressed == null ? Integer.MAX_VALUE : Integer.parseInt(decompressed.value()),
                     policy.contains(TopicConfig.CLEANUP_POLICY_COMPACT),
                     policy.contains(TopicConfig.CLEANUP_POLICY_DELETE),
                     expires ? Math.min(tombstonesMs, recordsMs) : tombstonesMs);

@@ -1,5 +1,10 @@
 package io.twinlog.cli.verify;
 
+import io.twinlog.client.KafkaConnection;
+import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.TimeUnit;
+import java.util.Objects;
 import io.twinlog.cli.Remote;
 import io.twinlog.client.Endpoint;
 import io.twinlog.core.Refusal;
@@ -44,12 +49,14 @@ import org.jspecify.annotations.Nullable;
 /** One cluster's partitions and leaders at one moment, and raw reads of their logs with an ordinary client's rights. */
 public final class Side {
     private static final Duration LIMIT = Duration.ofSeconds(30);
+    private static final Duration STARVED = Duration.ofMinutes(5);
     private static final int FETCH_BYTES = 8 << 20;
     private static final int SMALLEST_SHARE_BYTES = 1 << 20;
 
     final String name;
     private final Remote remote;
     private final Cluster cluster;
+    private final AtomicReference<Long> servedNanos = new AtomicReference<>();
 
     public Side(String name, Remote remote) {
         this.name = name;
@@ -162,10 +169,9 @@ public final class Side {
         Map<TopicPartition, FetchRequest.PartitionData> request = new LinkedHashMap<>();
         wanted.forEach((partition, position) -> request.put(
                 partition, new FetchRequest.PartitionData(topicId(partition), position, -1, share, Optional.empty())));
-        FetchResponse response = call(
-                leader,
-                FetchRequest.Builder.forConsumer(ApiKeys.FETCH.latestVersion(false), 0, 0, request)
-                        .setMaxBytes(FETCH_BYTES));
+        FetchRequest.Builder fetch = FetchRequest.Builder.forConsumer(ApiKeys.FETCH.latestVersion(false), 0, 0, request)
+                .setMaxBytes(FETCH_BYTES);
+        FetchResponse response = remote.connections().with(leader, LIMIT, connection -> withinQuota(connection, fetch));
         Map<TopicPartition, MemoryRecords> fetched = new HashMap<>();
         for (var topic : response.data().responses()) {
             String topicName = cluster.topicName(topic.topicId());
@@ -177,6 +183,25 @@ public final class Side {
             }
         }
         return fetched;
+    }
+
+    /** Over a quota Kafka sends no records, which says nothing of the log, and mutes the connection for a while. */
+    private FetchResponse withinQuota(KafkaConnection connection, FetchRequest.Builder fetch) {
+        servedNanos.compareAndSet(null, System.nanoTime());
+        while (true) {
+            FetchResponse response = connection.call(fetch, LIMIT);
+            long now = System.nanoTime();
+            if (response.throttleTimeMs() == 0 || !response.data().responses().isEmpty()) {
+                servedNanos.set(now);
+                return response;
+            }
+            long until = now + TimeUnit.MILLISECONDS.toNanos(response.throttleTimeMs());
+            if (until - Objects.requireNonNull(servedNanos.get()) > STARVED.toNanos()) {
+                throw new Refusal("A quota on %s lets you read nothing for over %d minutes; ask for a higher consumer_byte_rate."
+                        .formatted(name, STARVED.toMinutes()));
+            }
+            LockSupport.parkNanos(until - now);
+        }
     }
 
     private Map<TopicPartition, Long> offsets(Endpoint leader, List<Comparison> wanted, long which) {

@@ -187,10 +187,15 @@ final class ModelLog {
     }
 
     List<ProducerRecord<byte[], byte[]>> copies(Range range) {
+        return copies(range, Integer.MAX_VALUE, false);
+    }
+
+    List<ProducerRecord<byte[], byte[]>> copies(Range range, int maxDecompressedBytes, boolean compresses) {
+        var topic = new WriterLogs.Topic(Integer.MAX_VALUE, maxDecompressedBytes, false, true, 0);
         RangeReplay judged = judge(range);
         return records(range.reader()).stream()
                 .filter(record -> judged.fate(record) == Fate.GONE)
-                .map(record -> Copies.of(judged, record, Integer.MAX_VALUE, false))
+                .map(record -> Copies.of(judged, record, topic, compresses))
                 .toList();
     }
 

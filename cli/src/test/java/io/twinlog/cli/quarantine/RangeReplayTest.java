@@ -19,7 +19,7 @@ import org.apache.kafka.common.record.internal.RecordBatch;
 import org.junit.jupiter.api.Test;
 
 class RangeReplayTest {
-    private static final long TIME = 1_000;
+    private static final long TIME = 1_001;
     private static final long NOBODY = RecordBatch.NO_PRODUCER_ID;
 
     @Test
@@ -105,6 +105,29 @@ class RangeReplayTest {
             log.send(7, 1, 0, TIME, "fare");
             assertThat(log.fates(suffix)).containsExactly(appendTime ? Fate.DOUBTFUL : Fate.RESENT, Fate.RESENT);
         }
+    }
+
+    @Test
+    void anEqualPaymentOfTheSameBookingDayMayBeAnother() {
+        long day = 86_400_000;
+        ModelLog log = new ModelLog(false);
+        log.send(7, 0, 0, day, "fare");
+        log.send(8, 0, 0, day, "toll");
+        ModelLog.Range suffix = log.failOver(0);
+        log.send(9, 0, 0, day, "fare");
+        log.send(8, 0, 0, day, "toll");
+
+        assertThat(log.fates(suffix)).containsExactly(Fate.DOUBTFUL, Fate.RESENT);
+    }
+
+    @Test
+    void aCompressedCopyGoesWithoutTheHeadersThatItsTopicCouldNotDecompress() {
+        ModelLog log = new ModelLog(false);
+        log.send(NOBODY, 0, 0, TIME, "a");
+        ModelLog.Range suffix = log.failOver(0);
+
+        assertThat(log.copies(suffix, 100, true).get(0).headers()).isEmpty();
+        assertThat(log.copies(suffix, 100, false).get(0).headers()).hasSize(2);
     }
 
     @Test

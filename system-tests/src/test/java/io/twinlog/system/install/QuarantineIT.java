@@ -130,7 +130,8 @@ class QuarantineIT {
         return new ProducerRecord<>(TOPIC, 0, START + value.length(), "key", value);
     }
 
-    private static final long START = System.currentTimeMillis();
+    /** A whole second would not tell the retry from an equal record. */
+    private static final long START = System.currentTimeMillis() | 1;
 
     private static List<String> exported(Sandbox sandbox) {
         return sandbox.run("east", "quarantine", "export")
