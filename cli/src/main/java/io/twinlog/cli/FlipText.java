@@ -43,7 +43,9 @@ final class FlipText {
             text.append("It %s not lossless, since %s.\n".formatted(report.dryRun() ? "is" : "was", report.doubt()));
         }
         if (report.lossless()) {
-            text.append("No acknowledged writes %s lost.\n".formatted(were));
+            text.append(report.kind() == Kind.REJOIN
+ ? "The failover was lossless: no client was told of what goes to quarantine, and a replay leaves it out.\n"
+ : "No acknowledged writes %s lost.\n".formatted(were));
         } else if (report.lossWindow() != null) {
             text.append(window(report.lossWindow(), were));
         }

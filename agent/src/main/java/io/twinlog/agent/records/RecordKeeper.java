@@ -55,7 +55,7 @@ public final class RecordKeeper implements Component, History {
                 System::nanoTime);
         reboots = new Reboots(broker, disks, catchUps);
         deletions = new Deletions(disks, catchUps);
-        testimonies = new Testimonies(broker, journal, reboots, deletions, catchUps);
+        testimonies = new Testimonies(broker, journal, reboots, deletions, catchUps, new Verdicts(broker, journal));
         ProducerNotes producers = new ProducerNotes(broker, journal, testimonies);
         broker.provide(ProducerNotes.class, producers);
         store = new QuarantineStore(broker, quarantine, journal, leftovers, producers);

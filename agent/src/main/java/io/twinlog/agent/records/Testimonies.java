@@ -40,11 +40,13 @@ final class Testimonies {
     private final Reboots reboots;
     private final Deletions deletions;
     private final CatchUps catchUps;
+    private final Verdicts verdicts;
 
     /** By link, the last generation for which this run has given one. */
     private final Map<UUID, Integer> given = new HashMap<>();
 
-    Testimonies(Broker broker, Journal journal, Reboots reboots, Deletions deletions, CatchUps catchUps) {
+    Testimonies(Broker broker, Journal journal, Reboots reboots, Deletions deletions, CatchUps catchUps, Verdicts verdicts) {
+ this.verdicts = verdicts;
         this.broker = broker;
         this.journal = journal;
         this.reboots = reboots;
@@ -96,6 +98,7 @@ final class Testimonies {
         }
         String key = KEY + link.name() + "/" + link.generation() + "/" + broker.brokerId();
         journal.put(key, new Testimony(link.name(), link.generation(), broker.brokerId(), holders(view, link)));
+        verdicts.note(link);
         given.put(link.spec().id(), link.generation());
     }
 

@@ -34,6 +34,7 @@ import org.jspecify.annotations.Nullable;
  * @param cutOff what the new writer had copied but could not keep
  * @param reads what groups had dealt with on the old writer; null if it has not noted that
  * @param unknown why there may be more
+ * @param lossless whether it took back nothing that was acknowledged
  */
 record Failover(
         String link,
@@ -44,7 +45,13 @@ record Failover(
         List<Held> suffixes,
         List<Held> cutOff,
         @Nullable List<Quarantined.Reads> reads,
-        List<String> unknown) {
+        List<String> unknown,
+        boolean lossless) {
+
+    Failover {
+        // The verdict is the proof, whatever has become of the old writer.
+        unknown = lossless ? List.of() : unknown;
+    }
 
     /** Null if both clusters say that there was none. */
     static @Nullable Failover find(Link link, Remote cluster, Remote peer, @Nullable Integer wanted) {
@@ -96,7 +103,11 @@ record Failover(
                 deposed == null ? List.of() : suffixes(deposed, link, generation, unknown),
                 successor == null ? List.of() : cutOff(successor, generation, Objects.requireNonNull(event), unknown),
                 deposed == null ? null : reads(deposed, link, generation),
-                unknown);
+                unknown,
+                Stream.concat(
+                                Stream.ofNullable(event),
+                                Stream.ofNullable(deposed).flatMap(old -> old.flip(link.name(), Kind.REJOIN, generation).stream()))
+                        .anyMatch(flip -> Objects.requireNonNull(flip.report()).lossless()));
     }
 
     private static Link peerSide(Link link, Remote peer) {

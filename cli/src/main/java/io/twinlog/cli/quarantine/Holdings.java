@@ -176,7 +176,13 @@ final class Holdings {
     }
 
     RangeReader reader(Saved saved) {
-        return RangeReader.of(pieces(), saved, names(), lastCommitted(saved.link(), saved.generation()));
+        return RangeReader.of(pieces(), saved, names(), lastCommitted(saved.link(), saved.generation()), isUnacknowledged(saved));
+    }
+
+    /** What a standby drops later in the same generation was acknowledged by the new writer. */
+    boolean isUnacknowledged(Saved saved) {
+        return saved.transactions() != null
+                && oldLogs(saved.link(), saved.generation()).unacknowledged();
     }
 
     private Stream<Quarantined.Producers> notedProducers(String name, int generation) {

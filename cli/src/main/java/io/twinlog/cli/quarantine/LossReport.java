@@ -17,12 +17,14 @@ import org.jspecify.annotations.Nullable;
  * @param replayed those that a replay has put back
  * @param doubtful those that may have been resent or replayed, or may be gone
  * @param uncommitted those of aborted and open transactions, which never took effect
+ * @param unacknowledged after a lossless failover, all that the old writer has saved so far and the writer lacks
  * @param groups how many of the records that are gone each group had dealt with; null if that is not known
  * @param gaps what the old writer deleted before it was copied; null if that is not known
  */
 record LossReport(
         String link,
         int generation,
+        boolean lossless,
         boolean complete,
         List<String> unknown,
         Window window,
@@ -31,6 +33,7 @@ record LossReport(
         long replayed,
         long doubtful,
         long uncommitted,
+        long unacknowledged,
         Map<String, Long> topics,
         List<Producer> transactions,
         @Nullable Map<String, Long> groups,
@@ -55,6 +58,11 @@ record LossReport(
     record Producer(String transactionalId, int transactions, long records, Set<String> topics) {}
 
     String text() {
+        if (lossless) {
+            return ("The failover of link '%s' to generation %d was lossless, and left 0 records gone.\n"
+                            + "  Not counted: %s in quarantine that no client was told had taken effect.\n")
+                    .formatted(link, generation, Text.count(unacknowledged, "record"));
+        }
         StringBuilder text = new StringBuilder();
         unknown.forEach(
                 reason -> text.append("NOT FULLY KNOWN: ").append(reason).append(".\n"));

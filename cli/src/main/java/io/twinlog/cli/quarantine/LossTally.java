@@ -33,6 +33,7 @@ final class LossTally {
     private final Set<String> doubtful = new TreeSet<>();
     private final Set<String> lackingParts = new TreeSet<>();
     private long uncommitted;
+    private long unacknowledged;
 
     private static final class Sender {
         long records;
@@ -64,6 +65,10 @@ final class LossTally {
     /** Says whether the record is gone. */
     boolean add(LostRecord record, Fate fate) {
         if (fate == Fate.KEPT) {
+            return false;
+        }
+        if (failover.lossless()) {
+            unacknowledged++;
             return false;
         }
         if (!record.tookEffect()) {
@@ -121,7 +126,7 @@ final class LossTally {
         List<String> unknown = new ArrayList<>(failover.unknown());
         undecided.forEach(
                 sender -> unknown.add("records of " + sender + " that the export calls open may have committed"));
-        if (!lackingParts.isEmpty()) {
+        if (!lackingParts.isEmpty() && !failover.lossless()) {
             unknown.add("the old writer had deleted what lost transactions wrote before the cut of "
                     + Names.some(lackingParts));
         }
@@ -138,6 +143,7 @@ final class LossTally {
         return new LossReport(
                 failover.link(),
                 failover.generation(),
+                failover.lossless(),
                 unknown.isEmpty(),
                 unknown,
                 new LossReport.Window(
@@ -151,6 +157,7 @@ final class LossTally {
                 fates.getOrDefault(Fate.REPLAYED, 0L),
                 doubts,
                 uncommitted,
+ unacknowledged,
                 byTopic,
                 senders.entrySet().stream()
                         .map(one -> new LossReport.Producer(
@@ -159,7 +166,7 @@ final class LossTally {
                                 one.getValue().records,
                                 one.getValue().topics))
                         .toList(),
-                failover.reads() == null ? null : byGroup,
+                failover.reads() == null && !failover.lossless() ? null : byGroup,
                 flip == null ? null : flip.gaps());
     }
 }

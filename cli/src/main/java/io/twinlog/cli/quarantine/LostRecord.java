@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  *     was in none
  * @param transactionEnd the offset of that transaction's marker, if it has one
  * @param beforeCut whether it had crossed, and was aborted there with its transaction
+ * @param unacknowledged whether it lies beyond the cut of a lossless failover, so that its producer got no answer
  * @param appendTime whether a broker set its timestamp
  */
 record LostRecord(
@@ -41,6 +42,7 @@ record LostRecord(
         @Nullable String transaction,
         @Nullable Long transactionEnd,
         boolean beforeCut,
+        boolean unacknowledged,
         @JsonIgnore int leaderEpoch,
         @JsonIgnore int sequence,
         @JsonIgnore boolean appendTime) {
@@ -57,7 +59,8 @@ record LostRecord(
             Record record,
             RangeReader.@Nullable End end,
             @Nullable String transactionalId,
-            boolean beforeCut) {
+            boolean beforeCut,
+ boolean unacknowledged) {
         return new LostRecord(
                 partition.topic(),
                 partition.partition(),
@@ -76,6 +79,7 @@ record LostRecord(
                 end == null ? null : end.outcome(),
                 end == null ? null : end.offset(),
                 beforeCut,
+ unacknowledged,
                 batch.partitionLeaderEpoch(),
                 record.sequence(),
                 batch.timestampType() == TimestampType.LOG_APPEND_TIME);
@@ -83,7 +87,7 @@ record LostRecord(
 
     /** A record of the writer's, whose transaction's outcome comes later. */
     static LostRecord onWriter(TopicPartition partition, RecordBatch batch, Record record) {
-        return of(partition, batch, record, batch.isTransactional() ? RangeReader.End.NONE : null, null, false);
+        return of(partition, batch, record, batch.isTransactional() ? RangeReader.End.NONE : null, null, false, false);
     }
 
     /** Whether a read-committed consumer could have seen it. */

@@ -38,6 +38,11 @@ final class OldLogs {
         return coordinators;
     }
 
+    /** Whether the failover was lossless, so that no client was told of a write or a commit that these logs alone have. */
+    boolean unacknowledged() {
+        return events.stream().anyMatch(event -> event.kind().equals(Event.UNACKNOWLEDGED));
+    }
+
     /** Whether it came back with less than it had written, or may have, as after a power failure. */
     boolean lostTails() {
         return events.stream().anyMatch(event -> event.kind().equals("unsynced"))
@@ -84,6 +89,9 @@ final class OldLogs {
     /** Why records may be gone that no quarantine holds. Empty only on proof. */
     List<String> beyondQuarantine() {
         List<String> reasons = new ArrayList<>();
+        if (unacknowledged()) {
+            return reasons;
+        }
         BiConsumer<String, String> add = (kind, what) -> {
             Set<TopicPartition> partitions = partitionsOf(kind);
             if (!partitions.isEmpty()) {

@@ -34,6 +34,7 @@ final class RangeReader {
     private final LongFunction<byte[]> pieces;
     private final Map<Long, String> names;
     private final Map<Long, Integer> lastCommitted;
+    private final boolean unacknowledged;
     private final Map<Long, Long> firstOffsets = new HashMap<>();
     private final Set<Long> fromFirstSequence = new HashSet<>();
     private @Nullable Map<Long, NavigableMap<Long, End>> markers;
@@ -49,11 +50,12 @@ final class RangeReader {
     }
 
     RangeReader(Saved saved, LongFunction<byte[]> pieces, Map<Long, String> names) {
-        this(saved, pieces, names, Map.of());
+        this(saved, pieces, names, Map.of(), false);
     }
 
     /** @param lastCommitted the epoch of each version 1 producer whose records without a marker are known to have committed */
-    RangeReader(Saved saved, LongFunction<byte[]> pieces, Map<Long, String> names, Map<Long, Integer> lastCommitted) {
+    RangeReader(Saved saved, LongFunction<byte[]> pieces, Map<Long, String> names, Map<Long, Integer> lastCommitted, boolean unacknowledged) {
+ this.unacknowledged = unacknowledged;
         this.lastCommitted = lastCommitted;
         this.saved = saved;
         this.pieces = pieces;
@@ -61,14 +63,14 @@ final class RangeReader {
     }
 
     /** A small range is fetched at once and kept. A large one is fetched again at each reading. */
-    static RangeReader of(Pieces source, Saved saved, Map<Long, String> names, Map<Long, Integer> lastCommitted) {
+    static RangeReader of(Pieces source, Saved saved, Map<Long, String> names, Map<Long, Integer> lastCommitted, boolean unacknowledged) {
         LongFunction<byte[]> fetch = piece -> source.fetch(saved, piece);
         if (!isSmall(saved)) {
-            return new RangeReader(saved, fetch, names, lastCommitted);
+            return new RangeReader(saved, fetch, names, lastCommitted, unacknowledged);
         }
         Map<Long, byte[]> kept = new HashMap<>();
         piecesOf(saved).forEach(piece -> kept.put(piece, fetch.apply(piece)));
-        return new RangeReader(saved, piece -> Objects.requireNonNull(kept.get(piece)), names, lastCommitted);
+        return new RangeReader(saved, piece -> Objects.requireNonNull(kept.get(piece)), names, lastCommitted, unacknowledged);
     }
 
     private static boolean isSmall(Saved saved) {
@@ -109,7 +111,7 @@ final class RangeReader {
         String name = end == null ? null : names.get(batch.producerId());
         for (Record record : batch) {
             if (beforeCut || record.offset() >= cut) {
-                action.accept(LostRecord.of(partition, batch, record, end, name, beforeCut));
+                action.accept(LostRecord.of(partition, batch, record, end, name, beforeCut, unacknowledged && !beforeCut));
             }
         }
     }

@@ -255,16 +255,24 @@ final class ReplayCommand extends ClusterCommand {
         Map<Loss, Set<String>> deletions = new HashMap<>();
         Set<String> chosen = ranges.stream().map(Saved::id).collect(Collectors.toSet());
         List<Unit> whole = new ArrayList<>();
-        for (Unit unit : survey.inOrder(outcomes(), holder)) {
+        for (Unit unit : survey.inOrder(Set.of(LostRecord.COMMITTED, LostRecord.OPEN), holder)) {
             long producer = unit.key.producerId();
             String name = holder.names().getOrDefault(producer, Long.toString(producer));
             // An old writer's producer without a name may be an earlier ID of a chosen one.
             boolean mayBeChosen = !transactionalIds.isEmpty()
                     && !holder.names().containsKey(producer)
                     && unit.ranges.stream().allMatch(saved -> saved.transactions() != null);
-            if (Collections.disjoint(chosen, unit.records.keySet())
+            // No client was told of a commit that a lossless failover did not keep, so to its producer it is still open.
+            boolean untold = unit.ranges.stream().anyMatch(holder::isUnacknowledged);
+            boolean vouched = untold && outcomes().contains(LostRecord.OPEN);
+            if (!(vouched || outcomes().contains(unit.key.outcome()))
+                    || Collections.disjoint(chosen, unit.records.keySet())
                     || (producerId != null && producerId != producer)
                     || (!transactionalIds.isEmpty() && !transactionalIds.contains(name) && !mayBeChosen)) {
+                continue;
+            }
+            if (untold && !vouched) {
+                unit.records.forEach((id, records) -> tally.add(id, ReplayTally.Count.UNACKNOWLEDGED, records));
                 continue;
             }
             Set<String> deletedFrom = deletions.computeIfAbsent(
@@ -344,6 +352,10 @@ final class ReplayCommand extends ClusterCommand {
         String doubtful = outcomes.stream().anyMatch(one -> one.doubtful() > 0)
                 ? "\nThe writer's log does not show whether a doubtful record was resent or replayed; --write-doubtful writes it anyway."
                 : "";
+        long untold = outcomes.stream().mapToLong(ReplayTally.Outcome::unacknowledged).sum();
+        String unacknowledged = untold == 0
+                ? ""
+                : "\nLeft out: %s of a lossless failover, which the writer has or no client was told had taken effect.".formatted(Text.count(untold, "record"));
         String refused =
                 Text.table(tally.refused(), 20, one -> List.of(one.topic(), one.reason()), "REFUSED BY", "BECAUSE");
         output.result(
@@ -352,7 +364,8 @@ final class ReplayCommand extends ClusterCommand {
                         + (leftOut.isEmpty() ? "" : "\n" + leftOut)
                         + (refused.isEmpty() ? "" : "\n" + refused)
                         + superseded
-                        + doubtful);
+                        + doubtful
+ + unacknowledged);
         failIf(outcomes.stream().anyMatch(ReplayTally.Outcome::leavesRecordsOut));
     }
 }

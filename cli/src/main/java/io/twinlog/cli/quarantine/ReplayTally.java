@@ -22,7 +22,8 @@ final class ReplayTally {
         SUPERSEDED,
         NOT_WHOLE,
         DOUBTFUL,
-        REFUSED
+        REFUSED,
+        UNACKNOWLEDGED
     }
 
     /**
@@ -31,6 +32,7 @@ final class ReplayTally {
      * @param notWhole records of transactions that cannot be written whole
      * @param doubtful records that the writer may have had again, and the rest of their transactions
      * @param refused records that the writer does not take, and the rest of their transactions
+     * @param unacknowledged records of a lossless failover: the writer has them, or no client was told that they took effect
      */
     record Outcome(
             String id,
@@ -41,6 +43,7 @@ final class ReplayTally {
             long notWhole,
             long doubtful,
             long refused,
+            long unacknowledged,
             long notChosen) {
         boolean leavesRecordsOut() {
             return notWhole + doubtful + refused > 0;
@@ -91,6 +94,6 @@ final class ReplayTally {
     Outcome of(Saved saved) {
         long[] own = counts.getOrDefault(saved.id(), new long[Count.values().length]);
         long rest = RangeReader.records(saved) - LongStream.of(own).sum();
-        return new Outcome(saved.id(), own[0], own[1], own[2], own[3], own[4], own[5], own[6], Math.max(0, rest));
+        return new Outcome(saved.id(), own[0], own[1], own[2], own[3], own[4], own[5], own[6], own[7], Math.max(0, rest));
     }
 }

@@ -1,5 +1,6 @@
 package io.twinlog.cli.quarantine;
 
+import io.twinlog.cli.quarantine.ReplayTally.Count;
 import io.twinlog.cli.Output;
 import io.twinlog.cli.quarantine.Fates.Held;
 import io.twinlog.cli.quarantine.LostTransactions.Key;
@@ -78,7 +79,13 @@ final class Replayer {
     /** Those outside transactions, in the order of each partition. */
     void replayRecords(List<Saved> ranges, Predicate<LostRecord> chosen, Progress progress) {
         Predicate<LostRecord> wanted = chosen.and(record -> record.transaction() == null);
-        for (List<Held> batch : Fates.batches(held(ranges))) {
+        // Their producers have sent them again, or have told someone that they failed.
+        List<Saved> untold = ranges.stream().filter(holder::isUnacknowledged).toList();
+        Ahead.each(untold, holder::reader, range -> {
+            range.forEach(record -> tally.add(range.saved().id(), Count.UNACKNOWLEDGED, wanted.test(record) ? 1 : 0));
+            progress.add(1);
+        });
+        for (List<Held> batch : Fates.batches(held(ranges.stream().filter(Predicate.not(holder::isUnacknowledged)).toList()))) {
             round(
                     batch,
                     wanted,

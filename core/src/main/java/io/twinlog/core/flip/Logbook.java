@@ -22,7 +22,7 @@ import java.util.concurrent.CompletableFuture;
  * history topic from there, so a driver that dies in between loses none.
  */
 final class Logbook {
-    private static final String REPORT = "report";
+    private static final String REPORT = FlipReport.KEY;
     private static final String OUTBOX = "outbox";
     private static final String OPENED = "opened";
 

@@ -1,5 +1,7 @@
 package io.twinlog.core.flip;
 
+import io.twinlog.core.report.Event;
+import java.util.List;
 import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Done;
 import io.twinlog.core.call.LocalCluster;
@@ -119,6 +121,13 @@ final class Rejoin {
         });
     }
 
+    private CompletableFuture<List<Event>> events(String kind) {
+        return job.retry(() -> job.site.onLoop(archive.events(link.name(), kind)))
+                .thenApply(events -> events.stream()
+                        .filter(event -> event.generation() == link.generation() && event.kind().equals(kind))
+                        .toList());
+    }
+
     /** The history also has what was dropped under an earlier driver or leader. */
     private CompletableFuture<Link> follow() {
         Order order = link.state().order();
@@ -127,13 +136,17 @@ final class Rejoin {
                     Transitions.follow(link),
                     () -> new Logbook(job.site, link).compared().attachments());
         }
-        return job.retry(() -> job.site.onLoop(archive.events(link.name(), "truncation")))
-                .thenCompose(events -> {
-                    events.stream()
-                            .filter(event -> event.generation() == link.generation())
-                            .forEach(event -> found.suffixes.addAll(event.ranges()));
+        return events("truncation")
+                .thenAccept(events -> events.forEach(event -> found.suffixes.addAll(event.ranges())))
+                .thenCompose(added -> events(Event.UNACKNOWLEDGED))
+                .thenCompose(lossless -> {
+                    Order judged = lossless.isEmpty() ? order : order.judged(null);
+                    if (judged.lossless()) {
+                        // A marker follows its decision's receipt, so the new writer has finished each of these.
+                        found.aborted.clear();
+                    }
                     job.timeline.lap("report");
-                    FlipReport report = Reports.of(link, order, link.generation(), false, found, job.timeline.whole());
+                    FlipReport report = Reports.of(link, judged, link.generation(), false, found, job.timeline.whole());
                     return ReportSlices.store(job, report)
                             .thenCompose(slices -> job.commit(
                                     Transitions.follow(link),

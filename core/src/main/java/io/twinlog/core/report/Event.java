@@ -23,6 +23,9 @@ public record Event(
         @Nullable FlipReport report,
         List<AbortedTransaction> abortedTransactions,
         @Nullable DoubtfulCommit commit) {
+    /** The kind that says that an old writer's suffixes were never acknowledged, since the failover was lossless. */
+    public static final String UNACKNOWLEDGED = "unacknowledged";
+
     public Event {
         abortedTransactions = Objects.requireNonNullElse(abortedTransactions, List.of());
     }

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param gaps in a failover, what the old writer had deleted before it was copied; null if that is not known
  * @param lostCommits in a rejoin, the transactional IDs that the new writer told that a lost transaction had committed
  * @param lossWindow of a failover; null in other reports, and in those of release 0.2
- * @param lossless whether a failover took back nothing that the old writer had acknowledged
+ * @param lossless whether a failover took back nothing that the old writer had acknowledged; in a rejoin, whether the one before it did
  * @param doubt why a failover of a synchronous link was not lossless
  */
 public record FlipReport(
@@ -38,6 +38,9 @@ public record FlipReport(
         @Nullable LossWindow lossWindow,
         boolean lossless,
         @Nullable String doubt) {
+
+    /** The name of the attachment that has a link's last report. */
+    public static final String KEY = "report";
 
     public FlipReport {
         lostCommits = Objects.requireNonNullElse(lostCommits, List.of());
