@@ -1,5 +1,7 @@
 package io.twinlog.agent.records;
 
+import java.util.ArrayList;
+import java.util.Arrays;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.broker.Quarantine;
@@ -162,6 +164,39 @@ final class QuarantineStore implements Quarantine {
         return range;
     }
 
+    /** Blocks. Returns the range's ID. */
+    String save(Link link, DroppedTails.Tail tail) {
+        byte[] batches = tail.batches();
+        String id = id(tail.topicId(), tail.range(), "tail/" + Arrays.hashCode(batches));
+        if (ranges.get(id).isPresent()) {
+            return id;
+        }
+        int storePartition = Math.floorMod(id.hashCode(), pieces.partitions());
+        String key = UUID.randomUUID().toString();
+        List<Long> offsets = new ArrayList<>();
+        for (int at = 0; at < batches.length; at += Attempt.PIECE_BYTES) {
+            byte[] part = Arrays.copyOfRange(batches, at, Math.min(batches.length, at + Attempt.PIECE_BYTES));
+            byte[] value = Packet.write(new Piece(id, tail.range().topic(), part));
+            offsets.add(pieces.append(storePartition, new LogCalls.Entry(key + "/" + offsets.size(), value)));
+        }
+        index.put(
+                INDEX + id,
+                new Saved(
+                        id,
+                        link.name(),
+                        link.generation(),
+                        System.currentTimeMillis(),
+                        tail.topicId(),
+                        tail.range(),
+                        tail.records(),
+                        batches.length,
+                        storePartition,
+                        offsets,
+                        null,
+                        Quarantined.Transactions.OF_A_TAIL));
+        return id;
+    }
+
     private void store(HeldRanges.Held range, HeldFiles.Contents contents) {
         Suffix suffix = range.range();
         int storePartition = Math.floorMod(range.id().hashCode(), pieces.partitions());
@@ -225,7 +260,7 @@ final class QuarantineStore implements Quarantine {
                 .map(HeldRanges.Held::range)
                 .toList();
         return Stream.concat(
-                        all(saved -> saved.link().equals(link) && saved.generation() == generation).stream()
+                        all(saved -> saved.link().equals(link) && saved.generation() == generation && !Quarantined.Transactions.OF_A_TAIL.equals(saved.transactions())).stream()
                                 .map(Saved::range),
                         onTheirWay.stream())
                 .distinct()

@@ -46,8 +46,8 @@ public final class RecordKeeper implements Component, History {
         leftovers = new Leftovers(broker, quarantine);
         new LogCalls(broker);
         broker.provide(History.class, this);
-        Disks disks = new Disks(
-                broker.server().config().logDirs().stream().map(Path::of).toList(), Disks.bootId());
+        List<Path> logDirs = broker.server().config().logDirs().stream().map(Path::of).toList();
+        Disks disks = new Disks(logDirs, Disks.bootId());
         broker.provide(LastRun.class, disks);
         CatchUps catchUps = new CatchUps(
                 link -> broker.network()
@@ -55,11 +55,12 @@ public final class RecordKeeper implements Component, History {
                 System::nanoTime);
         reboots = new Reboots(broker, disks, catchUps);
         deletions = new Deletions(disks, catchUps);
-        testimonies = new Testimonies(broker, journal, reboots, deletions, catchUps, new Verdicts(broker, journal));
+        testimonies = new Testimonies(broker, journal, reboots, deletions, catchUps, new Verdicts(broker, journal), new DroppedTails(logDirs));
         ProducerNotes producers = new ProducerNotes(broker, journal, testimonies);
         broker.provide(ProducerNotes.class, producers);
         store = new QuarantineStore(broker, quarantine, journal, leftovers, producers);
         broker.provide(Quarantine.class, store);
+        broker.provide(QuarantineStore.class, store);
         broker.calls()
                 .serve(
                         Operator.ReadHistory.class,
@@ -82,6 +83,7 @@ public final class RecordKeeper implements Component, History {
     @Override
     public void start() {
         reboots.start();
+        RecordHooks.testimonies = testimonies;
         broker.threads().repeat("reboots", Testimonies.EVERY, reboots::tend);
         broker.threads().repeat("testimonies", Testimonies.EVERY, testimonies::tend);
         broker.threads().repeat("rebooted-copies", Duration.ofMillis(250), reboots::tell);

@@ -1,5 +1,9 @@
 package io.twinlog.agent.records;
 
+import org.apache.kafka.storage.internals.log.UnifiedLog;
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
+import java.io.IOException;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.core.call.Quarantined.Testimony;
@@ -33,6 +37,7 @@ final class Testimonies {
     static final String KEY = "testimony/";
     static final Duration EVERY = Duration.ofSeconds(1);
 
+    private static final Logger LOG = LoggerFactory.getLogger(Testimonies.class);
     private static final Duration PATIENCE = Duration.ofSeconds(5);
 
     private final Broker broker;
@@ -41,11 +46,13 @@ final class Testimonies {
     private final Deletions deletions;
     private final CatchUps catchUps;
     private final Verdicts verdicts;
+    private final DroppedTails tails;
 
     /** By link, the last generation for which this run has given one. */
     private final Map<UUID, Integer> given = new HashMap<>();
 
-    Testimonies(Broker broker, Journal journal, Reboots reboots, Deletions deletions, CatchUps catchUps, Verdicts verdicts) {
+    Testimonies(Broker broker, Journal journal, Reboots reboots, Deletions deletions, CatchUps catchUps, Verdicts verdicts, DroppedTails tails) {
+ this.tails = tails;
  this.verdicts = verdicts;
         this.broker = broker;
         this.journal = journal;
@@ -60,12 +67,30 @@ final class Testimonies {
                 .filter(Reboots::holdsOnlyCopy)
                 .collect(Collectors.toMap(link -> link.spec().id(), link -> link));
         deletions.keepOnly(written);
+        tails.forget(link -> !reboots.isAhead(link));
         for (Link link : written.values()) {
             if (Reboots.rejoins(link)) {
                 give(link);
-            } else if (!reboots.custody(link).isProven() || !deletions.of(link).isEmpty()) {
+            } else if (reboots.isAhead(link.spec().id()) || !deletions.of(link).isEmpty()) {
                 catchUps.refresh(link);
             }
+        }
+    }
+
+    /** Before Kafka truncates a replica of a writer. */
+    void beforeTruncation(Link link, UnifiedLog log, long offset) {
+        if (!link.phase().writerSide() || !reboots.isAhead(link.spec().id()) || offset >= log.logEndOffset()) {
+            return;
+        }
+        // Only an unclean election drops what all replicas had.
+        if (offset < log.highWatermark()) {
+            reboots.custody(link).doubt();
+        }
+        try {
+            tails.keep(link, log, offset);
+        } catch (IOException | RuntimeException e) {
+            LOG.warn("Could not keep the end of {} before Kafka drops it", log.topicPartition(), e);
+            reboots.custody(link).doubt();
         }
     }
 
@@ -85,6 +110,15 @@ final class Testimonies {
                             .formatted(broker.brokerId()),
                     ownReplicas(view, link));
         }
+        tails.drain(link, tail -> {
+            String id = broker.service(QuarantineStore.class).save(link, tail);
+            record(
+                    link,
+                    "tail",
+                    id,
+                    "Quarantined records that only a killed leader had, and that Kafka's election dropped, in 1 partition.",
+                    List.of(tail.range()));
+        });
         List<Suffix> deleted = deletions.of(link);
         if (!deleted.isEmpty()) {
             String same = link.spec().id() + "/" + link.generation() + deleted;

@@ -160,6 +160,9 @@ record Failover(
                 .flatMap(event -> event.ranges().stream())
                 .filter(range -> range.suffixStart() == range.suffixEnd())
                 .forEach(all::add);
+        deposed.events().stream()
+                .filter(event -> event.kind().equals("tail") && event.generation() == generation)
+                .forEach(event -> all.addAll(event.ranges()));
         checkKept(all, held, unknown);
         return held;
     }

@@ -133,7 +133,7 @@ final class Fates {
     private static long firstOffset(Holdings holder, Saved saved) {
         Long lowest = saved.replay() == null ? null : saved.replay().lowestFrom();
         return Math.min(
-                holder.oldLogs(saved.link(), saved.generation()).cutOf(saved.range()),
+                holder.cutOf(saved),
                 Objects.requireNonNullElse(lowest, Long.MAX_VALUE));
     }
 

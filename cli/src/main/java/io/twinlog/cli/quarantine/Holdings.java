@@ -137,6 +137,18 @@ final class Holdings {
                 List.of(name, generation), first -> new OldLogs(name, generation, events(), notes()));
     }
 
+    /** Where the new writer's records begin, at the latest. A tail lies beyond its partition's suffix, if that has one. */
+    long cutOf(Saved saved) {
+        Stream<Suffix> suffixes = Quarantined.Transactions.OF_A_TAIL.equals(saved.transactions())
+                ? flip(saved.link(), FlipReport.Kind.REJOIN, saved.generation()).stream()
+                        .flatMap(rejoin -> rejoin.ranges().stream())
+                        .filter(range -> range.topic().equals(saved.range().topic())
+                                && range.partition() == saved.range().partition())
+                : Stream.empty();
+        return suffixes.mapToLong(Suffix::suffixStart)
+                .reduce(oldLogs(saved.link(), saved.generation()).cutOf(saved.range()), Math::min);
+    }
+
     /** What a rejoin noted of a producer, also under the ID that it had before. */
     synchronized Quarantined.@Nullable Producer producer(String name, int generation, long id) {
         if (producers.isEmpty()) {

@@ -1,0 +1,106 @@
+package io.twinlog.agent.records;
+
+import io.twinlog.agent.broker.LinkView;
+import io.twinlog.agent.log.Batches;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.report.Suffix;
+import io.twinlog.core.store.Packet;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.apache.kafka.storage.internals.log.UnifiedLog;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps what Kafka's own election drops from a writer's restarted broker, until the standby has caught up or a rejoin puts it
+ * in quarantine. A leader that was killed has answered {@code acks=1} writes that no follower got. Only batches without a
+ * producer ID can be such, since an idempotent producer waits for all replicas.
+ */
+final class DroppedTails {
+    private static final String PREFIX = "twinlog-tail.";
+    private static final int MOST_BYTES = 32 << 20;
+
+    /** With the link of each. */
+    private final Map<Path, UUID> files = new ConcurrentHashMap<>();
+
+    record Tail(UUID topicId, Suffix range, long records, byte[] batches) {}
+
+    DroppedTails(Iterable<Path> disks) {
+        for (Path disk : disks) {
+            try (DirectoryStream<Path> found = Files.newDirectoryStream(disk, PREFIX + "*.*.kept")) {
+                found.forEach(file -> files.put(
+                        file, UUID.fromString(file.getFileName().toString().split("\\.", -1)[1])));
+            } catch (IOException e) {
+                LoggerFactory.getLogger(DroppedTails.class).warn("Could not list {}", disk, e);
+            }
+        }
+    }
+
+    /** It does not sync, since a power failure raises a doubt by itself. Throws if they cannot be kept. */
+    void keep(Link link, UnifiedLog log, long from) throws IOException {
+        long end = log.logEndOffset();
+        ByteArrayOutputStream batches = new ByteArrayOutputStream();
+        long[] records = {0};
+        Batches.scan(log, from, end, batch -> {
+            if (!batch.hasProducerId()) {
+                if (batches.size() + batch.sizeInBytes() > MOST_BYTES) {
+                    throw new IllegalStateException("over " + MOST_BYTES + " bytes were never replicated");
+                }
+                ByteBuffer bytes = ByteBuffer.allocate(batch.sizeInBytes());
+                batch.writeTo(bytes);
+                batches.writeBytes(bytes.array());
+                records[0] += Attempt.count(batch);
+            }
+        });
+        if (records[0] > 0) {
+            var name = log.topicPartition();
+            Tail tail = new Tail(
+                    LinkView.id(log).topic(),
+                    new Suffix(name.topic(), name.partition(), from, end),
+                    records[0],
+                    batches.toByteArray());
+            String stem = PREFIX + link.spec().id() + "." + UUID.randomUUID();
+            Path file = Path.of(log.parentDir(), stem + ".kept");
+            Files.move(
+                    Files.write(file.resolveSibling(stem + ".next"), Packet.write(tail)),
+                    file,
+                    StandardCopyOption.ATOMIC_MOVE);
+            files.put(file, link.spec().id());
+        }
+    }
+
+    /** Each goes once the action has taken it. */
+    void drain(Link link, Consumer<Tail> action) {
+        remove(link.spec().id()::equals, file -> {
+            try {
+                action.accept(Packet.read(Files.readAllBytes(file), Tail.class));
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        });
+    }
+
+    void forget(Predicate<UUID> links) {
+        remove(links, file -> {});
+    }
+
+    private void remove(Predicate<UUID> links, Consumer<Path> first) {
+        files.forEach((file, link) -> {
+            if (links.test(link)) {
+                first.accept(file);
+                file.toFile().delete();
+                files.remove(file);
+            }
+        });
+    }
+}
