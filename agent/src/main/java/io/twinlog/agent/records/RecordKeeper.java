@@ -33,7 +33,6 @@ public final class RecordKeeper implements Component, History {
     private final Leftovers leftovers;
     private final QuarantineStore store;
     private final Reboots reboots;
-    private final Deletions deletions;
     private final Testimonies testimonies;
     private final SyncClock creation = new SyncClock("history and quarantine", System::nanoTime);
 
@@ -54,8 +53,7 @@ public final class RecordKeeper implements Component, History {
                         .call(Address.peer(link.spec()), new KeptUntil.AskKeptUntil(link.name()), ASK_TIMEOUT),
                 System::nanoTime);
         reboots = new Reboots(broker, disks, catchUps);
-        deletions = new Deletions(disks, catchUps);
-        testimonies = new Testimonies(broker, journal, reboots, deletions, catchUps, new Verdicts(broker, journal), new DroppedTails(logDirs));
+        testimonies = new Testimonies(broker, journal, reboots, catchUps, new Verdicts(broker, journal), new DroppedTails(logDirs));
         ProducerNotes producers = new ProducerNotes(broker, journal, testimonies);
         broker.provide(ProducerNotes.class, producers);
         store = new QuarantineStore(broker, quarantine, journal, leftovers, producers);
@@ -92,11 +90,6 @@ public final class RecordKeeper implements Component, History {
         broker.threads().repeat("leftovers", Leftovers.EVERY, leftovers::sweep);
         broker.threads().repeat("held", HeldRanges.EVERY, store.held::tend);
         broker.threads().repeat("history", Trimmer.EVERY, new Trimmer(broker, journal)::trim);
-    }
-
-    @Override
-    public void beforeMetadata(LinkView previous, LinkView view) {
-        deletions.observe(previous, view);
     }
 
     static String key(Event event) {

@@ -43,7 +43,6 @@ final class Testimonies {
     private final Broker broker;
     private final Journal journal;
     private final Reboots reboots;
-    private final Deletions deletions;
     private final CatchUps catchUps;
     private final Verdicts verdicts;
     private final DroppedTails tails;
@@ -51,27 +50,22 @@ final class Testimonies {
     /** By link, the last generation for which this run has given one. */
     private final Map<UUID, Integer> given = new HashMap<>();
 
-    Testimonies(Broker broker, Journal journal, Reboots reboots, Deletions deletions, CatchUps catchUps, Verdicts verdicts, DroppedTails tails) {
+    Testimonies(Broker broker, Journal journal, Reboots reboots, CatchUps catchUps, Verdicts verdicts, DroppedTails tails) {
  this.tails = tails;
  this.verdicts = verdicts;
         this.broker = broker;
         this.journal = journal;
         this.reboots = reboots;
-        this.deletions = deletions;
         this.catchUps = catchUps;
     }
 
     /** Blocks. A broker that the rejoin did not wait for testifies by itself. */
     void tend() {
-        Map<UUID, Link> written = broker.links().stream()
-                .filter(Reboots::holdsOnlyCopy)
-                .collect(Collectors.toMap(link -> link.spec().id(), link -> link));
-        deletions.keepOnly(written);
         tails.forget(link -> !reboots.isAhead(link));
-        for (Link link : written.values()) {
+        for (Link link : broker.links()) {
             if (Reboots.rejoins(link)) {
                 give(link);
-            } else if (reboots.isAhead(link.spec().id()) || !deletions.of(link).isEmpty()) {
+            } else if (reboots.isAhead(link.spec().id())) {
                 catchUps.refresh(link);
             }
         }
@@ -119,17 +113,6 @@ final class Testimonies {
                     "Quarantined records that only a killed leader had, and that Kafka's election dropped, in 1 partition.",
                     List.of(tail.range()));
         });
-        List<Suffix> deleted = deletions.of(link);
-        if (!deleted.isEmpty()) {
-            String same = link.spec().id() + "/" + link.generation() + deleted;
-            record(
-                    link,
-                    "missing",
-                    UUID.nameUUIDFromBytes(same.getBytes(StandardCharsets.UTF_8))
-                            .toString(),
-                    "Had deleted topics while the standby was behind, so what it lost of them is not known.",
-                    deleted);
-        }
         String key = KEY + link.name() + "/" + link.generation() + "/" + broker.brokerId();
         journal.put(key, new Testimony(link.name(), link.generation(), broker.brokerId(), holders(view, link)));
         verdicts.note(link);
