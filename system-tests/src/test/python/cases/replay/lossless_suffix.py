@@ -43,7 +43,10 @@ def check():
         until(lambda: is_stored(p, "plain", b"unanswered"), "the write in the log")
         need(not commits(payer) and not write.is_acknowledged(0), "an answer came behind the cut line")
         write.producer.purge()
-        need(fail_over(p, "east")["lossless"], "inconclusive: the failover was not lossless")
+        failover = fail_over(p, "east")
+        need(failover["lossless"], "inconclusive: the failover was not lossless")
+        named = [(one["name"], one["kind"]) for one in failover["needs_attention"]]
+        need(named == [("sink", "flink-sink")], f"the report names {named}")
         code, report = lost(p, "west")
         need((code, report.get("records")) == (0, 0), f"before the rejoin, lost gives {brief(report)}")
 

@@ -1,6 +1,10 @@
 package io.twinlog.cli;
 
+import io.twinlog.core.report.Attention;
+import java.util.TreeMap;
+import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.toList;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.twinlog.core.report.FlipReport;
@@ -25,7 +29,16 @@ final class FlipText {
         if (report.kind() == Kind.REJOIN) {
             json.set("partitions", json.get("suffixes"));
         }
+        var attention = json.putArray("needs_attention");
+        report.needsAttention().forEach(one -> attention.addObject().put("name", one.name()).put("kind", one.kind()).put("action", one.action()));
+        if (wasLossy(report)) {
+            json.set("not_seen", Json.TEXT.valueToTree(Attention.UNSEEN));
+        }
         return json;
+    }
+
+    private static boolean wasLossy(FlipReport report) {
+        return report.kind() == Kind.FAILOVER && !report.dryRun() && !report.lossless();
     }
 
     /** @param cluster how a sentence about it starts */
@@ -91,10 +104,24 @@ final class FlipText {
         names(text, "Producers that the new writer told that a lost transaction had committed", report.lostCommits());
         names(text, "Groups that had read past the cut and " + were + " rewound", report.rewoundGroups());
         names(text, "Partitions that stay closed until they recover", report.pending());
+        text.append(attention(report));
         if (!report.phaseMs().isEmpty()) {
             text.append(report.phaseMs().entrySet().stream()
                     .map(phase -> phase.getKey() + " " + Text.time(phase.getValue()))
                     .collect(joining(", ", "\nTime: ", ".\n")));
+        }
+        return text.toString();
+    }
+
+    private static String attention(FlipReport report) {
+        StringBuilder text = new StringBuilder();
+        report.needsAttention().stream()
+                .collect(groupingBy(Attention::kind, TreeMap::new, toList()))
+                .forEach((kind, some) -> text.append("\nNeeds attention (%s): %s.\n  %s\n"
+                        .formatted(kind, Text.some(some.stream().map(Attention::name).toList(), ROWS), some.get(0).action())));
+        if (wasLossy(report)) {
+            text.append("\nThese may need a hand too, and no report can name them:\n");
+            Attention.UNSEEN.forEach(kind -> text.append("  ").append(kind).append('\n'));
         }
         return text.toString();
     }

@@ -1,5 +1,7 @@
 package io.twinlog.agent.groups;
 
+import io.twinlog.core.groups.WriterGroup;
+import java.util.Map;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.core.Futures;
@@ -76,6 +78,11 @@ final class Coordinator {
     long lossMs(Link now, int generation) {
         long known = broker.service(Groups.class).lostStarts().earliestMs(now, generation - 1);
         return known > 0 ? known : System.currentTimeMillis();
+    }
+
+    /** At a lossy failover, for its report. */
+    void noteApplications(int generation, Map<String, WriterGroup.Cut<CoordinatorRecord>> groups) {
+        broker.service(Applications.class).note(link.id(), generation, groups);
     }
 
     TopicsImage topics() {

@@ -1,5 +1,6 @@
 package io.twinlog.core.flip;
 
+import io.twinlog.core.report.Attention;
 import io.twinlog.core.beat.KeptUntil;
 import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Done;
@@ -32,6 +33,7 @@ final class Findings {
     final Set<Suffix> suffixes = new LinkedHashSet<>();
     final Set<AbortedTransaction> aborted = new LinkedHashSet<>();
     final Set<String> rewoundGroups = new TreeSet<>();
+    final Set<Attention> attention = new TreeSet<>();
     final Set<String> lostCommits = new TreeSet<>();
 
     /** Null until the history has been read. */
@@ -93,6 +95,7 @@ final class Findings {
         suffixes.addAll(earlier.suffixes());
         aborted.addAll(earlier.abortedTransactions());
         rewoundGroups.addAll(earlier.rewoundGroups());
+        attention.addAll(earlier.needsAttention());
         gaps = earlier.gaps();
         FlipReport.LossWindow window = earlier.lossWindow();
         if (window != null) {

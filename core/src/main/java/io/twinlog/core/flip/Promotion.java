@@ -1,5 +1,6 @@
 package io.twinlog.core.flip;
 
+import io.twinlog.core.report.Attention;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.twinlog.core.call.Address;
@@ -238,6 +239,7 @@ final class Promotion {
         IntFunction<CompletableFuture<Steps.Coordinated>> ask =
                 id -> toEach(transactions, Site.LONG).apply(id).thenApply(answer -> {
                     aborting.addAll(answer.aborting());
+ found.attention.addAll(answer.attention());
                     return answer;
                 });
         Supplier<CompletableFuture<Done>> round = Rounds.coordinators(job.site, ask, ended -> {});
@@ -253,9 +255,17 @@ final class Promotion {
 
     private CompletableFuture<Done> settleGroups(Cuts cuts) {
         Steps.SettleGroups groups = new Steps.SettleGroups(link.at(), cuts);
+        IntFunction<CompletableFuture<Steps.Coordinated>> ask =
+                id -> toEach(groups, Site.LONG).apply(id).thenApply(answer -> {
+                    found.attention.addAll(answer.attention());
+                    return answer;
+                });
+        if (cuts.lossy()) {
+            job.site.cluster.topics(link.name()).forEach(topic -> Attention.ofTopic(topic.name()).ifPresent(found.attention::add));
+        }
         return briefly(
                 job.sleep(PATIENCE),
-                Rounds.coordinators(job.site, toEach(groups, Site.LONG), found.rewoundGroups::addAll));
+                Rounds.coordinators(job.site, ask, found.rewoundGroups::addAll));
     }
 
     /** Repeats a round until it is complete, or until it is time to go on without the stragglers. */

@@ -41,7 +41,7 @@ final class Reports {
                 List.copyOf(found.lostCommits),
                 found.lossWindow(),
                 order.lossless(),
-                order.doubt());
+                order.doubt(), List.copyOf(found.attention));
     }
 
     static FlipReport withoutLists(FlipReport report) {
@@ -62,7 +62,7 @@ final class Reports {
                 List.of(),
                 report.lossWindow(),
                 report.lossless(),
-                report.doubt());
+                report.doubt(), List.of());
     }
 
     static FlipReport withCuts(FlipReport report, Cuts cuts, List<LocalCluster.Topic> topics) {
@@ -98,6 +98,6 @@ final class Reports {
                 report.lostCommits(),
                 report.lossWindow(),
                 report.lossless(),
-                report.doubt());
+                report.doubt(), report.needsAttention());
     }
 }

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param lossWindow of a failover; null in other reports, and in those of release 0.2
  * @param lossless whether a failover took back nothing that the old writer had acknowledged; in a rejoin, whether the one before it did
  * @param doubt why a failover of a synchronous link was not lossless
+ * @param needsAttention of a failover; its dry run has none
  */
 public record FlipReport(
         String link,
@@ -37,12 +38,13 @@ public record FlipReport(
         List<String> lostCommits,
         @Nullable LossWindow lossWindow,
         boolean lossless,
-        @Nullable String doubt) {
+        @Nullable String doubt, List<Attention> needsAttention) {
 
     /** The name of the attachment that has a link's last report. */
     public static final String KEY = "report";
 
     public FlipReport {
+        needsAttention = Objects.requireNonNullElse(needsAttention, List.of());
         lostCommits = Objects.requireNonNullElse(lostCommits, List.of());
     }
 
@@ -64,7 +66,7 @@ public record FlipReport(
                 lostCommits,
                 window,
                 lossless,
-                doubt);
+                doubt, needsAttention);
     }
 
     /**
