@@ -1,5 +1,6 @@
 package io.twinlog.client;
 
+import io.twinlog.core.call.Reply;
 import java.util.function.BiConsumer;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.call.Call;
@@ -57,12 +58,15 @@ public final class ClusterClient {
     /** Sends a call and waits. It tries other brokers only while it cannot connect, so the call is sent at most once. */
     public <R> R call(Call<R> call, Duration timeout) {
         long deadline = System.nanoTime() + timeout.toNanos();
-        return withBroker(
-                        timeout,
-                        broker -> Carrier.send(
-                                connections,
-                                broker,
-                                Envelope.of(call, Duration.ofNanos(deadline - System.nanoTime()), clusterId)))
+        return withBroker(timeout, broker -> {
+                    Envelope envelope = Envelope.of(call, Duration.ofNanos(deadline - System.nanoTime()), clusterId);
+                    Reply reply = Carrier.send(connections, broker, envelope);
+                    // An alias may have moved to another cluster, so the next call must go elsewhere.
+                    if (reply.misdirected()) {
+                        throw new Refusal(String.valueOf(reply.error()));
+                    }
+                    return reply;
+                })
                 .open(call);
     }
 

@@ -1,5 +1,8 @@
 package io.twinlog.client;
 
+import io.twinlog.core.Refusal;
+import io.twinlog.core.call.ClusterNames;
+import io.twinlog.core.call.Reply;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -146,6 +149,22 @@ class ConnectionsTest {
             for (FakeBroker broker : brokers) {
                 broker.close();
             }
+        }
+    }
+
+    @Test
+    void leavesAnAddressThatLeadsToAnotherCluster() throws Exception {
+        try (FakeBroker alias = new FakeBroker();
+                FakeBroker peer = new FakeBroker();
+                Connections connections = new Connections(PLAIN)) {
+            alias.reply = new Reply(null, "another cluster", true, true);
+            peer.reply = Reply.of(new ClusterNames.Named("east", Map.of()));
+            ClusterClient client = new ClusterClient(connections, List.of(alias.endpoint().toString()), "east");
+            client.knowBrokers(List.of(peer.endpoint()));
+            var call = new ClusterNames.ReadNames();
+
+            assertThatThrownBy(() -> client.call(call, LIMIT)).isInstanceOf(Refusal.class);
+            assertThat(client.call(call, LIMIT).clusterId()).isEqualTo("east");
         }
     }
 

@@ -1,5 +1,7 @@
 package io.twinlog.client;
 
+import org.apache.kafka.common.protocol.ApiKeys;
+import io.twinlog.core.call.Reply;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -14,10 +16,11 @@ import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.protocol.MessageUtil;
 import org.apache.kafka.common.requests.RequestHeader;
 
-/** Answers every request as ApiVersions, on loopback, and can fall silent as a firewall does. */
+/** Answers a call with its reply and every other request as ApiVersions, on loopback, and can fall silent as a firewall does. */
 final class FakeBroker implements AutoCloseable {
     final AtomicInteger requests = new AtomicInteger();
     final List<Socket> accepted = new CopyOnWriteArrayList<>();
+    volatile Reply reply;
     volatile int forgottenBelow;
     volatile long pauseBetweenBytesMs;
     private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
@@ -57,11 +60,14 @@ final class FakeBroker implements AutoCloseable {
             return;
         }
         requests.incrementAndGet();
-        ByteBuffer body = MessageUtil.toByteBufferAccessor(new ApiVersionsResponseData(), header.apiVersion())
+        boolean isCall = header.apiKey() == ApiKeys.DESCRIBE_CLUSTER;
+        ByteBuffer body = MessageUtil.toByteBufferAccessor(isCall ? Carrier.response(reply).data() : new ApiVersionsResponseData(), header.apiVersion())
                 .buffer();
+        byte[] headerTags = new byte[isCall ? 1 : 0];
         DataOutputStream out = new DataOutputStream(socket.getOutputStream());
-        out.writeInt(Integer.BYTES + body.remaining());
+        out.writeInt(Integer.BYTES + headerTags.length + body.remaining());
         out.writeInt(header.correlationId());
+        out.write(headerTags);
         while (body.hasRemaining()) {
             Thread.sleep(pauseBetweenBytesMs);
             out.write(body.get());

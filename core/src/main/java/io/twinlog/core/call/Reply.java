@@ -7,8 +7,12 @@ import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Type;
 import org.jspecify.annotations.Nullable;
 
-/** The answer to a call on the wire: a body, or else an error that is a refusal or may pass. */
-public record Reply(byte @Nullable [] body, @Nullable String error, boolean refused) {
+/**
+ * The answer to a call on the wire: a body, or else an error that is a refusal or may pass.
+ *
+ * @param misdirected whether it is refused because another cluster got it; false before release 0.5.0
+ */
+public record Reply(byte @Nullable [] body, @Nullable String error, boolean refused, boolean misdirected) {
     private static final ClassValue<Class<?>> ANSWER_TYPES = new ClassValue<>() {
         @Override
         protected Class<?> computeValue(Class<?> call) {
@@ -20,6 +24,10 @@ public record Reply(byte @Nullable [] body, @Nullable String error, boolean refu
             throw new IllegalArgumentException(call + " must implement Call directly");
         }
     };
+
+    public Reply(byte @Nullable [] body, @Nullable String error, boolean refused) {
+        this(body, error, refused, false);
+    }
 
     public static Class<?> answerType(Class<?> call) {
         return ANSWER_TYPES.get(call);
