@@ -58,6 +58,7 @@ final class QuarantineStore implements Quarantine {
     private final Journal index;
     private final Leftovers leftovers;
     private final ProducerNotes producers;
+    private final Verdicts verdicts;
     private final QuarantineEvents events;
     private final JournalSection<Saved> ranges;
     final HeldRanges held;
@@ -67,7 +68,8 @@ final class QuarantineStore implements Quarantine {
 
     private final Semaphore memory = new Semaphore(Attempt.MEMORY_BYTES, true);
 
-    QuarantineStore(Broker broker, OwnTopic pieces, Journal index, Leftovers leftovers, ProducerNotes producers) {
+    QuarantineStore(Broker broker, OwnTopic pieces, Journal index, Leftovers leftovers, ProducerNotes producers, Verdicts verdicts) {
+ this.verdicts = verdicts;
         this.producers = producers;
         events = new QuarantineEvents(broker);
         this.leftovers = leftovers;
@@ -113,7 +115,7 @@ final class QuarantineStore implements Quarantine {
                         log,
                         start,
                         undone,
-                        TransactionParts.endsInTransaction(log) ? producers.committedEpochs(link) : Map.of())
+                        TransactionParts.endsInTransaction(log) ? producers.committedEpochs(link) : Map.of(), verdicts.of(link))
                 : null;
         // A log that a save has left shorter ends in transactions whose outcome was in that range.
         if (start >= end && (parts == null || parts.isEmpty() || hasSaved(link, source))) {

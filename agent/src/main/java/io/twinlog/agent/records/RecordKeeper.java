@@ -53,10 +53,11 @@ public final class RecordKeeper implements Component, History {
                         .call(Address.peer(link.spec()), new KeptUntil.AskKeptUntil(link.name()), ASK_TIMEOUT),
                 System::nanoTime);
         reboots = new Reboots(broker, disks, catchUps);
-        testimonies = new Testimonies(broker, journal, reboots, catchUps, new Verdicts(broker, journal), new DroppedTails(logDirs));
+        Verdicts verdicts = new Verdicts(broker, journal);
+        testimonies = new Testimonies(broker, journal, reboots, catchUps, verdicts, new DroppedTails(logDirs));
         ProducerNotes producers = new ProducerNotes(broker, journal, testimonies);
         broker.provide(ProducerNotes.class, producers);
-        store = new QuarantineStore(broker, quarantine, journal, leftovers, producers);
+        store = new QuarantineStore(broker, quarantine, journal, leftovers, producers, verdicts);
         broker.provide(Quarantine.class, store);
         broker.provide(QuarantineStore.class, store);
         broker.calls()

@@ -1,5 +1,12 @@
 package io.twinlog.agent.records;
 
+import io.twinlog.core.producers.Settled;
+import io.twinlog.core.link.Cuts;
+import org.jspecify.annotations.Nullable;
+import java.util.UUID;
+import java.util.Set;
+import java.util.HashMap;
+import java.util.Map;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.call.Access;
@@ -22,30 +29,50 @@ final class Verdicts {
 
     private final Broker broker;
     private final Journal journal;
+    private final Map<UUID, Known> known = new HashMap<>();
 
     /** To any broker of the new writer. */
     record AskVerdict(String link, int generation) implements Call<Verdict> {}
 
-    record Verdict(boolean lossless) {}
+    /** @param aborted the producer IDs whose transactions it aborted; null if a coordinator may have added some later */
+    record Verdict(boolean lossless, @Nullable Set<Long> aborted) {
+        static final Verdict LOSSY = new Verdict(false, null);
+
+        /** @param marked whether the old writer has the commit's marker, which follows the decision's receipt */
+        boolean finished(long producer, boolean marked) {
+            return lossless && (marked || (aborted != null && !aborted.contains(producer)));
+        }
+    }
+
+    private record Known(int generation, Verdict verdict) {}
 
     Verdicts(Broker broker, Journal journal) {
         this.broker = broker;
         this.journal = journal;
-        broker.calls().serve(AskVerdict.class, Access.NODE, (call, caller) -> answer(broker.view(), call));
+        broker.calls().serve(AskVerdict.class, Access.NODE, (call, caller) -> answer(call));
     }
 
-    private static Verdict answer(LinkView view, AskVerdict call) {
-        if (view.chosen(call.link()).generation() < call.generation()) {
+    private Verdict answer(AskVerdict call) {
+        LinkView view = broker.view();
+        Link link = view.chosen(call.link());
+        if (link.generation() < call.generation()) {
             throw new NoAnswer("the other cluster has not opened generation " + call.generation());
         }
-        return new Verdict(view.attachment(call.link(), FlipReport.KEY, FlipReport.class)
+        return view.attachment(call.link(), FlipReport.KEY, FlipReport.class)
                 .filter(report -> report.generation() == call.generation() && report.lossless())
-                .isPresent());
+                .map(report -> new Verdict(
+                        true,
+                        Settled.of(broker, link)
+                                .filter(Settled::all)
+                                .flatMap(settled -> view.cuts(link))
+                                .map(Cuts::abortedProducers)
+                                .orElse(null)))
+                .orElse(Verdict.LOSSY);
     }
 
     /** Blocks. */
     void note(Link link) {
-        if (wasLossless(link)) {
+        if (of(link).lossless()) {
             Event event = new Event(
                     Event.UNACKNOWLEDGED + "-" + link.spec().id() + "-" + link.generation(),
                     System.currentTimeMillis(),
@@ -59,13 +86,22 @@ final class Verdicts {
         }
     }
 
-    private boolean wasLossless(Link link) {
+    /** Blocks, the first time for each rejoin. */
+    synchronized Verdict of(Link link) {
+        Known last = known.get(link.spec().id());
+        if (last == null || last.generation() != link.generation()) {
+            last = new Known(link.generation(), ask(link));
+            known.put(link.spec().id(), last);
+        }
+        return last.verdict();
+    }
+
+    private Verdict ask(Link link) {
         try {
             return broker.network()
-                    .await(Address.peer(link.spec()), new AskVerdict(link.name(), link.generation()), TIMEOUT)
-                    .lossless();
+                    .await(Address.peer(link.spec()), new AskVerdict(link.name(), link.generation()), TIMEOUT);
         } catch (Unsupported earlierRelease) {
-            return false;
+            return Verdict.LOSSY;
         }
     }
 }
