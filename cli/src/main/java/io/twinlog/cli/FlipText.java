@@ -1,12 +1,11 @@
 package io.twinlog.cli;
 
-import io.twinlog.core.report.Attention;
-import java.util.TreeMap;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toList;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.twinlog.core.report.Attention;
 import io.twinlog.core.report.FlipReport;
 import io.twinlog.core.report.FlipReport.Kind;
 import io.twinlog.core.report.Suffix;
@@ -15,6 +14,7 @@ import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.TreeMap;
 
 /** Presents the report of a flip. */
 final class FlipText {
@@ -30,7 +30,12 @@ final class FlipText {
             json.set("partitions", json.get("suffixes"));
         }
         var attention = json.putArray("needs_attention");
-        report.needsAttention().forEach(one -> attention.addObject().put("name", one.name()).put("kind", one.kind()).put("action", one.action()));
+        report.needsAttention()
+                .forEach(one -> attention
+                        .addObject()
+                        .put("name", one.name())
+                        .put("kind", one.kind())
+                        .put("action", one.action()));
         if (wasLossy(report)) {
             json.set("not_seen", Json.TEXT.valueToTree(Attention.UNSEEN));
         }
@@ -56,9 +61,10 @@ final class FlipText {
             text.append("It %s not lossless, since %s.\n".formatted(report.dryRun() ? "is" : "was", report.doubt()));
         }
         if (report.lossless()) {
-            text.append(report.kind() == Kind.REJOIN
- ? "The failover was lossless: no client was told of what goes to quarantine, and a replay leaves it out.\n"
- : "No acknowledged writes %s lost.\n".formatted(were));
+            text.append(
+                    report.kind() == Kind.REJOIN
+                            ? "The failover was lossless: no client was told of what goes to quarantine, and a replay leaves it out.\n"
+                            : "No acknowledged writes %s lost.\n".formatted(were));
         } else if (report.lossWindow() != null) {
             text.append(window(report.lossWindow(), were));
         }
@@ -118,7 +124,10 @@ final class FlipText {
         report.needsAttention().stream()
                 .collect(groupingBy(Attention::kind, TreeMap::new, toList()))
                 .forEach((kind, some) -> text.append("\nNeeds attention (%s): %s.\n  %s\n"
-                        .formatted(kind, Text.some(some.stream().map(Attention::name).toList(), ROWS), some.get(0).action())));
+                        .formatted(
+                                kind,
+                                Text.some(some.stream().map(Attention::name).toList(), ROWS),
+                                some.get(0).action())));
         if (wasLossy(report)) {
             text.append("\nThese may need a hand too, and no report can name them:\n");
             Attention.UNSEEN.forEach(kind -> text.append("  ").append(kind).append('\n'));

@@ -1,6 +1,5 @@
 package io.twinlog.cli;
 
-import io.twinlog.core.call.Reply;
 import io.twinlog.client.Carrier;
 import io.twinlog.client.ClusterClient;
 import io.twinlog.client.Connections;
@@ -14,6 +13,7 @@ import io.twinlog.core.call.Call;
 import io.twinlog.core.call.ClusterNames;
 import io.twinlog.core.call.Envelope;
 import io.twinlog.core.call.NoAnswer;
+import io.twinlog.core.call.Reply;
 import io.twinlog.core.link.Link;
 import java.nio.BufferUnderflowException;
 import java.nio.file.Path;
@@ -73,7 +73,8 @@ public final class Remote implements AutoCloseable {
             return;
         }
         var call = new ClusterNames.ReadNames();
-        Reply reply = Carrier.reply(connection.endpoint(), connection.exchange(Carrier.request(Envelope.of(call, timeout, null)), timeout));
+        Reply reply = Carrier.reply(
+                connection.endpoint(), connection.exchange(Carrier.request(Envelope.of(call, timeout, null)), timeout));
         if (reply.error() == null && reply.open(call).clusterId().equals(unwanted)) {
             throw new NoAnswer(connection.endpoint() + " leads to this cluster, and not to the other");
         }

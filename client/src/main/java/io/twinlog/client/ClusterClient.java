@@ -1,11 +1,10 @@
 package io.twinlog.client;
 
-import io.twinlog.core.call.Reply;
-import java.util.function.BiConsumer;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.call.Call;
 import io.twinlog.core.call.Envelope;
 import io.twinlog.core.call.NoAnswer;
+import io.twinlog.core.call.Reply;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -14,6 +13,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;

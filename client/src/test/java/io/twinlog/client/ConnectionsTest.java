@@ -1,12 +1,12 @@
 package io.twinlog.client;
 
-import io.twinlog.core.Refusal;
-import io.twinlog.core.call.ClusterNames;
-import io.twinlog.core.call.Reply;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.twinlog.core.Refusal;
+import io.twinlog.core.call.ClusterNames;
 import io.twinlog.core.call.NoAnswer;
+import io.twinlog.core.call.Reply;
 import java.net.InetAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -159,7 +159,8 @@ class ConnectionsTest {
                 Connections connections = new Connections(PLAIN)) {
             alias.reply = new Reply(null, "another cluster", true, true);
             peer.reply = Reply.of(new ClusterNames.Named("east", Map.of()));
-            ClusterClient client = new ClusterClient(connections, List.of(alias.endpoint().toString()), "east");
+            ClusterClient client =
+                    new ClusterClient(connections, List.of(alias.endpoint().toString()), "east");
             client.knowBrokers(List.of(peer.endpoint()));
             var call = new ClusterNames.ReadNames();
 

@@ -1,6 +1,5 @@
 package io.twinlog.client;
 
-import org.apache.kafka.common.protocol.ApiKeys;
 import io.twinlog.core.call.Reply;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
@@ -13,6 +12,7 @@ import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.MessageUtil;
 import org.apache.kafka.common.requests.RequestHeader;
 
@@ -61,7 +61,8 @@ final class FakeBroker implements AutoCloseable {
         }
         requests.incrementAndGet();
         boolean isCall = header.apiKey() == ApiKeys.DESCRIBE_CLUSTER;
-        ByteBuffer body = MessageUtil.toByteBufferAccessor(isCall ? Carrier.response(reply).data() : new ApiVersionsResponseData(), header.apiVersion())
+        ByteBuffer body = MessageUtil.toByteBufferAccessor(
+                        isCall ? Carrier.response(reply).data() : new ApiVersionsResponseData(), header.apiVersion())
                 .buffer();
         byte[] headerTags = new byte[isCall ? 1 : 0];
         DataOutputStream out = new DataOutputStream(socket.getOutputStream());

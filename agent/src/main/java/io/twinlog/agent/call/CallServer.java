@@ -181,7 +181,7 @@ public final class CallServer {
                 String error = "Cluster " + clusterId + " answers at the address of cluster " + envelope.clusterId()
                         + "; correct the address with 'link alter', or if it replaces a lost region, run 'link "
                         + "replace-standby' on the writer.";
- return CompletableFuture.completedFuture(new Reply(null, error, true, true));
+                return CompletableFuture.completedFuture(new Reply(null, error, true, true));
             }
             Route<?, ?> route = route(envelope.type());
             // One hop only: two brokers may each take the other for the driver.

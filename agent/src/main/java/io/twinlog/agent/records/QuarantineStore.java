@@ -1,7 +1,5 @@
 package io.twinlog.agent.records;
 
-import java.util.ArrayList;
-import java.util.Arrays;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.broker.Quarantine;
@@ -24,6 +22,8 @@ import io.twinlog.core.report.Suffix;
 import io.twinlog.core.store.Packet;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -68,8 +68,14 @@ final class QuarantineStore implements Quarantine {
 
     private final Semaphore memory = new Semaphore(Attempt.MEMORY_BYTES, true);
 
-    QuarantineStore(Broker broker, OwnTopic pieces, Journal index, Leftovers leftovers, ProducerNotes producers, Verdicts verdicts) {
- this.verdicts = verdicts;
+    QuarantineStore(
+            Broker broker,
+            OwnTopic pieces,
+            Journal index,
+            Leftovers leftovers,
+            ProducerNotes producers,
+            Verdicts verdicts) {
+        this.verdicts = verdicts;
         this.producers = producers;
         events = new QuarantineEvents(broker);
         this.leftovers = leftovers;
@@ -115,7 +121,8 @@ final class QuarantineStore implements Quarantine {
                         log,
                         start,
                         undone,
-                        TransactionParts.endsInTransaction(log) ? producers.committedEpochs(link) : Map.of(), verdicts.of(link))
+                        TransactionParts.endsInTransaction(log) ? producers.committedEpochs(link) : Map.of(),
+                        verdicts.of(link))
                 : null;
         // A log that a save has left shorter ends in transactions whose outcome was in that range.
         if (start >= end && (parts == null || parts.isEmpty() || hasSaved(link, source))) {
@@ -262,7 +269,10 @@ final class QuarantineStore implements Quarantine {
                 .map(HeldRanges.Held::range)
                 .toList();
         return Stream.concat(
-                        all(saved -> saved.link().equals(link) && saved.generation() == generation && !Quarantined.Transactions.OF_A_TAIL.equals(saved.transactions())).stream()
+                        all(saved -> saved.link().equals(link)
+                                        && saved.generation() == generation
+                                        && !Quarantined.Transactions.OF_A_TAIL.equals(saved.transactions()))
+                                .stream()
                                 .map(Saved::range),
                         onTheirWay.stream())
                 .distinct()

@@ -4,7 +4,6 @@ import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Component;
 import io.twinlog.agent.broker.History;
 import io.twinlog.agent.broker.LastRun;
-import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.broker.Quarantine;
 import io.twinlog.agent.call.Access;
 import io.twinlog.core.Refusal;
@@ -45,7 +44,8 @@ public final class RecordKeeper implements Component, History {
         leftovers = new Leftovers(broker, quarantine);
         new LogCalls(broker);
         broker.provide(History.class, this);
-        List<Path> logDirs = broker.server().config().logDirs().stream().map(Path::of).toList();
+        List<Path> logDirs =
+                broker.server().config().logDirs().stream().map(Path::of).toList();
         Disks disks = new Disks(logDirs, Disks.bootId());
         broker.provide(LastRun.class, disks);
         CatchUps catchUps = new CatchUps(

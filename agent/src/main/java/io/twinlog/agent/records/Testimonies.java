@@ -1,9 +1,5 @@
 package io.twinlog.agent.records;
 
-import org.apache.kafka.storage.internals.log.UnifiedLog;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
-import java.io.IOException;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.core.call.Quarantined.Testimony;
@@ -11,7 +7,7 @@ import io.twinlog.core.link.Link;
 import io.twinlog.core.report.Custody;
 import io.twinlog.core.report.Event;
 import io.twinlog.core.report.Suffix;
-import java.nio.charset.StandardCharsets;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -28,6 +24,9 @@ import java.util.stream.Stream;
 import org.apache.kafka.common.internals.Topic;
 import org.apache.kafka.image.TopicImage;
 import org.apache.kafka.metadata.Replicas;
+import org.apache.kafka.storage.internals.log.UnifiedLog;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * At an old writer's rejoin, each broker puts in the history what it cannot show that it still has, and then its
@@ -50,9 +49,10 @@ final class Testimonies {
     /** By link, the last generation for which this run has given one. */
     private final Map<UUID, Integer> given = new HashMap<>();
 
-    Testimonies(Broker broker, Journal journal, Reboots reboots, CatchUps catchUps, Verdicts verdicts, DroppedTails tails) {
- this.tails = tails;
- this.verdicts = verdicts;
+    Testimonies(
+            Broker broker, Journal journal, Reboots reboots, CatchUps catchUps, Verdicts verdicts, DroppedTails tails) {
+        this.tails = tails;
+        this.verdicts = verdicts;
         this.broker = broker;
         this.journal = journal;
         this.reboots = reboots;

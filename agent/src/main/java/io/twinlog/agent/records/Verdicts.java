@@ -1,12 +1,5 @@
 package io.twinlog.agent.records;
 
-import io.twinlog.core.producers.Settled;
-import io.twinlog.core.link.Cuts;
-import org.jspecify.annotations.Nullable;
-import java.util.UUID;
-import java.util.Set;
-import java.util.HashMap;
-import java.util.Map;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.call.Access;
@@ -14,11 +7,18 @@ import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Call;
 import io.twinlog.core.call.NoAnswer;
 import io.twinlog.core.call.Unsupported;
+import io.twinlog.core.link.Cuts;
 import io.twinlog.core.link.Link;
+import io.twinlog.core.producers.Settled;
 import io.twinlog.core.report.Event;
 import io.twinlog.core.report.FlipReport;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Puts in an old writer's history that the failover was lossless. Its quarantine then holds only what no client was told

@@ -51,8 +51,9 @@ class ApplicationsTest {
 
     private static String kind(Map<Slot, Commit> offsets, ApiMessage... membership) {
         List<CoordinatorRecord> records = Stream.of(membership)
-                .map(value ->
-                        CoordinatorRecord.record(CoordinatorRecordType.fromId(value.apiKey()).newRecordKey(), new ApiMessageAndVersion(value, (short) 0)))
+                .map(value -> CoordinatorRecord.record(
+                        CoordinatorRecordType.fromId(value.apiKey()).newRecordKey(),
+                        new ApiMessageAndVersion(value, (short) 0)))
                 .toList();
         return Applications.kindOf(new WriterGroup<>(offsets, false, records)).orElse(null);
     }

@@ -21,7 +21,8 @@ final class Copies {
     private Copies() {}
 
     /** The record as it is written again, with the headers for which its topic has room. */
-    static ProducerRecord<byte[], byte[]> of(RangeReplay range, LostRecord record, WriterLogs.Topic topic, boolean compresses) {
+    static ProducerRecord<byte[], byte[]> of(
+            RangeReplay range, LostRecord record, WriterLogs.Topic topic, boolean compresses) {
         ProducerRecord<byte[], byte[]> copy = new ProducerRecord<>(
                 record.topic(),
                 record.partition(),

@@ -106,7 +106,8 @@ record Failover(
                 unknown,
                 Stream.concat(
                                 Stream.ofNullable(event),
-                                Stream.ofNullable(deposed).flatMap(old -> old.flip(link.name(), Kind.REJOIN, generation).stream()))
+                                Stream.ofNullable(deposed)
+                                        .flatMap(old -> old.flip(link.name(), Kind.REJOIN, generation).stream()))
                         .anyMatch(flip -> Objects.requireNonNull(flip.report()).lossless()));
     }
 

@@ -132,9 +132,7 @@ final class Fates {
     /** The cut, unless the writer's log was shorter than that when a replay began. */
     private static long firstOffset(Holdings holder, Saved saved) {
         Long lowest = saved.replay() == null ? null : saved.replay().lowestFrom();
-        return Math.min(
-                holder.cutOf(saved),
-                Objects.requireNonNullElse(lowest, Long.MAX_VALUE));
+        return Math.min(holder.cutOf(saved), Objects.requireNonNullElse(lowest, Long.MAX_VALUE));
     }
 
     private void believeNotes(Held own, RangeReplay range, WriterLogs.Extent log) {

@@ -188,7 +188,8 @@ final class Holdings {
     }
 
     RangeReader reader(Saved saved) {
-        return RangeReader.of(pieces(), saved, names(), lastCommitted(saved.link(), saved.generation()), isUnacknowledged(saved));
+        return RangeReader.of(
+                pieces(), saved, names(), lastCommitted(saved.link(), saved.generation()), isUnacknowledged(saved));
     }
 
     /** What a standby drops later in the same generation was acknowledged by the new writer. */

@@ -157,7 +157,7 @@ final class LossTally {
                 fates.getOrDefault(Fate.REPLAYED, 0L),
                 doubts,
                 uncommitted,
- unacknowledged,
+                unacknowledged,
                 byTopic,
                 senders.entrySet().stream()
                         .map(one -> new LossReport.Producer(

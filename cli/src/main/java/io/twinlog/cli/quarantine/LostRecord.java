@@ -60,7 +60,7 @@ record LostRecord(
             RangeReader.@Nullable End end,
             @Nullable String transactionalId,
             boolean beforeCut,
- boolean unacknowledged) {
+            boolean unacknowledged) {
         return new LostRecord(
                 partition.topic(),
                 partition.partition(),
@@ -79,7 +79,7 @@ record LostRecord(
                 end == null ? null : end.outcome(),
                 end == null ? null : end.offset(),
                 beforeCut,
- unacknowledged,
+                unacknowledged,
                 batch.partitionLeaderEpoch(),
                 record.sequence(),
                 batch.timestampType() == TimestampType.LOG_APPEND_TIME);

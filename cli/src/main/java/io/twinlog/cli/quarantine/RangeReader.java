@@ -54,8 +54,13 @@ final class RangeReader {
     }
 
     /** @param lastCommitted the epoch of each version 1 producer whose records without a marker are known to have committed */
-    RangeReader(Saved saved, LongFunction<byte[]> pieces, Map<Long, String> names, Map<Long, Integer> lastCommitted, boolean unacknowledged) {
- this.unacknowledged = unacknowledged;
+    RangeReader(
+            Saved saved,
+            LongFunction<byte[]> pieces,
+            Map<Long, String> names,
+            Map<Long, Integer> lastCommitted,
+            boolean unacknowledged) {
+        this.unacknowledged = unacknowledged;
         this.lastCommitted = lastCommitted;
         this.saved = saved;
         this.pieces = pieces;
@@ -63,14 +68,20 @@ final class RangeReader {
     }
 
     /** A small range is fetched at once and kept. A large one is fetched again at each reading. */
-    static RangeReader of(Pieces source, Saved saved, Map<Long, String> names, Map<Long, Integer> lastCommitted, boolean unacknowledged) {
+    static RangeReader of(
+            Pieces source,
+            Saved saved,
+            Map<Long, String> names,
+            Map<Long, Integer> lastCommitted,
+            boolean unacknowledged) {
         LongFunction<byte[]> fetch = piece -> source.fetch(saved, piece);
         if (!isSmall(saved)) {
             return new RangeReader(saved, fetch, names, lastCommitted, unacknowledged);
         }
         Map<Long, byte[]> kept = new HashMap<>();
         piecesOf(saved).forEach(piece -> kept.put(piece, fetch.apply(piece)));
-        return new RangeReader(saved, piece -> Objects.requireNonNull(kept.get(piece)), names, lastCommitted, unacknowledged);
+        return new RangeReader(
+                saved, piece -> Objects.requireNonNull(kept.get(piece)), names, lastCommitted, unacknowledged);
     }
 
     private static boolean isSmall(Saved saved) {
@@ -111,7 +122,8 @@ final class RangeReader {
         String name = end == null ? null : names.get(batch.producerId());
         for (Record record : batch) {
             if (beforeCut || record.offset() >= cut) {
-                action.accept(LostRecord.of(partition, batch, record, end, name, beforeCut, unacknowledged && !beforeCut));
+                action.accept(
+                        LostRecord.of(partition, batch, record, end, name, beforeCut, unacknowledged && !beforeCut));
             }
         }
     }

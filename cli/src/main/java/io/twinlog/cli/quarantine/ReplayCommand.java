@@ -151,8 +151,7 @@ final class ReplayCommand extends ClusterCommand {
             checkWriter(holder, ranges, logs.clusterId());
             try (ReplayProducer producer = dryRun
                     ? null
-                    : new ReplayProducer(
-                            target, survey.codec(), Math.max(largest, survey.largestBatch()))) {
+                    : new ReplayProducer(target, survey.codec(), Math.max(largest, survey.largestBatch()))) {
                 var destination = new Replayer.Target(logs, producer, overwriteNewer, writeDoubtful, producersDone);
                 show(ranges, replay(holder, ranges, survey, destination));
             }
@@ -262,7 +261,8 @@ final class ReplayCommand extends ClusterCommand {
             boolean mayBeChosen = !transactionalIds.isEmpty()
                     && !holder.names().containsKey(producer)
                     && unit.ranges.stream().allMatch(saved -> saved.transactions() != null);
-            // No client was told of a commit that a lossless failover did not keep, so to its producer it is still open.
+            // No client was told of a commit that a lossless failover did not keep, so to its producer it is still
+            // open.
             boolean untold = unit.ranges.stream().anyMatch(holder::isUnacknowledged);
             boolean vouched = untold && outcomes().contains(LostRecord.OPEN);
             if (!(vouched || outcomes().contains(unit.key.outcome()))
@@ -352,10 +352,12 @@ final class ReplayCommand extends ClusterCommand {
         String doubtful = outcomes.stream().anyMatch(one -> one.doubtful() > 0)
                 ? "\nThe writer's log does not show whether a doubtful record was resent or replayed; --write-doubtful writes it anyway."
                 : "";
-        long untold = outcomes.stream().mapToLong(ReplayTally.Outcome::unacknowledged).sum();
+        long untold =
+                outcomes.stream().mapToLong(ReplayTally.Outcome::unacknowledged).sum();
         String unacknowledged = untold == 0
                 ? ""
-                : "\nLeft out: %s of a lossless failover, which the writer has or no client was told had taken effect.".formatted(Text.count(untold, "record"));
+                : "\nLeft out: %s of a lossless failover, which the writer has or no client was told had taken effect."
+                        .formatted(Text.count(untold, "record"));
         String refused =
                 Text.table(tally.refused(), 20, one -> List.of(one.topic(), one.reason()), "REFUSED BY", "BECAUSE");
         output.result(
@@ -365,7 +367,7 @@ final class ReplayCommand extends ClusterCommand {
                         + (refused.isEmpty() ? "" : "\n" + refused)
                         + superseded
                         + doubtful
- + unacknowledged);
+                        + unacknowledged);
         failIf(outcomes.stream().anyMatch(ReplayTally.Outcome::leavesRecordsOut));
     }
 }

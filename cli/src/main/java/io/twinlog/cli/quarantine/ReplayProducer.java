@@ -1,9 +1,5 @@
 package io.twinlog.cli.quarantine;
 
-import org.apache.kafka.common.requests.InitProducerIdResponse;
-import org.apache.kafka.common.requests.InitProducerIdRequest;
-import org.apache.kafka.common.message.InitProducerIdRequestData;
-import org.apache.kafka.common.protocol.Errors;
 import io.twinlog.cli.Remote;
 import io.twinlog.core.Futures;
 import io.twinlog.core.Refusal;
@@ -28,7 +24,11 @@ import org.apache.kafka.common.Metric;
 import org.apache.kafka.common.errors.InvalidTimestampException;
 import org.apache.kafka.common.errors.RecordBatchTooLargeException;
 import org.apache.kafka.common.errors.RecordTooLargeException;
+import org.apache.kafka.common.message.InitProducerIdRequestData;
+import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.CompressionType;
+import org.apache.kafka.common.requests.InitProducerIdRequest;
+import org.apache.kafka.common.requests.InitProducerIdResponse;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.jspecify.annotations.Nullable;
 

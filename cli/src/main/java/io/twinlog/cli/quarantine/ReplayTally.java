@@ -94,6 +94,7 @@ final class ReplayTally {
     Outcome of(Saved saved) {
         long[] own = counts.getOrDefault(saved.id(), new long[Count.values().length]);
         long rest = RangeReader.records(saved) - LongStream.of(own).sum();
-        return new Outcome(saved.id(), own[0], own[1], own[2], own[3], own[4], own[5], own[6], own[7], Math.max(0, rest));
+        return new Outcome(
+                saved.id(), own[0], own[1], own[2], own[3], own[4], own[5], own[6], own[7], Math.max(0, rest));
     }
 }

@@ -1,11 +1,11 @@
 package io.twinlog.cli.quarantine;
 
-import io.twinlog.cli.quarantine.ReplayTally.Count;
 import io.twinlog.cli.Output;
 import io.twinlog.cli.quarantine.Fates.Held;
 import io.twinlog.cli.quarantine.LostTransactions.Key;
 import io.twinlog.cli.quarantine.LostTransactions.Unit;
 import io.twinlog.cli.quarantine.RangeReplay.Fate;
+import io.twinlog.cli.quarantine.ReplayTally.Count;
 import io.twinlog.core.call.Quarantined;
 import io.twinlog.core.call.Quarantined.Saved;
 import io.twinlog.core.report.Suffix;
@@ -85,7 +85,8 @@ final class Replayer {
             range.forEach(record -> tally.add(range.saved().id(), Count.UNACKNOWLEDGED, wanted.test(record) ? 1 : 0));
             progress.add(1);
         });
-        for (List<Held> batch : Fates.batches(held(ranges.stream().filter(Predicate.not(holder::isUnacknowledged)).toList()))) {
+        for (List<Held> batch : Fates.batches(held(
+                ranges.stream().filter(Predicate.not(holder::isUnacknowledged)).toList()))) {
             round(
                     batch,
                     wanted,

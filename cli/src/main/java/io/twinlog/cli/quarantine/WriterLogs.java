@@ -1,6 +1,5 @@
 package io.twinlog.cli.quarantine;
 
-import org.apache.kafka.clients.admin.ConfigEntry;
 import io.twinlog.cli.Remote;
 import io.twinlog.cli.verify.Side;
 import io.twinlog.client.Endpoint;
@@ -23,6 +22,7 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.Config;
+import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;

@@ -1,12 +1,8 @@
 package io.twinlog.cli.verify;
 
-import io.twinlog.client.KafkaConnection;
-import java.util.concurrent.locks.LockSupport;
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.concurrent.TimeUnit;
-import java.util.Objects;
 import io.twinlog.cli.Remote;
 import io.twinlog.client.Endpoint;
+import io.twinlog.client.KafkaConnection;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.call.Cleaned;
 import io.twinlog.core.call.NoAnswer;
@@ -15,8 +11,12 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
@@ -197,8 +197,9 @@ public final class Side {
             }
             long until = now + TimeUnit.MILLISECONDS.toNanos(response.throttleTimeMs());
             if (until - Objects.requireNonNull(servedNanos.get()) > STARVED.toNanos()) {
-                throw new Refusal("A quota on %s lets you read nothing for over %d minutes; ask for a higher consumer_byte_rate."
-                        .formatted(name, STARVED.toMinutes()));
+                throw new Refusal(
+                        "A quota on %s lets you read nothing for over %d minutes; ask for a higher consumer_byte_rate."
+                                .formatted(name, STARVED.toMinutes()));
             }
             LockSupport.parkNanos(until - now);
         }

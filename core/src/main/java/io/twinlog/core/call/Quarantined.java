@@ -98,9 +98,9 @@ public interface Quarantined {
      */
     record Transactions(
             String key, List<Long> pieces, long records, Set<Long> committers, Set<Long> unmarked, Set<Long> expired) {
- /** Of a range that a follower of the old writer dropped. It is no suffix of the partition, and has no transactions. */
- public static final Transactions OF_A_TAIL = new Transactions("", List.of(), 0, Set.of(), Set.of(), Set.of());
-}
+        /** Of a range that a follower of the old writer dropped. It is no suffix of the partition, and has no transactions. */
+        public static final Transactions OF_A_TAIL = new Transactions("", List.of(), 0, Set.of(), Set.of(), Set.of());
+    }
 
     /**
      * @param done the offsets that were replayed: the start and end of each run, in turn

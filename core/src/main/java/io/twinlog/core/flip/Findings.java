@@ -1,6 +1,5 @@
 package io.twinlog.core.flip;
 
-import io.twinlog.core.report.Attention;
 import io.twinlog.core.beat.KeptUntil;
 import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Done;
@@ -12,6 +11,7 @@ import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Position;
 import io.twinlog.core.link.Positions;
 import io.twinlog.core.report.AbortedTransaction;
+import io.twinlog.core.report.Attention;
 import io.twinlog.core.report.FlipReport;
 import io.twinlog.core.report.Suffix;
 import java.util.HashMap;

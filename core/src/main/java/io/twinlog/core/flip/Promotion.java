@@ -1,6 +1,5 @@
 package io.twinlog.core.flip;
 
-import io.twinlog.core.report.Attention;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.twinlog.core.call.Address;
@@ -16,6 +15,7 @@ import io.twinlog.core.link.Order;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Position;
 import io.twinlog.core.link.Positions;
+import io.twinlog.core.report.Attention;
 import io.twinlog.core.report.FlipReport;
 import java.time.Duration;
 import java.util.HashMap;
@@ -239,7 +239,7 @@ final class Promotion {
         IntFunction<CompletableFuture<Steps.Coordinated>> ask =
                 id -> toEach(transactions, Site.LONG).apply(id).thenApply(answer -> {
                     aborting.addAll(answer.aborting());
- found.attention.addAll(answer.attention());
+                    found.attention.addAll(answer.attention());
                     return answer;
                 });
         Supplier<CompletableFuture<Done>> round = Rounds.coordinators(job.site, ask, ended -> {});
@@ -261,11 +261,12 @@ final class Promotion {
                     return answer;
                 });
         if (cuts.lossy()) {
-            job.site.cluster.topics(link.name()).forEach(topic -> Attention.ofTopic(topic.name()).ifPresent(found.attention::add));
+            job.site
+                    .cluster
+                    .topics(link.name())
+                    .forEach(topic -> Attention.ofTopic(topic.name()).ifPresent(found.attention::add));
         }
-        return briefly(
-                job.sleep(PATIENCE),
-                Rounds.coordinators(job.site, ask, found.rewoundGroups::addAll));
+        return briefly(job.sleep(PATIENCE), Rounds.coordinators(job.site, ask, found.rewoundGroups::addAll));
     }
 
     /** Repeats a round until it is complete, or until it is time to go on without the stragglers. */

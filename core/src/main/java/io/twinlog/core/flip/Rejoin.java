@@ -1,7 +1,5 @@
 package io.twinlog.core.flip;
 
-import io.twinlog.core.report.Event;
-import java.util.List;
 import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Done;
 import io.twinlog.core.call.LocalCluster;
@@ -11,9 +9,11 @@ import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkVersion;
 import io.twinlog.core.link.Order;
 import io.twinlog.core.link.PartitionId;
+import io.twinlog.core.report.Event;
 import io.twinlog.core.report.FlipReport;
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -124,7 +124,8 @@ final class Rejoin {
     private CompletableFuture<List<Event>> events(String kind) {
         return job.retry(() -> job.site.onLoop(archive.events(link.name(), kind)))
                 .thenApply(events -> events.stream()
-                        .filter(event -> event.generation() == link.generation() && event.kind().equals(kind))
+                        .filter(event -> event.generation() == link.generation()
+                                && event.kind().equals(kind))
                         .toList());
     }
 

@@ -41,7 +41,8 @@ final class Reports {
                 List.copyOf(found.lostCommits),
                 found.lossWindow(),
                 order.lossless(),
-                order.doubt(), List.copyOf(found.attention));
+                order.doubt(),
+                List.copyOf(found.attention));
     }
 
     static FlipReport withoutLists(FlipReport report) {
@@ -62,7 +63,8 @@ final class Reports {
                 List.of(),
                 report.lossWindow(),
                 report.lossless(),
-                report.doubt(), List.of());
+                report.doubt(),
+                List.of());
     }
 
     static FlipReport withCuts(FlipReport report, Cuts cuts, List<LocalCluster.Topic> topics) {
@@ -98,6 +100,7 @@ final class Reports {
                 report.lostCommits(),
                 report.lossWindow(),
                 report.lossless(),
-                report.doubt(), report.needsAttention());
+                report.doubt(),
+                report.needsAttention());
     }
 }

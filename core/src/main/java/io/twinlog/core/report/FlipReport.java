@@ -38,7 +38,8 @@ public record FlipReport(
         List<String> lostCommits,
         @Nullable LossWindow lossWindow,
         boolean lossless,
-        @Nullable String doubt, List<Attention> needsAttention) {
+        @Nullable String doubt,
+        List<Attention> needsAttention) {
 
     /** The name of the attachment that has a link's last report. */
     public static final String KEY = "report";
@@ -66,7 +67,8 @@ public record FlipReport(
                 lostCommits,
                 window,
                 lossless,
-                doubt, needsAttention);
+                doubt,
+                needsAttention);
     }
 
     /**
