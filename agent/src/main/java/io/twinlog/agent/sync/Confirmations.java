@@ -1,0 +1,162 @@
+package io.twinlog.agent.sync;
+
+import io.twinlog.agent.broker.Protections;
+import io.twinlog.agent.broker.Protections.Holding;
+import io.twinlog.core.call.Address;
+import io.twinlog.core.call.Loop;
+import io.twinlog.core.call.Network;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.link.PartitionId;
+import io.twinlog.core.link.Phase;
+import io.twinlog.core.link.Position;
+import io.twinlog.core.link.Positions;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** On a synchronous link's writer: waits until the standby has stored a change, or the link may do without that. */
+final class Confirmations {
+    /** Far longer than for a record, since thousands of new partitions take the standby a while. */
+    static final Duration PATIENCE = Duration.ofSeconds(10);
+
+    /** No client's default waits longer. */
+    static final Duration LIMIT = Duration.ofSeconds(60);
+
+    private static final Duration PAUSE = Duration.ofMillis(50);
+
+    enum Outcome {
+        STANDS,
+        /** The link has failed over, perhaps without the change. */
+        DEPOSED,
+        UNKNOWN
+    }
+
+    private final Function<String, @Nullable Link> links;
+    private final Protections protections;
+    private final Network network;
+    private final Loop loop;
+    private final List<Wait> waits = new ArrayList<>();
+
+    /** The links with a call under way. One call speaks for all the changes that were made before it. */
+    private final Set<UUID> asking = new HashSet<>();
+
+    private boolean scheduled;
+
+    private static final class Wait {
+        final Link link;
+        /** None for a change of the metadata. */
+        final Map<PartitionId, Long> starts;
+
+        final CompletableFuture<Outcome> outcome = new CompletableFuture<>();
+        final long beganNanos;
+        long heardNanos;
+
+        Wait(Link link, Map<PartitionId, Long> starts, long nowNanos) {
+            this.link = link;
+            this.starts = starts;
+            beganNanos = nowNanos;
+            heardNanos = nowNanos;
+        }
+    }
+
+    /** @param links by name, as they are now */
+    Confirmations(Function<String, @Nullable Link> links, Protections protections, Network network, Loop loop) {
+        this.links = links;
+        this.protections = protections;
+        this.network = network;
+        this.loop = loop;
+    }
+
+    /** For all that the controller has committed of the link's topics, settings and permissions. */
+    CompletableFuture<Outcome> metadata(Link link) {
+        return starts(link, Map.of());
+    }
+
+    CompletableFuture<Outcome> starts(Link link, Map<PartitionId, Long> starts) {
+        Wait wait = new Wait(link, starts, loop.nanos());
+        loop.execute(() -> {
+            waits.add(wait);
+            review();
+        });
+        return wait.outcome;
+    }
+
+    private void review() {
+        waits.removeIf(this::ends);
+        waits.stream().map(wait -> wait.link).toList().forEach(this::ask);
+        if (!waits.isEmpty() && !scheduled) {
+            scheduled = true;
+            loop.schedule(PAUSE, () -> {
+                scheduled = false;
+                review();
+            });
+        }
+    }
+
+    private boolean ends(Wait wait) {
+        Link now = links.apply(wait.link.name());
+        if (now == null || !now.spec().id().equals(wait.link.spec().id())) {
+            wait.outcome.complete(Outcome.STANDS);
+        } else if (now.phase() == Phase.DEPOSED) {
+            wait.outcome.complete(Outcome.DEPOSED);
+        } else if (now.state().inOffice() && now.generation() == wait.link.generation()) {
+            // A standby copies the metadata afresh before it is level again.
+            if (protections.holding(now) != Holding.EVERYTHING) {
+                wait.outcome.complete(Outcome.STANDS);
+            } else if (loop.nanos() - wait.heardNanos > PATIENCE.toNanos()
+                    && now.spec().failover().degrades()) {
+                protections.late(now, "a change of topics or permissions waited too long for the standby");
+            }
+        }
+        if (loop.nanos() - wait.beganNanos > LIMIT.toNanos()) {
+            wait.outcome.complete(Outcome.UNKNOWN);
+        }
+        return wait.outcome.isDone();
+    }
+
+    private void ask(Link link) {
+        UUID id = link.spec().id();
+        if (!asking.add(id)) {
+            return;
+        }
+        List<Wait> asked = waits.stream()
+                .filter(wait -> wait.link.spec().id().equals(id) && wait.link.generation() == link.generation())
+                .toList();
+        var call = new StoredChanges.ConfirmChanges(
+                link.name(),
+                id,
+                link.generation(),
+                asked.stream().anyMatch(wait -> wait.starts.isEmpty()),
+                asked.stream()
+                        .flatMap(wait -> wait.starts.keySet().stream())
+                        .distinct()
+                        .toList());
+        network.call(Address.peer(link.spec()), call, PATIENCE)
+                .whenCompleteAsync(
+                        (stored, failure) -> {
+                            asking.remove(id);
+                            if (failure == null) {
+                                asked.forEach(wait -> hear(wait, stored.starts()));
+                            }
+                        },
+                        loop);
+    }
+
+    /** A start moves only behind the recovery point. One that stalls, as for an offline partition, degrades nothing. */
+    private void hear(Wait wait, Positions reached) {
+        wait.heardNanos = loop.nanos();
+        if (wait.starts.entrySet().stream().allMatch(start -> {
+            Position theirs = reached.get(start.getKey());
+            return theirs != null && theirs.offset() >= start.getValue();
+        })) {
+            wait.outcome.complete(Outcome.STANDS);
+        }
+    }
+}

@@ -1,0 +1,120 @@
+package io.twinlog.agent.sync;
+
+import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.broker.LinkView;
+import io.twinlog.agent.call.Access;
+import io.twinlog.agent.log.Logs;
+import io.twinlog.core.Futures;
+import io.twinlog.core.call.Address;
+import io.twinlog.core.call.Call;
+import io.twinlog.core.call.NoAnswer;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.link.PartitionId;
+import io.twinlog.core.link.Position;
+import io.twinlog.core.link.Positions;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.stream.Collectors;
+import kafka.cluster.Partition;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.image.TopicImage;
+
+/** The standby's side of {@link Confirmations}. */
+final class StoredChanges {
+    private static final Duration TIMEOUT = Duration.ofSeconds(2);
+
+    /**
+     * To the standby's driver.
+     *
+     * @param metadata whether it must first copy all that the writer's controller has committed
+     * @param logs those whose starts are wanted
+     */
+    record ConfirmChanges(String link, UUID id, int generation, boolean metadata, List<PartitionId> logs)
+            implements Call<Stored> {}
+
+    /** To a broker of the standby. */
+    record AskLogStarts(List<PartitionId> logs) implements Call<Stored> {}
+
+    /** @param starts the lowest among each log's live replicas, for the logs whose leaders answered */
+    record Stored(Positions starts) {}
+
+    @FunctionalInterface
+    interface Copier {
+        /** Blocks, and throws unless the link's topics and permissions are then like the writer's. */
+        void copyNow(Link link) throws InterruptedException;
+    }
+
+    private final Broker broker;
+    private final Copier copier;
+
+    StoredChanges(Broker broker, Copier copier) {
+        this.broker = broker;
+        this.copier = copier;
+    }
+
+    void register() {
+        broker.calls().serveOnDriver(ConfirmChanges.class, Access.NODE, (call, caller) -> confirm(call));
+        broker.calls().serve(AskLogStarts.class, Access.NODE, (call, caller) -> ledStarts(call.logs()));
+    }
+
+    private Stored confirm(ConfirmChanges call) throws InterruptedException {
+        LinkView view = broker.view();
+        Link link = view.link(call.link());
+        if (link == null || !link.spec().id().equals(call.id())) {
+            throw new NoAnswer("the other cluster does not have link " + call.link());
+        }
+        if (call.metadata() && !wasHandedOver(view, link, call.generation())) {
+            if (!link.phase().mirrors() || link.generation() != call.generation()) {
+                throw new NoAnswer("the other cluster does not follow generation " + call.generation());
+            }
+            copier.copyNow(link);
+        }
+        return new Stored(starts(call.logs()));
+    }
+
+    /** A switchover copies the metadata after its fence. */
+    private static boolean wasHandedOver(LinkView view, Link link, int generation) {
+        return link.state().inOffice()
+                && view.cuts(link)
+                        .filter(cuts -> cuts.generation() == generation + 1 && !cuts.lossy() && !cuts.abortsOpen())
+                        .isPresent();
+    }
+
+    private Positions starts(List<PartitionId> logs) {
+        Map<Integer, List<PartitionId>> byLeader = logs.stream().collect(Collectors.groupingBy(this::leader));
+        return Futures.await(Futures.all(byLeader.entrySet().stream()
+                        .filter(led -> led.getKey() >= 0)
+                        .map(led -> broker.network()
+                                .call(new Address.Broker(led.getKey()), new AskLogStarts(led.getValue()), TIMEOUT)
+                                .handle((stored, failure) -> failure == null ? stored.starts() : Positions.NONE))
+                        .toList()))
+                .stream()
+                .reduce(Positions.NONE, Positions::with);
+    }
+
+    private int leader(PartitionId log) {
+        return topic(log)
+                .map(topic -> topic.partitions().get(log.index()))
+                .map(partition -> partition.leader)
+                .orElse(-1);
+    }
+
+    private Stored ledStarts(List<PartitionId> logs) {
+        Map<PartitionId, Position> starts = new HashMap<>();
+        for (PartitionId log : logs) {
+            topic(log)
+                    .flatMap(topic -> Logs.partition(broker, new TopicPartition(topic.name(), log.index())))
+                    .filter(Partition::isLeader)
+                    .ifPresent(led -> starts.put(log, new Position(led.lowWatermarkIfLeader(), -1)));
+        }
+        return new Stored(new Positions(starts));
+    }
+
+    private Optional<TopicImage> topic(PartitionId log) {
+        return Optional.ofNullable(broker.view().image().topics().getTopic(LinkView.kafkaId(log.topic())));
+    }
+}

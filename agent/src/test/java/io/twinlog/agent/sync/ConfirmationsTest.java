@@ -1,0 +1,130 @@
+package io.twinlog.agent.sync;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twinlog.agent.broker.Protections;
+import io.twinlog.agent.broker.TestBroker;
+import io.twinlog.agent.call.ManualLoop;
+import io.twinlog.agent.sync.Confirmations.Outcome;
+import io.twinlog.agent.sync.StoredChanges.Stored;
+import io.twinlog.core.call.Address;
+import io.twinlog.core.call.Call;
+import io.twinlog.core.call.Network;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.link.LinkSpec;
+import io.twinlog.core.link.LinkState;
+import io.twinlog.core.link.PartitionId;
+import io.twinlog.core.link.Phase;
+import io.twinlog.core.link.Position;
+import io.twinlog.core.link.Positions;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Map;
+import java.util.Queue;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+final class ConfirmationsTest implements Protections, Network {
+    private static final Duration MOMENT = Duration.ofMillis(100);
+    private static final PartitionId LOG = new PartitionId(new UUID(1, 1), 0);
+
+    private final LinkSpec spec = TestBroker.mirrored("main").spec();
+    private final ManualLoop loop = new ManualLoop();
+    private final Queue<CompletableFuture<Stored>> calls = new ArrayDeque<>();
+    private Link link = in(1, Phase.WRITING);
+    private Holding holding = Holding.EVERYTHING;
+    private boolean late;
+    private final Confirmations confirmations = new Confirmations(name -> link, this, this, loop);
+
+    @Test
+    void anAnswerSpeaksOnlyForTheChangesThatWereMadeBeforeItsCall() {
+        CompletableFuture<Outcome> first = confirmations.metadata(link);
+        loop.advance(MOMENT);
+        CompletableFuture<Outcome> second = confirmations.metadata(link);
+        CompletableFuture<Outcome> third = confirmations.metadata(link);
+        loop.advance(MOMENT);
+
+        answer(Positions.NONE);
+        assertThat(first).isCompletedWithValue(Outcome.STANDS);
+        assertThat(second).isNotDone();
+
+        answer(Positions.NONE);
+        assertThat(second).isCompletedWithValue(Outcome.STANDS);
+        assertThat(third).isCompletedWithValue(Outcome.STANDS);
+        assertThat(calls).isEmpty();
+    }
+
+    @Test
+    void aSilentStandbyMakesTheLinkLateButOnlyADegradedLeaseLetsTheAnswerGo() {
+        CompletableFuture<Outcome> change = confirmations.metadata(link);
+        loop.advance(Confirmations.PATIENCE.minus(MOMENT));
+        assertThat(late).isFalse();
+
+        loop.advance(Duration.ofSeconds(5));
+        assertThat(late).isTrue();
+        assertThat(change).isNotDone();
+
+        holding = Holding.UNLESS_LATE;
+        loop.advance(MOMENT);
+        assertThat(change).isCompletedWithValue(Outcome.STANDS);
+    }
+
+    @Test
+    void aStartThatWaitsForTheRecoveryPointTimesOutAndDegradesNothing() {
+        CompletableFuture<Outcome> reached = confirmations.starts(link, Map.of(LOG, 4L));
+        CompletableFuture<Outcome> beyond = confirmations.starts(link, Map.of(LOG, 5L));
+        loop.advance(MOMENT);
+        for (int round = 0; round < 1000 && !calls.isEmpty(); round++) {
+            answer(new Positions(Map.of(LOG, new Position(4, -1))));
+        }
+
+        assertThat(reached).isCompletedWithValue(Outcome.STANDS);
+        assertThat(beyond).isCompletedWithValue(Outcome.UNKNOWN);
+        assertThat(late).isFalse();
+    }
+
+    @Test
+    void aDeposedWriterDoesNotAnswerNorOneThatHasRejoinedMeanwhile() {
+        CompletableFuture<Outcome> deposed = confirmations.metadata(link);
+        link = in(1, Phase.DEPOSED);
+        loop.advance(MOMENT);
+        assertThat(deposed).isCompletedWithValue(Outcome.DEPOSED);
+
+        CompletableFuture<Outcome> rejoined = confirmations.metadata(in(1, Phase.WRITING));
+        link = in(2, Phase.FOLLOWING);
+        holding = Holding.NOTHING;
+        loop.advance(Confirmations.LIMIT.plus(MOMENT));
+        assertThat(rejoined).isCompletedWithValue(Outcome.UNKNOWN);
+    }
+
+    private void answer(Positions starts) {
+        calls.remove().complete(new Stored(starts));
+        loop.advance(MOMENT);
+    }
+
+    private Link in(int generation, Phase phase) {
+        return new Link(spec, new LinkState(generation, phase, 0));
+    }
+
+    @Override
+    @SuppressWarnings("unchecked")
+    public <R> CompletableFuture<R> call(Address to, Call<R> call, Duration timeout) {
+        CompletableFuture<Stored> answer = new CompletableFuture<>();
+        calls.add(answer);
+        return (CompletableFuture<R>) answer;
+    }
+
+    @Override
+    public Holding holding(Link seen) {
+        return holding;
+    }
+
+    @Override
+    public void late(Link seen, String why) {
+        late = true;
+    }
+
+    @Override
+    public void onChange(Runnable listener) {}
+}
