@@ -7,16 +7,16 @@ import org.apache.kafka.common.protocol.ApiKeys;
 import org.junit.jupiter.api.Test;
 
 final class RequestsTest {
-    private static final Requests.Hold NONE = (request, response) -> CompletableFuture.completedFuture(null);
+    private static final Requests.Gate NONE = (request, response) -> CompletableFuture.completedFuture(response);
 
     @Test
-    void aSecondHoldOfOneApiIsRefused() {
+    void aSecondGateOfOneApiIsRefused() {
         Requests requests = new Requests(null, null);
-        requests.hold(ApiKeys.OFFSET_FETCH, NONE);
-        requests.hold(ApiKeys.DELETE_GROUPS, NONE);
+        requests.gate(ApiKeys.OFFSET_FETCH, NONE);
+        requests.gate(ApiKeys.DELETE_GROUPS, NONE);
 
         assertThatIllegalStateException()
-                .isThrownBy(() -> requests.hold(ApiKeys.OFFSET_FETCH, NONE))
+                .isThrownBy(() -> requests.gate(ApiKeys.OFFSET_FETCH, NONE))
                 .withMessageContaining("OFFSET_FETCH");
     }
 }
