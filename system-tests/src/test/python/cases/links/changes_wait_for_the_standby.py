@@ -52,7 +52,9 @@ def state(servers):
     topics = client.list_topics(timeout=30).topics
     return {
         "partitions": {name: len(topics[name].partitions) for name in ("new", "grown", "deleted") if name in topics},
-        "setting": only(client.describe_configs([ConfigResource(RESOURCE_TOPIC, "set")])).result(30)["retention.ms"].value,
+        "setting": only(client.describe_configs([ConfigResource(RESOURCE_TOPIC, "set")]))
+        .result(30)["retention.ms"]
+        .value,
         "start": only(client.list_offsets({TopicPartition("trimmed", 0): OffsetSpec.earliest()})).result(30).offset,
     }
 

@@ -75,7 +75,10 @@ final class ChangeGate {
                         ? Stream.empty()
                         : concerned(views.get(), response);
         return once(
-                links.filter(this::holds).distinct().map(confirmations::metadata).toList(),
+                links.filter(this::holds)
+                        .distinct()
+                        .map(confirmations::metadata)
+                        .toList(),
                 response,
                 Errors.NOT_CONTROLLER);
     }
