@@ -1,7 +1,7 @@
 # A failover keeps records that the writer had discarded unheard
 
 IDs: K80
-State: open
+State: fixed for a loss of power or disks; by choice for an unclean election that someone enabled or ordered
 Found by: a model testing unclean elections
 
 ## How it showed
@@ -28,3 +28,9 @@ The case `unheard_election` is expected to fail.
 ## Cost
 
 None.
+
+## Since 0.5.0
+
+The argument above holds only for the word "prefix". The harm is two acknowledged records at one offset, and a writer that stays closed prevents that.
+With [the standby is the last replica](../last-replica.md) the failover keeps all 100 records, and no other record ever had their offsets. `cases/logs/unheard_election.py` asks for that now.
+Whoever enables or orders an unclean election behind a cut line, or runs `accept-restore` there, has chosen two histories. A failover then keeps the standby's, and the rejoin quarantines the other.

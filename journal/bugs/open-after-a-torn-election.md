@@ -24,3 +24,8 @@ None has been tried. The standby could copy a log again when it truncates for a 
 ## Cost
 
 None.
+
+## Since 0.5.0
+
+[The standby is the last replica](../last-replica.md) does not end it: the replica was out of sync, so only an election that someone enabled or ordered can choose it, and the standby follows those.
+The seed still fails.

@@ -1,7 +1,7 @@
 # A restore went unseen while the stamp stood still
 
 IDs: K8
-State: open for a backup with the writer's last stamp; fixed for the standby's outages
+State: fixed
 Found by: a model testing restores and link changes
 
 ## How it showed
@@ -26,3 +26,8 @@ So nothing can tell the two apart. The records are in quarantine, and `history` 
 ## Cost
 
 While the stamp stands still, one call a second from each broker of the standby.
+
+## Since 0.5.0
+
+The argument above was wrong in its premise. A restore and a loss of power do look alike, but nothing obliges the standby to follow a loss of power.
+[The standby is the last replica](../last-replica.md) follows neither. `cases/links/restored_with_the_last_stamp.py` passes.

@@ -1,7 +1,7 @@
 # A restored writer took writes until the standby reached it
 
 IDs: K75
-State: fixed; open if the standby had also lost the witness before the backup was taken
+State: fixed; open for a block-level image of a whole cluster that was stopped cleanly, if the standby had also lost the witness by then
 Found by: a model testing restores and link changes
 
 ## How it showed
@@ -30,3 +30,9 @@ the witness first. So they show what is open, and fail once it is mended.
 ## Cost
 
 A restored writer takes no writes while the standby is away or the link is paused, nor to topics that only it has, until the operator has chosen.
+
+## Since 0.5.0
+
+[The standby is the last replica](../last-replica.md) closes a backup by its disks, whatever the stamps say: they come from a running broker under another boot, or their files were copied.
+`WritersDiskIT` and `cases/logs/restored_writer_lacks.py` now wait for `writer-in-doubt`, and need the operator's word before the backup writes.
+A cold image of every disk, the controllers' too, restored block by block shows neither sign. The standby still keeps its copy from it. That remainder is reasoned, not staged.

@@ -1,7 +1,7 @@
 # An old disk in a writer's broker brought a dropped suffix back
 
 IDs: hist5-3, blog5-4
-State: fixed for the suffix; open for the standby's copy
+State: fixed
 Found by: a model testing histories of clients' requests
 
 ## How it showed
@@ -29,3 +29,8 @@ and tell the standby, as it does for a stamp. That was not built.
 ## Cost
 
 None.
+
+## Since 0.5.0
+
+[The standby is the last replica](../last-replica.md) mends the open part: the old disk is in doubt, the standby finds it short, and the partition stays closed until the operator chooses.
+`cases/logs/writers_old_disk.py` is no longer an expected failure.

@@ -8,6 +8,7 @@ from confluent_kafka.admin import NewPartitions
 from lib import admin, main, named, need, pair, until, write
 from logs import await_ready, exported, extent, state, trim
 from nodes import checked, restart
+from restores import await_problem
 
 
 def partitions(servers):
@@ -19,7 +20,7 @@ def check():
         p.topics(grown=1, deleted=1)
         write(p.east, "deleted", named("base", 0, 10))
         p.settle()
-        # The witness would otherwise tell the restored writer what it is, and it would take no writes.
+        # The witness would otherwise tell the restored writer what it is, and one acceptance would do.
         p.act("cut", "west", "--to", "witness")
         p.act("backup", "east")
         east = admin(p.east)
@@ -36,6 +37,9 @@ def check():
         p.lag()
         p.act("start", "east")
         until(lambda: state(p.east, "deleted").leader > 0, "a leader")
+        # It does not know that it is a backup, but its disks are in doubt.
+        await_problem(p.east, "writer-in-doubt")
+        p.command("link accept-restore", p.east)
         write(p.east, "deleted", named("again", 0, 100), **{"enable.idempotence": False})
         trim(p.east, "deleted", 80)
         # Its leader then no longer knows where its log ended after the restore.

@@ -1,5 +1,6 @@
-"""The writer loses power behind a cut line, and with it the ends of its logs. The standby must follow at once, and a planned
-switchover must then open every partition with all that the writer has, also after the quarantine is purged.
+"""The writer loses the ends of its logs behind a cut line, with no sign of it on its disks, and goes on. The standby must keep
+its copies until the operator gives them up, and then follow at once. A planned switchover must then open every partition with all
+that the writer has, also after the quarantine is purged.
 
 `idle` takes no more writes. `emptied` had no record left on either cluster. `purged` is deleted past the loss afterwards,
 and its leader restarts before the standby looks.
@@ -12,6 +13,7 @@ from files import lose_tail
 from lib import main, named, need, pair, read, until, write
 from logs import await_marks, await_ready, commit, exported, extent, state, trim
 from polling import stored
+from restores import await_problem
 
 TOPICS = ("idle", "emptied", "purged")
 SINGLY = {"batch.num.messages": 1}
@@ -45,10 +47,13 @@ def check():
         until(lambda: all(state(p.east, topic).leader > 0 for topic in TOPICS), "leaders again")
         need(extent(p.east, "purged")[0] == kept["purged"] + 5, "inconclusive: the restart forgot the deletion")
         p.act("heal", "east")
+        await_problem(p.east, "writer-short", "idle-0", "purged-0")
+        need(all(extent(p.west, topic)[1] == 150 for topic in ("idle", "purged")), "the standby followed unasked")
+        p.command("link accept-restore", p.east)
 
         end = time.monotonic() + 60
         while behind := [topic for topic in TOPICS if extent(p.west, topic) != extent(p.east, topic)]:
-            need(time.monotonic() < end, f"a minute after the line came back, {behind} differ from the writer's")
+            need(time.monotonic() < end, f"a minute after the operator's word, {behind} differ from the writer's")
             time.sleep(1)
         until(lambda: stored(p.west, "g", "purged") == kept["purged"] + 5, "the group's offset has crossed")
         lost = {value for topic in ("idle", "purged") for value in named(topic, kept[topic], 148)}

@@ -1,9 +1,11 @@
 """After a failover, a rejoin and the switch back, the writer's broker gets the disk that it had before the rejoin.
-Its controller is untouched. The suffix must not come back, and the standby should not give up its log for that disk."""
+Its controller is untouched. The standby must not give up its log for that disk unasked, and the suffix must not come back."""
 
 from books import come_back, settle, values
 from lib import main, named, need, pair, until, write
 from logs import exported
+from nodes import acknowledged
+from restores import await_problem
 
 EARLY, LATER = named("early", 0, 10), named("new", 0, 100) + named("back", 0, 100)
 
@@ -26,6 +28,10 @@ def check():
         settle(p, "west")
         p.act("restore", "east/101")
         p.act("start", "east/101")
+        await_problem(p.east, "writer-short", "pay-0")
+        need(values(p.west, "pay") == EARLY + LATER, "the standby gave up its copy for the old disk")
+        need(not acknowledged(p.east, "pay", 3), "the old disk takes writes")
+        p.command("link accept-restore", p.east)
         write(p.east, "pay", ["last"])
         until(lambda: "last" in values(p.west, "pay"), "the standby's copy")
         log = values(p.west, "pay")
@@ -33,8 +39,7 @@ def check():
         back = [value for value in log + values(p.east, "idle") if value.startswith("suffix")]
         need(not back, f"{len(back)} records of the suffix are back")
         need(set(EARLY + LATER) <= {*log, *exported(p.west)}, "records are in no log and no quarantine")
-        need(set(LATER) <= set(log), "the standby gave up its copy for the old disk")
-        return "the standby kept its log"
+        return "the standby kept its log until the operator chose"
 
 
-main(check, known="gave up its copy")
+main(check)

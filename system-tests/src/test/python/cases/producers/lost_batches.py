@@ -9,6 +9,7 @@ from files import lose_tail
 from lib import QUIET, main, need, pair, read, say, until
 from linking import create_topics
 from nodes import nodes
+from restores import accept_loss
 from txns import JAVA_3, Txns
 
 STOCK = bool(os.environ.get("STOCK"))
@@ -42,10 +43,14 @@ def check():
         for value in ("a", "b", "c", "d"):
             need(pay(value) and send(plain, value) == "goes on", "inconclusive: the first writes failed")
         until(lambda: read(p.east, "pay")[-1:] == ["d"], "the last marker")
+        if not STOCK:
+            until(lambda: all(read(p.west, topic)[-1:] == ["d"] for topic in ("pay", "plain")), "the standby has all")
         p.act("kill", "east")
         for topic in ("pay", "plain"):
             lose_tail(f"{nodes(p, 'east')[0]['dir']}/data/{topic}-0", 0.55)
         p.act("start", "east")
+        if not STOCK:
+            accept_loss(p, "pay-0", "plain-0")
         kept = read(p.east, "pay")
         need(kept == ["a", "b"], f"inconclusive: the writer kept {kept}")
         if STOCK:

@@ -1,5 +1,6 @@
-"""The writer loses the end of a log, and the standby quarantines it. The application sends those records again, and a
-failover in the same generation loses them once more. Replaying both quarantines must write each payment once.
+"""The writer loses the end of a log, the operator accepts that, and the standby quarantines it. The application sends those
+records again, and a failover in the same generation loses them once more. Replaying both quarantines must write each payment
+once.
 """
 
 import time
@@ -8,6 +9,7 @@ from books import come_back, create, fail_over, replay, send, stop_mirroring, tw
 from files import lose_tail
 from lib import main, named, need, pair, until
 from logs import exported, extent, state
+from restores import accept_loss
 
 PAYMENTS = named("p", 0, 40)
 
@@ -15,7 +17,7 @@ PAYMENTS = named("p", 0, 40)
 def check():
     with pair() as p:
         create(p, "pay")
-        now = int(time.time() * 1000)
+        now = int(time.time() * 1000) | 1
         records = [{"value": value, "timestamp": now} for value in PAYMENTS]
         send(p.east, "pay", records, **{"batch.num.messages": 1})
         until(lambda: extent(p.west, "pay")[1] == len(records), "the standby has the records")
@@ -23,6 +25,7 @@ def check():
         lose_tail(p.layout["clusters"]["east"]["brokers"][0]["log_dir"] + "/pay-0", 0.5)
         p.act("start", "east/101")
         until(lambda: state(p.east, "pay").leader > 0, "a leader")
+        accept_loss(p, "pay-0")
         kept = extent(p.east, "pay")[1]
         need(kept < len(records), "inconclusive: the writer lost nothing")
         until(lambda: extent(p.west, "pay")[1] == kept, "the standby has followed")

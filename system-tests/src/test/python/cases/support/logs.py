@@ -36,7 +36,7 @@ def trim(servers, topic, offset, partition=0, seconds=30):
     patiently(delete, seconds)
 
 
-def extent(servers, topic, partition=0):
+def extent(servers, topic, partition=0, seconds=30):
     """A log's start and end."""
 
     def ask():
@@ -46,7 +46,7 @@ def extent(servers, topic, partition=0):
             for spec in (OffsetSpec.earliest(), OffsetSpec.latest())
         )
 
-    return patiently(ask)
+    return patiently(ask, seconds)
 
 
 def commit(servers, group, topic, offset, epoch=None):

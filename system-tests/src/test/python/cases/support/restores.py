@@ -1,9 +1,25 @@
-"""For cases that restore the writer."""
+"""For cases in which the writer is restored, or loses the ends of its logs."""
 
 import time
 
 from lib import attempt, named, need, pair, read, until, write
 from nodes import checked
+
+
+def await_problem(cluster, code, *logs):
+    """Until `check` names these logs under that code."""
+
+    def names_them():
+        texts = [problem for problem in checked(cluster)[1].split(" | ") if problem.startswith(f"{code}:")]
+        return any(all(log in text for log in logs) for text in texts)
+
+    until(names_them, f"{code} for {logs}", 90)
+
+
+def accept_loss(p, *logs):
+    """The operator's word for the writer's logs, once the standby has found these short."""
+    await_problem(p.east, "writer-short", *logs)
+    p.command("link accept-restore", p.east)
 
 
 def restore_without_controller(cluster):

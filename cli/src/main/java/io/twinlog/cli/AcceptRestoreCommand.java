@@ -7,8 +7,8 @@ import picocli.CommandLine.Mixin;
 
 @Command(
         name = "accept-restore",
-        description = "Let the records of this writer, which was restored from a backup, stand. "
-                + "The standby moves what the backup lacks to its quarantine.",
+        description = "Let the logs of this writer stand, after a restore from a backup or a loss of power or disks. "
+                + "The standby moves the records that they lack to its quarantine, and drops such group offsets.",
         footer = "  twinlog link accept-restore --bootstrap-server east-1:9092")
 final class AcceptRestoreCommand extends ClusterCommand {
     @Mixin
@@ -16,7 +16,7 @@ final class AcceptRestoreCommand extends ClusterCommand {
 
     @Override
     protected void run(Remote cluster) {
-        confirmation.ask("Make the standby drop the records that this cluster's backup lacks?");
+        confirmation.ask("Make the standby drop the records and offsets that this cluster lacks?");
         cluster.order(new Operator.AcceptRestore(options.link()));
         output.result(
                 Map.of("accepted", true),

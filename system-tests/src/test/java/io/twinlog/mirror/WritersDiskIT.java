@@ -108,7 +108,7 @@ class WritersDiskIT {
         sandbox.backup(Sandbox.EAST);
         east.write(shortened, numbered("before", 20));
         awaitEqual(shortened);
-        // A backup of the last second counts as a loss of power.
+        // A backup of the last second has the standby's stamp, and so is not known for one.
         sandbox.awaitPromotable(Sandbox.WEST);
         eventually().during(java.time.Duration.ofSeconds(3)).until(() -> true);
 
@@ -129,17 +129,19 @@ class WritersDiskIT {
         eventually().until(() -> sandbox.run(Sandbox.EAST, "check").exitCode() == 0);
     }
 
-    /** A witness that knows a later stamp than a backup's keeps that backup from taking writes. */
+    /** A witness that knows a later stamp than a backup's tells the backup what it is. */
     private static void blindTheWitness() {
         sandbox.cut(Sandbox.WEST, Sandbox.WITNESS);
     }
 
-    /** Clients reach the restored cluster before the standby does. */
+    /** Clients reach the restored cluster before the standby does, once the operator has opened its doubted logs. */
     private static void restoreUnseen() {
         sandbox.restore(Sandbox.EAST);
         sandbox.cut(Sandbox.EAST, Sandbox.WEST);
         sandbox.cut(Sandbox.WEST, Sandbox.EAST);
         sandbox.start(Sandbox.EAST);
+        eventually().untilAsserted(() -> assertThat(check(Sandbox.EAST)).contains("writer-in-doubt"));
+        east.twinlog("link", "accept-restore");
     }
 
     private static void awaitHeld(TopicPartition partition) {

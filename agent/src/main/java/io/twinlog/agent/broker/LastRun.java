@@ -8,6 +8,9 @@ public interface LastRun {
      */
     boolean mayHaveLostTails();
 
+    /** Whether every disk says that the broker stopped cleanly, as an image of a stopped broker does too. */
+    boolean stoppedCleanly();
+
     /** The metadata log has that doubt now, for every log that it concerns. Blocks, the first time. */
     void doubtNoted();
 }

@@ -1,5 +1,6 @@
 package io.twinlog.agent.mirror;
 
+import org.apache.kafka.server.storage.log.FetchParams;
 import java.io.IOException;
 import java.nio.channels.SocketChannel;
 import java.util.List;
@@ -43,6 +44,13 @@ final class MirrorAdvice {
                 @Advice.Argument(0) PartitionRegistration state,
                 @Advice.Return boolean newEpoch) {
             MirrorHooks.afterFollowing(partition, state, newEpoch);
+        }
+    }
+
+    static final class Fetch {
+        @Advice.OnMethodEnter
+        static void enter(@Advice.This Partition partition, @Advice.Argument(0) FetchParams reader) {
+            MirrorHooks.beforeFetch(partition, reader);
         }
     }
 

@@ -71,7 +71,7 @@ final class MirrorHealth {
         if (held != null) {
             report.problems()
                     .add(new Problem(
-                            "copies-differ", true, "The standby keeps " + summary(held) + ".", Restores.REMEDY));
+                            "copies-differ", true, "The standby keeps " + summary(held) + ".", Choices.REMEDY));
         }
         List<String> faults = troubles.get(Copy.Trouble.Kind.FAULT);
         if (faults != null) {

@@ -32,6 +32,8 @@ final class Disks implements LastRun {
     private final List<Path> used = new ArrayList<>();
     private final @Nullable Flaw flaw;
     private volatile boolean unnoted;
+    private boolean stoppedCleanly = true;
+    private boolean copied;
 
     /** @param changed see {@link Disks#changed} */
     record Begun(Run run, String changed) {}
@@ -41,7 +43,7 @@ final class Disks implements LastRun {
         this.all = all;
         this.boot = boot;
         flaw = Custody.flawOf(all.stream().map(this::inspect).toList());
-        unnoted = flaw != null || all.stream().anyMatch(disk -> Files.exists(disk.resolve(DOUBT)));
+        unnoted = flaw != null || copied || all.stream().anyMatch(disk -> Files.exists(disk.resolve(DOUBT)));
     }
 
     /** Null if this start found the last run's disks, and that run stopped cleanly or its machine stayed up. */
@@ -53,6 +55,11 @@ final class Disks implements LastRun {
     @Override
     public boolean mayHaveLostTails() {
         return unnoted;
+    }
+
+    @Override
+    public boolean stoppedCleanly() {
+        return stoppedCleanly;
     }
 
     @Override
@@ -75,8 +82,11 @@ final class Disks implements LastRun {
                     ? Json.read(Files.readString(disk.resolve(RUN)), Begun.class)
                     : new Begun(Run.earlier(all.size()), changed(disk));
             if (Files.exists(disk.resolve(CleanShutdownFileHandler.CLEAN_SHUTDOWN_FILE_NAME))) {
+                // Moved files and an old backup look alike. The standby's comparison tells them apart at little cost.
+                copied |= !last.changed().equals(changed(disk));
                 return new Custody.Disk(last.run(), false, false);
             }
+            stoppedCleanly = false;
             return new Custody.Disk(
                     last.run(),
                     !hasBoot || !Files.readString(disk.resolve(BOOT)).equals(boot),

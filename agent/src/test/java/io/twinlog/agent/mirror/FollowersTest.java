@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.broker.Private;
+import io.twinlog.agent.broker.LastRun;
 import io.twinlog.agent.broker.TestBroker;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.mirror.Lineage;
@@ -140,6 +141,7 @@ class FollowersTest extends WithBroker {
     private void follow(String cleanup) throws Exception {
         node = new TestBroker(folder, Map.of("cleanup.policy", cleanup));
         node.see(LINK, Map.of());
+        node.broker.provide(LastRun.class, SimKafka.proxy(LastRun.class, (method, all) -> false));
         MirrorHooks.mirror = new Mirror(node.broker);
         partition = node.host(TestBroker.ledBy(LEADER, EPOCH));
         log = partition.localLogOrException();

@@ -55,7 +55,27 @@ class LogSimulationTest {
 
     @Test
     void everyPromiseHolds() throws Exception {
-        assertThat(search(SimWeakening.NONE)).isEmpty();
+        assertThat(search(SimWeakening.NONE, FIRST_SEED)).isEmpty();
+    }
+
+    @Test
+    void everyPromiseHoldsWithUncleanElectionsOff() throws Exception {
+        assertThat(search(SimWeakening.NONE, SimSchedule.UNCLEAN_OFF + FIRST_SEED)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "STANDBY_FOLLOWS_ANY_LOSS, last-replica-keeps, BURST ROUND ROUND ROUND ROUND LOSE_REGIONS_POWER",
+        "NO_LEADER_IS_DOUBTED, no-offset-issued-twice, BURST ROUND ROUND ROUND ROUND LOSE_REGIONS_POWER BURST",
+        "FOLLOWER_OUTRUNS_THE_DOUBT, no-offset-issued-twice, BURST ROUND ROUND ROUND ROUND HAND_A_DOUBT_ON BURST",
+        "LOSS_BELOW_THE_CUT_IS_FOLLOWED, last-replica-keeps, BURST ROUND ROUND SWITCH_OVER LOSE_REGIONS_POWER"
+    })
+    void theStandbyIsTheLastReplicaOnlyWithEachPart(SimWeakening weakening, String promise, String steps)
+            throws Exception {
+        assertThat(failures(SimWeakening.NONE, SimSchedule.UNCLEAN_OFF, steps)).isEmpty();
+        assertThat(failures(weakening, SimSchedule.UNCLEAN_OFF, steps))
+                .isNotEmpty()
+                .allMatch(failure -> failure.startsWith(promise));
     }
 
     static Stream<Arguments> scenes() {
@@ -96,8 +116,12 @@ class LogSimulationTest {
     }
 
     private static List<String> failures(SimWeakening weakening, String steps) throws Exception {
+        return failures(weakening, 0, steps);
+    }
+
+    private static List<String> failures(SimWeakening weakening, long first, String steps) throws Exception {
         try (LogSimulation simulation = new LogSimulation(weakening)) {
-            return LongStream.range(0, SCENE_SEEDS)
+            return LongStream.range(first, first + SCENE_SEEDS)
                     .mapToObj(seed -> simulation.run(seed, steps))
                     .flatMap(Optional::stream)
                     .toList();
@@ -168,7 +192,7 @@ class LogSimulationTest {
     void aPromiseBreaksWithoutAFix(SimWeakening weakening) throws Exception {
         long likeliest = FOUND_BY.getOrDefault(weakening, FIRST_SEED);
         Optional<String> broken = run(weakening, likeliest);
-        List<Failure> failures = broken.isPresent() ? List.of(new Failure(likeliest, broken.get())) : search(weakening);
+        List<Failure> failures = broken.isPresent() ? List.of(new Failure(likeliest, broken.get())) : search(weakening, FIRST_SEED);
 
         assertThat(failures).isNotEmpty();
         System.out.println(weakening + ": " + failures.get(0));
@@ -181,14 +205,14 @@ class LogSimulationTest {
     }
 
     /** Ends at the first failure. One that is not expected is shrunk. */
-    private static List<Failure> search(SimWeakening weakening) throws Exception {
-        AtomicLong next = new AtomicLong(FIRST_SEED);
+    private static List<Failure> search(SimWeakening weakening, long first) throws Exception {
+        AtomicLong next = new AtomicLong(first);
         Callable<Optional<Failure>> worker = () -> {
             try (LogSimulation simulation = new LogSimulation(weakening)) {
-                for (long seed = next.getAndIncrement(); seed < FIRST_SEED + SEEDS; seed = next.getAndIncrement()) {
+                for (long seed = next.getAndIncrement(); seed < first + SEEDS; seed = next.getAndIncrement()) {
                     Optional<String> broken = simulation.run(seed);
                     if (broken.isPresent()) {
-                        next.set(FIRST_SEED + SEEDS);
+                        next.set(first + SEEDS);
                         boolean expected = weakening != SimWeakening.NONE;
                         return Optional.of(new Failure(
                                 seed, expected ? broken.get() : String.join("\n", simulation.shrink(seed))));

@@ -3,6 +3,7 @@ package io.twinlog.agent.mirror;
 import static io.twinlog.agent.broker.TestBroker.PARTITION;
 import static io.twinlog.agent.broker.TestBroker.TOPIC_ID;
 
+import io.twinlog.agent.broker.LastRun;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Coverage;
 import io.twinlog.agent.broker.Effects;
@@ -47,6 +48,8 @@ final class SimBroker {
     boolean up;
     /** Whether it may lack records that it had in the ISR. */
     boolean lostRecords;
+    /** Whether its disk shows that it may, which takes less. */
+    boolean diskInDoubt;
 
     Partition partition;
     Mirror mirror;
@@ -110,6 +113,11 @@ final class SimBroker {
 
     /** A failover keeps every record that has arrived, also beyond the recovery point. */
     private void provideTheRest() {
+        boolean inDoubt = diskInDoubt;
+        broker.provide(LastRun.class, SimKafka.proxy(LastRun.class, (method, all) -> {
+            diskInDoubt &= !method.equals("doubtNoted");
+            return inDoubt;
+        }));
         broker.provide(LostTails.class, new LostTails(broker));
         broker.provide(Leases.class, SimKafka.proxy(Leases.class, (method, all) -> cluster.holdsLease));
         broker.provide(Coverage.class, SimKafka.proxy(Coverage.class, (method, arguments) -> switch (method) {
@@ -150,8 +158,14 @@ final class SimBroker {
     void crash(Optional<RandomGenerator> powerLoss) {
         up = false;
         fetcher = null;
+        diskInDoubt |= powerLoss.isPresent();
         lostRecords |= call(() -> kafka.crash(powerLoss));
         mirror = null;
+    }
+
+    void wipe() {
+        run(kafka::wipe);
+        diskInDoubt = true;
     }
 
     /** As Kafka's metadata publisher does. */
@@ -159,6 +173,7 @@ final class SimBroker {
         run(() -> {
             var previous = broker.view();
             TestBroker.apply(broker, image);
+            mirror.beforeMetadata(previous, broker.view());
             PartitionRegistration state = cluster.state();
             OffsetCheckpoints watermark = (folder, name) -> Optional.of(kafka.checkpointedWatermark());
             if (state.partitionEpoch > partition.getPartitionEpoch()

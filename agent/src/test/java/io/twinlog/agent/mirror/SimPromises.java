@@ -245,6 +245,10 @@ final class SimPromises {
                 () -> writer + " opened with " + history + ", not " + handedOver);
     }
 
+    boolean isSuffix(Entry entry) {
+        return suffixes.contains(entry);
+    }
+
     /** A backup holds what it holds. */
     void writerRestored(long backupMillis, boolean known) {
         ledger.all().stream()

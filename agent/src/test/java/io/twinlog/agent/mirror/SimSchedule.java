@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -29,6 +30,8 @@ import org.apache.kafka.storage.internals.log.UnifiedLog;
  */
 public final class SimSchedule implements BiFunction<Long, BitSet, List<String>> {
     static final int STEPS = 128;
+    /** Seeds from here on have unclean elections turned off, and more losses of power. */
+    static final long UNCLEAN_OFF = 1_000_000_000;
 
     private final List<SimKafka> kafkas = new ArrayList<>();
     /** Brokers that only {@link Step#RETURN} starts. */
@@ -79,6 +82,10 @@ public final class SimSchedule implements BiFunction<Long, BitSet, List<String>>
         DELETE_UNHEARD(2),
         MISS_A_FLIP_AND_LEAD(1),
         LOSE_WHAT_WAS_DELETED(1),
+        // Only with unclean elections off, and in scenes.
+        LOSE_REGIONS_POWER(0),
+        GIVE_WORD(0),
+        HAND_A_DOUBT_ON(0),
         // Only for scenes.
         ACCEPT_RESTORE_AND_UPGRADE(0),
         ELECT_A_HALF_COPIED_WRITER(0),
@@ -114,13 +121,17 @@ public final class SimSchedule implements BiFunction<Long, BitSet, List<String>>
         SimFile.unmapAll();
         SplittableRandom random = new SplittableRandom(seed);
         standbyCompacts = random.nextBoolean();
-        world = new SimWorld(kafkas, random.nextInt(3) > 0, standbyCompacts, random.nextBoolean() ? "256" : "1");
+        world = new SimWorld(kafkas, random.nextInt(3) > 0, standbyCompacts, random.nextBoolean() ? "256" : "1", seed < UNCLEAN_OFF);
         world.transactional = List.of(3, 3, 8).get(random.nextInt(3));
         world.tombstones = List.of(2, 2, 5).get(random.nextInt(3));
         backup = null;
         away.clear();
         tellsStory = !skipped.isEmpty() || !scene.isEmpty();
         List<Step> bag = bag(random);
+        if (!world.uncleanEnabled) {
+            bag.addAll(List.of(Step.LOSE_REGIONS_POWER, Step.LOSE_REGIONS_POWER, Step.HAND_A_DOUBT_ON));
+            bag.addAll(Collections.nCopies(4, Step.GIVE_WORD));
+        }
         List<String> story = new ArrayList<>();
         try {
             world.startAll();
@@ -190,6 +201,9 @@ public final class SimSchedule implements BiFunction<Long, BitSet, List<String>>
             case FALL_BEHIND_AND_LEAD -> fallBehindAndLead(random);
             case DRIVE -> world.drive();
             case ACCEPT_RESTORE -> world.acceptRestore();
+            case LOSE_REGIONS_POWER -> world.choices.losePower(random);
+            case GIVE_WORD -> world.choices.giveWord();
+            case HAND_A_DOUBT_ON -> world.choices.handADoubtOn(random);
             case ACCEPT_RESTORE_AND_UPGRADE -> acceptRestoreAndUpgrade();
             case ELECT_A_HALF_COPIED_WRITER -> electAHalfCopiedWriter(random);
             case CHANGE_LEADER_IN_A_COPY -> SimMissedMarker.stage(this, world, random);
@@ -417,7 +431,7 @@ public final class SimSchedule implements BiFunction<Long, BitSet, List<String>>
     private void replaceDisk(SimBroker broker, RandomGenerator random) {
         if (broker.up && broker.cluster.state().isr.length > 1) {
             broker.cluster.crash(broker, Optional.empty());
-            broker.run(broker.kafka::wipe);
+            broker.wipe();
             broker.cluster.start(broker);
             for (int i = random.nextInt(6); i > 0; i--) {
                 broker.follow();
@@ -493,7 +507,7 @@ public final class SimSchedule implements BiFunction<Long, BitSet, List<String>>
         if (!down.isEmpty()) {
             SimBroker broker = down.get(random.nextInt(down.size()));
             if (wiped && !cluster.isInSync(broker)) {
-                broker.run(broker.kafka::wipe);
+                broker.wipe();
             }
             cluster.start(broker);
             world.promises.checkOneHistory(broker);

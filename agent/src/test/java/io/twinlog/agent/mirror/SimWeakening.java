@@ -48,6 +48,10 @@ enum SimWeakening {
     EPOCHS_END_A_RESTORED_WRITERS_DOUBT("SourceLogs$Followed.isUnlike"),
     RESTORED_WRITER_MOVES_THE_START("Copy.awaitsChoice"),
     EARLIER_ACCEPTANCE_IS_UNKNOWN("EarlierAcceptances.store"),
+    STANDBY_FOLLOWS_ANY_LOSS("LastReplica.keeps"),
+    NO_LEADER_IS_DOUBTED("SuspectReplicas.contains"),
+    FOLLOWER_OUTRUNS_THE_DOUBT("ClosedReads.wouldLoseDoubt"),
+    LOSS_BELOW_THE_CUT_IS_FOLLOWED("SourceLogs$SourceLog.lacksItsCut"),
     // These take out no fix, but the waiver for one of Kafka's own faults.
     KEPT_TAIL_COUNTS("SimPromises.noteReturn"),
     KEPT_TAIL_COUNTS_WITHOUT_HOOKS("SimPromises.noteReturn", MirroringHooks.ALL),

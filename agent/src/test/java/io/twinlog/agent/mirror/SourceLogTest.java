@@ -17,7 +17,7 @@ class SourceLogTest {
         Lineage own = new Lineage(0, 120, List.of(new Lineage.Era(FIRST, 0), new Lineage.Era(FIRST + 1, 75)));
         Lineage compacted = new Lineage(0, 300, List.of(new Lineage.Era(EpochBands.firstEpoch(2), 200)));
         var theirs = new Alignment.Log(compacted, 200, Alignment.Log.NO_CONFLICT);
-        var source = new SourceLogs.SourceLog(theirs, 300, 100, false, null, null, 0, FIRST);
+        var source = new SourceLogs.SourceLog(theirs, 300, 100, false, null, null, 0, FIRST, null);
 
         Alignment alignment =
                 Alignment.of(new Alignment.Log(own, 0, Alignment.Log.NO_CONFLICT), theirs, 2, source.cutIn(own));
