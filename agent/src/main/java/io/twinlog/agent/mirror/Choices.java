@@ -1,9 +1,5 @@
 package io.twinlog.agent.mirror;
 
-import io.twinlog.core.Futures;
-import io.twinlog.core.report.Event;
-import io.twinlog.core.report.Problem;
-import org.jspecify.annotations.Nullable;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Health;
 import io.twinlog.agent.broker.History;
@@ -12,11 +8,15 @@ import io.twinlog.agent.call.Access;
 import io.twinlog.agent.call.Caller;
 import io.twinlog.agent.log.Attachments;
 import io.twinlog.agent.log.Logs;
+import io.twinlog.core.Futures;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.call.Done;
 import io.twinlog.core.call.Operator;
 import io.twinlog.core.link.Link;
+import io.twinlog.core.link.Shadow;
 import io.twinlog.core.mirror.Standing;
+import io.twinlog.core.report.Event;
+import io.twinlog.core.report.Problem;
 import io.twinlog.core.sync.Names;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -25,14 +25,15 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import io.twinlog.core.link.Shadow;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.metadata.PartitionRegistration;
+import org.jspecify.annotations.Nullable;
 
 /** On the writer: asks the operator to choose between its logs and the standby's copies, and takes the word for its own. */
 final class Choices {
-    static final String REMEDY = "Choose the copy that stands: 'twinlog failover --depose-live-writer' on the standby keeps"
-            + " all that it has, and 'twinlog link accept-restore' on the writer gives up what the writer lacks.";
+    static final String REMEDY =
+            "Choose the copy that stands: 'twinlog failover --depose-live-writer' on the standby keeps"
+                    + " all that it has, and 'twinlog link accept-restore' on the writer gives up what the writer lacks.";
 
     private final Broker broker;
     private final Standings standings;
@@ -58,8 +59,9 @@ final class Choices {
         if (!closed.isEmpty()) {
             choose(link, closed, caller);
         } else if (!restored) {
-            throw new Refusal("The standby of link " + link.name()
-                    + " has not found this cluster restored, and no log is in doubt; 'twinlog check' says when that is so.");
+            throw new Refusal(
+                    "The standby of link " + link.name()
+                            + " has not found this cluster restored, and no log is in doubt; 'twinlog check' says when that is so.");
         }
         return Done.DONE;
     }
@@ -90,8 +92,8 @@ final class Choices {
         Map<TopicPartition, Standing> closed = new HashMap<>();
         standings
                 .closed(link)
-                .forEach(standing ->
-                        WrittenLogs.name(view, link, standing.partition()).ifPresent(name -> closed.put(name, standing)));
+                .forEach(standing -> WrittenLogs.name(view, link, standing.partition())
+                        .ifPresent(name -> closed.put(name, standing)));
         return closed;
     }
 
@@ -104,7 +106,8 @@ final class Choices {
                     .add(new Problem(
                             "writer-short",
                             true,
-                            "The writer has lost records that the standby holds, and serves nothing of " + lacking + ".",
+                            "The writer has lost records that the standby holds, and serves nothing of " + lacking
+                                    + ".",
                             REMEDY));
         }
         if (!doubted.isEmpty()) {

@@ -1,13 +1,12 @@
 package io.twinlog.agent.mirror;
 
-import io.twinlog.agent.broker.LastRun;
-import java.util.List;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Doubts;
+import io.twinlog.agent.broker.LastRun;
 import io.twinlog.agent.broker.LinkView;
+import io.twinlog.agent.call.Access;
 import io.twinlog.agent.log.Leader;
 import io.twinlog.agent.log.Logs;
-import io.twinlog.agent.call.Access;
 import io.twinlog.core.call.Done;
 import io.twinlog.core.call.NoAnswer;
 import io.twinlog.core.call.ProtocolVersion;
@@ -17,6 +16,7 @@ import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Shadow;
 import io.twinlog.core.mirror.Standing;
 import io.twinlog.core.mirror.Standing.Kind;
+import java.util.List;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.metadata.LeaderRecoveryState;
 import org.apache.kafka.metadata.PartitionRegistration;

@@ -1,6 +1,5 @@
 package io.twinlog.agent.mirror;
 
-import org.apache.kafka.server.storage.log.FetchParams;
 import java.io.IOException;
 import java.nio.channels.SocketChannel;
 import java.util.List;
@@ -14,6 +13,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.metadata.PartitionRegistration;
 import org.apache.kafka.server.common.OffsetAndEpoch;
+import org.apache.kafka.server.storage.log.FetchParams;
 import org.apache.kafka.storage.internals.log.LogSegment;
 import org.apache.kafka.storage.internals.log.LogToClean;
 import org.apache.kafka.storage.internals.log.UnifiedLog;

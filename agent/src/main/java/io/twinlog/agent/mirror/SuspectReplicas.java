@@ -1,7 +1,7 @@
 package io.twinlog.agent.mirror;
 
-import io.twinlog.agent.broker.LastRun;
 import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.broker.LastRun;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.log.Logs;
 import java.util.Set;

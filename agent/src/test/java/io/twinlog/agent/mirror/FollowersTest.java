@@ -6,9 +6,9 @@ import static net.bytebuddy.matcher.ElementMatchers.named;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.twinlog.agent.broker.LastRun;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.broker.Private;
-import io.twinlog.agent.broker.LastRun;
 import io.twinlog.agent.broker.TestBroker;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.mirror.Lineage;

@@ -60,7 +60,8 @@ class LogSimulationTest {
 
     @Test
     void everyPromiseHoldsWithUncleanElectionsOff() throws Exception {
-        assertThat(search(SimWeakening.NONE, SimSchedule.UNCLEAN_OFF + FIRST_SEED)).isEmpty();
+        assertThat(search(SimWeakening.NONE, SimSchedule.UNCLEAN_OFF + FIRST_SEED))
+                .isEmpty();
     }
 
     @ParameterizedTest
@@ -192,7 +193,8 @@ class LogSimulationTest {
     void aPromiseBreaksWithoutAFix(SimWeakening weakening) throws Exception {
         long likeliest = FOUND_BY.getOrDefault(weakening, FIRST_SEED);
         Optional<String> broken = run(weakening, likeliest);
-        List<Failure> failures = broken.isPresent() ? List.of(new Failure(likeliest, broken.get())) : search(weakening, FIRST_SEED);
+        List<Failure> failures =
+                broken.isPresent() ? List.of(new Failure(likeliest, broken.get())) : search(weakening, FIRST_SEED);
 
         assertThat(failures).isNotEmpty();
         System.out.println(weakening + ": " + failures.get(0));
