@@ -7,7 +7,7 @@ enum Kind {
     LINT(Duration.ofMinutes(30), new Cost(200, 400, 2000)),
     UNIT(Duration.ofMinutes(45), new Cost(10, 20, 600)),
     CLASS(Duration.ofMinutes(25), new Cost(300, 660, 5000)),
-    CASE(Duration.ofMinutes(10), new Cost(100, 130, 2500));
+    CASE(Duration.ofMinutes(10), new Cost(60, 110, 2000));
 
     final Duration limit;
     final Cost guess;
