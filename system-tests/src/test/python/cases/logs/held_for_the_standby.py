@@ -1,14 +1,7 @@
 """On a synchronous link nobody is told of a record that the standby lacks, until the link has degraded."""
 
-from pathlib import Path
-
 from lib import main, need, pair, read, until, write
-from nodes import nodes
-from synchronous import Write, await_zero_loss, high_watermark, make_synchronous, protection
-
-
-def is_stored(p, value):
-    return any(value in file.read_bytes() for file in Path(nodes(p, "east")[0]["log_dir"]).glob("t-0/*.log"))
+from synchronous import Write, await_zero_loss, high_watermark, is_stored, make_synchronous, protection
 
 
 def check():
@@ -19,7 +12,7 @@ def check():
 
         p.lag()
         writes = {acks: Write(p.east, "t", f"acks={acks}", acks) for acks in ("all", "1")}
-        until(lambda: all(is_stored(p, f"acks={acks}".encode()) for acks in writes), "both writes in the log")
+        until(lambda: all(is_stored(p, "t", f"acks={acks}".encode()) for acks in writes), "both writes in the log")
         for acks, each in writes.items():
             need(not each.is_acknowledged(2), f"a write with acks={acks} was acknowledged behind a cut line")
         need(read(p.east, "t") == ["first"], "a record was read that the standby lacks")

@@ -1,9 +1,12 @@
 """For cases on a synchronous link."""
 
+from pathlib import Path
+
 from confluent_kafka import Producer, TopicPartition
 from confluent_kafka.admin import OffsetSpec
 
 from lib import QUIET, admin, patiently, until
+from nodes import nodes
 
 
 def protection(p, cluster):
@@ -22,6 +25,11 @@ def make_synchronous(p, degrade_after):
 def high_watermark(servers, topic):
     client, partition = admin(servers), TopicPartition(topic, 0)
     return patiently(lambda: client.list_offsets({partition: OffsetSpec.latest()})[partition].result(30)).offset
+
+
+def is_stored(p, topic, value):
+    """Whether the first broker of east has it in its log, whoever may read it."""
+    return any(value in file.read_bytes() for file in Path(nodes(p, "east")[0]["log_dir"]).glob(f"{topic}-0/*.log"))
 
 
 class Write:

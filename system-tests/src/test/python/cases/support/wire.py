@@ -64,14 +64,14 @@ class Wire:
         until(lambda: codes.append(self.error(*request)) or codes[-1] not in COORDINATOR_BUSY, "the coordinator")
         return codes[-1]
 
-    def produce(self, topic, sequence, partition=0):
+    def produce(self, topic, sequence, partition=0, timeout_ms=10_000):
         """One attempt, with the record `r<sequence>`."""
         value = f"r{sequence}".encode()
         record = b"\0\0\0\x01" + bytes([len(value) * 2]) + value + b"\0"
         header = (16 if self.name else 0, 0, self.timestamp, self.timestamp, self.producer_id, self.epoch, sequence, 1)
         checked = struct.pack(">hiqqqhii", *header) + bytes([len(record) * 2]) + record
         batch = struct.pack(">qiibI", 0, len(checked) + 9, -1, 2, crc32c(checked)) + checked
-        body = text(self.name) + struct.pack(">hii", -1, 10000, 1) + text(topic)
+        body = text(self.name) + struct.pack(">hii", -1, timeout_ms, 1) + text(topic)
         return self.error(0, 7, body + struct.pack(">iii", 1, partition, len(batch)) + batch, 14 + len(topic))
 
     def identity(self):

@@ -1,5 +1,6 @@
 package io.twinlog.agent.mirror;
 
+import io.twinlog.agent.log.Watermarks;
 import io.twinlog.client.Dialer;
 import io.twinlog.client.Endpoint;
 import io.twinlog.core.link.Link;
@@ -48,6 +49,8 @@ final class CopyReceipts {
             watches.computeIfAbsent(tap.copy(), copy -> {
                 Watch watch = new Watch(tap, lines.computeIfAbsent(to, absent -> line(link, to)));
                 copy.leader.partition().maybeAddListener(watch);
+                // An old writer's has stood still until this alignment.
+                Watermarks.raise(copy.leader);
                 watch.line().changed(copy);
                 return watch;
             });
@@ -68,7 +71,11 @@ final class CopyReceipts {
     }
 
     private static boolean end(Watch watch) {
-        watch.tap().copy().leader.partition().removeListener(watch);
+        Copy copy = watch.tap().copy();
+        copy.leader.partition().removeListener(watch);
+        if (!copy.leader.leads()) {
+            watch.line().handedOver(copy);
+        }
         return true;
     }
 

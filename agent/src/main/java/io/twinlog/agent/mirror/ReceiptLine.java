@@ -18,6 +18,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -59,6 +60,7 @@ final class ReceiptLine {
     private final Map<Copy, @Nullable Receipt> sent = new HashMap<>();
 
     private final Deque<Sent> inFlight = new ArrayDeque<>();
+    private final Set<PartitionId> handedOver = ConcurrentHashMap.newKeySet();
     private volatile boolean stopped;
     private long repeatedNanos = System.nanoTime();
 
@@ -80,6 +82,12 @@ final class ReceiptLine {
         if (changed.add(copy)) {
             LockSupport.unpark(thread);
         }
+    }
+
+    /** It is said once at most, even if the line is stopped next. */
+    void handedOver(Copy copy) {
+        handedOver.add(copy.sharedId());
+        LockSupport.unpark(thread);
     }
 
     void stop() {
@@ -113,20 +121,31 @@ final class ReceiptLine {
             if (System.nanoTime() - repeatedNanos > REPEAT_NANOS) {
                 repeatAll();
             }
-            Map<PartitionId, Receipt> news = news();
-            if (!news.isEmpty()) {
-                SendReceipts call = SendReceipts.of(link.spec().id(), link.generation(), news);
-                connection.send(
-                        Carrier.request(Envelope.of(call, TIMEOUT, link.spec().peerClusterId())), TIMEOUT);
-                inFlight.add(new Sent(call, System.nanoTime()));
-            }
-            readAnswers(connection);
-            if (!news.isEmpty()) {
+            boolean told = tell(connection);
+            readAnswers(connection, MAX_IN_FLIGHT);
+            if (told) {
                 pause(gapNanos());
-            } else if (changed.isEmpty()) {
+            } else if (changed.isEmpty() && handedOver.isEmpty() && !stopped) {
                 LockSupport.parkNanos(REST_NANOS);
             }
         }
+        // A socket that is closed with answers unread may drop what it has yet to send.
+        tell(connection);
+        readAnswers(connection, 1);
+    }
+
+    /** Returns whether there was anything to tell. */
+    private boolean tell(KafkaConnection connection) {
+        Map<PartitionId, Receipt> news = news();
+        List<PartitionId> left = List.copyOf(handedOver);
+        left.forEach(handedOver::remove);
+        if (news.isEmpty() && left.isEmpty()) {
+            return false;
+        }
+        SendReceipts call = SendReceipts.of(link.spec().id(), link.generation(), news, left);
+        connection.send(Carrier.request(Envelope.of(call, TIMEOUT, link.spec().peerClusterId())), TIMEOUT);
+        inFlight.add(new Sent(call, System.nanoTime()));
+        return true;
     }
 
     /** The writer serves a connection's calls in turn, so a slow one gets fewer and larger calls instead of a queue. */
@@ -149,11 +168,11 @@ final class ReceiptLine {
         return news;
     }
 
-    /** Takes in all that have arrived, so that the oldest call left is really unanswered. */
-    private void readAnswers(KafkaConnection connection) {
+    /** Takes in all that have arrived, so that the oldest call left is really unanswered. It waits while too many are. */
+    private void readAnswers(KafkaConnection connection, int tooMany) {
         while (!inFlight.isEmpty()) {
             long waitedNanos = System.nanoTime() - inFlight.getFirst().nanos();
-            boolean mustWait = inFlight.size() >= MAX_IN_FLIGHT;
+            boolean mustWait = inFlight.size() >= tooMany;
             if (connection.hasAnswer(mustWait ? TIMEOUT : DRAIN)) {
                 Carrier.reply(endpoint, connection.receive(TIMEOUT))
                         .open(inFlight.remove().call());

@@ -1,12 +1,13 @@
 package io.twinlog.agent.receipts;
 
 import io.twinlog.agent.broker.Broker;
-import io.twinlog.agent.broker.Openings;
+import io.twinlog.agent.broker.Leases;
 import io.twinlog.agent.broker.Protections;
 import io.twinlog.agent.broker.Protections.Holding;
 import io.twinlog.agent.log.Internals;
 import io.twinlog.agent.log.LocalMarks;
 import io.twinlog.agent.log.Logs;
+import io.twinlog.agent.mirror.Mirror;
 import io.twinlog.core.link.Link;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -25,17 +26,33 @@ final class BoundedWatermarks {
 
     private final Broker broker;
     private final Protections protections;
-    private final Openings openings;
+    private final Leases leases;
+    private final Mirror mirror;
     private final Ledgers ledgers;
     private final Runnable onWait;
 
     /** @param onWait runs under the partition's lock whenever a local mark may lack its receipt */
-    BoundedWatermarks(Broker broker, Protections protections, Openings openings, Ledgers ledgers, Runnable onWait) {
+    BoundedWatermarks(
+            Broker broker, Protections protections, Leases leases, Mirror mirror, Ledgers ledgers, Runnable onWait) {
         this.broker = broker;
         this.protections = protections;
-        this.openings = openings;
+        this.leases = leases;
+        this.mirror = mirror;
         this.ledgers = ledgers;
         this.onWait = onWait;
+    }
+
+    /**
+     * Whether a partition's held writes wait in vain, since this broker could not acknowledge them now. Left to time out, they
+     * would keep their clients' connections, and so the clients, from the new writer.
+     */
+    boolean holdsInVain(Partition partition) {
+        var log = partition.log();
+        if (log.isEmpty() || log.get().highWatermark() >= LocalMarks.of(log.get())) {
+            return false;
+        }
+        Link link = broker.view().linkOfTopic(partition.topic());
+        return link != null && link.spec().synchronous() && !(link.state().inOffice() && leases.holds(link));
     }
 
     /** Whether a topic's clients may have to wait for the standby. */
@@ -48,10 +65,11 @@ final class BoundedWatermarks {
     LogOffsetMetadata bound(UnifiedLog log, LogOffsetMetadata wanted) throws IOException {
         Link link = broker.view().linkOfTopic(log.topicPartition().topic());
         if (link != null && !link.phase().writerSide()) {
-            return wanted;
+            // Nobody was told of a synchronous writer's suffix, and nobody is until it has gone.
+            return link.spec().synchronous() && mirror.awaitsRejoin(link, log) ? UNCHANGED : wanted;
         }
         // The standby can align with a log only once its cut has been replicated.
-        if (link == null || protections.holding(link) == Holding.NOTHING || openings.awaitsCut(log)) {
+        if (link == null || protections.holding(link) == Holding.NOTHING || mirror.awaitsCut(log)) {
             // What was held until now may have nobody left to raise it.
             long mark = LocalMarks.of(log);
             return mark > wanted.messageOffset ? at(log, mark) : wanted;

@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import kafka.cluster.Partition;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.NotLeaderOrFollowerException;
@@ -23,7 +24,9 @@ final class Ledger {
     private volatile long receipt = Lateness.NO_RECEIPT;
     private volatile long passable = Long.MAX_VALUE;
     private volatile boolean lagsBehind;
+    private final AtomicBoolean handedOver = new AtomicBoolean();
     private boolean abandoned;
+    private boolean inVain;
 
     private record Waiter(long end, CompletableFuture<Void> crossed) {}
 
@@ -114,10 +117,24 @@ final class Ledger {
 
     /** One thread calls it. Returns whether the log is overdue. */
     boolean observe(long awaited, Holding holding, Duration patience, long nowNanos) {
+        if (handedOver.getAndSet(false)) {
+            lateness.copyHandedOver(nowNanos);
+        }
         lateness.observe(awaited, receipt, holding == Holding.UNLESS_LATE, patience, nowNanos);
         passable = lateness.passable();
         lagsBehind = lateness.lagsBehind();
         return lateness.isOverdue();
+    }
+
+    /** For the same thread. */
+    boolean beginsToWaitInVain(boolean now) {
+        boolean begins = now && !inVain;
+        inVain = now;
+        return begins;
+    }
+
+    void copyHandedOver() {
+        handedOver.set(true);
     }
 
     boolean lagsBehind() {

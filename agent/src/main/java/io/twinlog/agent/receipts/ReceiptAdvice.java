@@ -4,11 +4,13 @@ import java.io.IOException;
 import kafka.cluster.Partition;
 import net.bytebuddy.asm.Advice;
 import org.apache.kafka.common.TopicIdPartition;
+import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.server.LogAppendResult;
 import org.apache.kafka.server.replica.Replica;
 import org.apache.kafka.storage.internals.log.AppendOrigin;
 import org.apache.kafka.storage.internals.log.LogOffsetMetadata;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
+import scala.Tuple2;
 import scala.collection.Map;
 
 /** The advice that joins Kafka's replication to {@link ReceiptHooks}. */
@@ -32,6 +34,14 @@ final class ReceiptAdvice {
                 @Advice.Argument(0) Replica follower,
                 @Advice.Return(readOnly = false) boolean inSync) {
             inSync = inSync && ReceiptHooks.hasLocalMark(partition, follower);
+        }
+    }
+
+    static final class Replicated {
+        @Advice.OnMethodExit
+        static void exit(
+                @Advice.This Partition partition, @Advice.Return(readOnly = false) Tuple2<Object, Errors> outcome) {
+            outcome = ReceiptHooks.replicated(partition, outcome);
         }
     }
 

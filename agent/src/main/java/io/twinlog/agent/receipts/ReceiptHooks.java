@@ -4,12 +4,14 @@ import io.twinlog.agent.log.LocalMarks;
 import java.io.IOException;
 import kafka.cluster.Partition;
 import org.apache.kafka.common.TopicIdPartition;
+import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.server.LogAppendResult;
 import org.apache.kafka.server.replica.Replica;
 import org.apache.kafka.storage.internals.log.AppendOrigin;
 import org.apache.kafka.storage.internals.log.LogOffsetMetadata;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
 import org.jspecify.annotations.Nullable;
+import scala.Tuple2;
 import scala.collection.Map;
 
 /** What the advice of synchronous links calls. */
@@ -28,6 +30,15 @@ public final class ReceiptHooks {
     public static boolean hasLocalMark(Partition partition, Replica follower) {
         var log = partition.leaderLogIfLocal();
         return log.isDefined() && follower.stateSnapshot().logEndOffset() >= LocalMarks.of(log.get());
+    }
+
+    /** @param stock whether the watermark has reached a write, and the error to answer it with */
+    public static Tuple2<Object, Errors> replicated(Partition partition, Tuple2<Object, Errors> stock) {
+        BoundedWatermarks running = watermarks;
+        boolean waits = !(Boolean) stock._1() && stock._2() == Errors.NONE;
+        return waits && running != null && running.holdsInVain(partition)
+                ? new Tuple2<>(false, Errors.NOT_LEADER_OR_FOLLOWER)
+                : stock;
     }
 
     public static short acks(short asked, Map<TopicIdPartition, ?> records) {

@@ -3,8 +3,8 @@ package io.twinlog.agent.receipts;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Component;
 import io.twinlog.agent.broker.Doubts;
+import io.twinlog.agent.broker.Leases;
 import io.twinlog.agent.broker.LinkView;
-import io.twinlog.agent.broker.Openings;
 import io.twinlog.agent.broker.Protections;
 import io.twinlog.agent.broker.Protections.Holding;
 import io.twinlog.agent.broker.Receipts;
@@ -12,6 +12,7 @@ import io.twinlog.agent.call.Access;
 import io.twinlog.agent.call.Ticker;
 import io.twinlog.agent.log.LocalMarks;
 import io.twinlog.agent.log.Logs;
+import io.twinlog.agent.mirror.Mirror;
 import io.twinlog.core.call.Done;
 import io.twinlog.core.call.Loop;
 import io.twinlog.core.call.NoAnswer;
@@ -40,7 +41,7 @@ public final class ReceiptKeeper implements Component, Receipts {
 
     private final Broker broker;
     private final Protections protections;
-    private final Openings openings;
+    private final Mirror mirror;
     private final Doubts doubts;
     private final Loop loop;
     private final Ticker ticker;
@@ -53,16 +54,17 @@ public final class ReceiptKeeper implements Component, Receipts {
 
     private long reviewedNanos;
 
-    public ReceiptKeeper(Broker broker, Protections protections, Openings openings, Doubts doubts, Loop loop) {
+    public ReceiptKeeper(
+            Broker broker, Protections protections, Leases leases, Mirror mirror, Doubts doubts, Loop loop) {
         this.broker = broker;
         this.protections = protections;
-        this.openings = openings;
+        this.mirror = mirror;
         this.doubts = doubts;
         this.loop = loop;
         reviewedNanos = loop.nanos();
         ticker = new Ticker(loop, REVIEW, IDLE_REVIEW, this::review);
         ledgers = new Ledgers(broker, () -> awakeNanos);
-        watermarks = new BoundedWatermarks(broker, protections, openings, ledgers, ticker::wake);
+        watermarks = new BoundedWatermarks(broker, protections, leases, mirror, ledgers, ticker::wake);
         broker.calls().serve(SendReceipts.class, Access.NODE, (call, caller) -> receive(call));
         broker.provide(Receipts.class, this);
     }
@@ -136,6 +138,11 @@ public final class ReceiptKeeper implements Component, Receipts {
                 .forEach((id, receipt) -> name(view, link, id)
                         .flatMap(name -> Logs.partition(broker, name))
                         .ifPresent(partition -> receive(link, partition, receipt)));
+        call.handedOver()
+                .forEach(id -> name(view, link, id)
+                        .flatMap(name -> Logs.partition(broker, name))
+                        .map(partition -> ledgers.find(link, partition))
+                        .ifPresent(Ledger::copyHandedOver));
         return Done.DONE;
     }
 
@@ -199,6 +206,8 @@ public final class ReceiptKeeper implements Component, Receipts {
         }
         ledgers.close(ledger);
         watermarks.raise(ledger.partition);
+        // Also so that the writes that wait in vain are refused.
+        ledger.partition.tryCompleteDelayedRequests();
     }
 
     private boolean review(Link link, Ledger ledger, Map<Link, Ledger> overdue) {
@@ -222,7 +231,10 @@ public final class ReceiptKeeper implements Component, Receipts {
         if (held && allowed > log.highWatermark()) {
             watermarks.raise(ledger.partition);
         }
-        return timed || asked > 0;
+        if (ledger.beginsToWaitInVain(watermarks.holdsInVain(ledger.partition))) {
+            ledger.partition.tryCompleteDelayedRequests();
+        }
+        return timed || held || asked > 0;
     }
 
     /** Such a log must not degrade the link, or the failover that mends it would not be lossless. */
@@ -232,7 +244,7 @@ public final class ReceiptKeeper implements Component, Receipts {
                 return doubts.isInDoubt(link, shadow, partition.partitionId());
             }
         }
-        return !openings.isOpen(link, partition) || doubts.isInDoubt(link, LinkView.id(log));
+        return !mirror.isOpen(link, partition) || doubts.isInDoubt(link, LinkView.id(log));
     }
 
     /** A link that never degrades by itself still begins degraded, and must know when to return. */

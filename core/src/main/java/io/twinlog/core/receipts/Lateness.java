@@ -34,6 +34,7 @@ public final class Lateness {
     private final Deque<Sample> waiting = new ArrayDeque<>();
     private long receipt = NO_RECEIPT;
     private long movedNanos;
+    private long handoverEndNanos;
     private long laggedNanos;
     private long steppedNanos;
     private long stepEnd;
@@ -46,6 +47,12 @@ public final class Lateness {
         this.newPartition = newPartition;
         graceEndNanos = nowNanos + (newPartition ? NEW_PARTITION_NANOS : NEW_LEADER_NANOS);
         steppedNanos = nowNanos;
+        handoverEndNanos = nowNanos;
+    }
+
+    /** The copy has a new leader by a clean election, who gets as long as one here. No record waits longer for that. */
+    public void copyHandedOver(long nowNanos) {
+        handoverEndNanos = nowNanos + NEW_LEADER_NANOS;
     }
 
     /**
@@ -64,7 +71,8 @@ public final class Lateness {
         }
         long waited = waiting.isEmpty() ? 0 : nowNanos - waiting.getFirst().nanos();
         boolean excused = receipt == NO_RECEIPT && graceEndNanos - nowNanos > 0;
-        overdue = !excused && (Math.min(waited, nowNanos - movedNanos) > limit || waited > LONGEST_WAIT * limit);
+        boolean stalled = Math.min(waited, nowNanos - movedNanos) > limit && nowNanos - handoverEndNanos >= 0;
+        overdue = !excused && (stalled || waited > LONGEST_WAIT * limit);
         // Its first receipt may be far behind, and holding it again would then only stall it.
         boolean unknown = degraded && receipt == NO_RECEIPT && !waiting.isEmpty() && !newPartition;
         lags = unknown || (!excused && waited > limit / 2);

@@ -8,13 +8,22 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 
-/** From a broker of the standby to the one that leads these partitions on the writer. Nothing waits for its answer. */
-public record SendReceipts(UUID linkId, int generation, List<Rows> rows) implements Call<Done> {
+/**
+ * From a broker of the standby to the one that leads these partitions on the writer. Nothing waits for its answer.
+ *
+ * @param handedOver the copies that it has just ceased to lead, whose next leader must align before it gives a receipt
+ */
+public record SendReceipts(UUID linkId, int generation, List<Rows> rows, List<PartitionId> handedOver)
+        implements Call<Done> {
     private static final int WIDTH = 2;
 
-    public static SendReceipts of(UUID linkId, int generation, Map<PartitionId, Receipt> receipts) {
+    public static SendReceipts of(
+            UUID linkId, int generation, Map<PartitionId, Receipt> receipts, List<PartitionId> handedOver) {
         return new SendReceipts(
-                linkId, generation, Rows.pack(receipts, each -> List.of((long) each.sourceEpoch(), each.end())));
+                linkId,
+                generation,
+                Rows.pack(receipts, each -> List.of((long) each.sourceEpoch(), each.end())),
+                handedOver);
     }
 
     public Map<PartitionId, Receipt> unpack() {

@@ -76,6 +76,15 @@ class LatenessTest {
     }
 
     @Test
+    void aNewLeaderOfTheCopyHasThreeSecondsButOneAfterAnotherHaveFour() {
+        look(0, 0);
+        lateness.copyHandedOver(0);
+        assertThat(until(lateness::isOverdue, time -> 0)).isEqualTo(3000);
+        lateness.copyHandedOver(TimeUnit.SECONDS.toNanos(3));
+        assertThat(until(lateness::isOverdue, time -> 0)).isBetween(1000L, 1100L);
+    }
+
+    @Test
     void theWaitForAFirstReceiptDoesNotCountAgainstTheNext() {
         lateness = new Lateness(true, 0);
         assertThat(until(lateness::isOverdue, time -> time < 9000 ? NO_RECEIPT : time < 9200 ? 0 : time))
