@@ -27,17 +27,20 @@ The shadow could lose that start while the coordinator kept the first commit. Th
 
 A broker that is still down at the failover leaves no note. If a closed partition has no in-sync replica that answers or stopped cleanly, the promotion now leaves one for it (`AbsentCopies`).
 
-Results can still be lost if a pipeline uses `assign()` and its first commit is that recent. It has no start, and its commit is the same request as a first offset that is set by hand, which blog-2 showed must stand.
-And a coordinator keeps its later offset if the shadow has lost the generation's first records, or is being copied again. It has no earlier one then, and with none a group would skip.
+A pipeline that uses `assign()` has no start, and its first commit is the same request as a first offset that is set by hand, which blog-2 showed must stand. Keeping it loses results, and dropping it skips or repeats.
+So neither is done: every offset above the marked one is withheld until someone commits it again (`UnprovenOffsets`). That also covers a shadow that has lost the generation's first records, or is being copied again.
+Going back to the log's start was rejected, since it would repeat all that an operator had meant to skip.
+
+A consumer that is still running asks for no offset, and its next commit ends the hold. The report therefore names held groups too.
 
 ## Test
 
 The cases `results_lost_with_power`, `results_on_an_absent_broker` and `resets_and_power` (blog-2), and `CausesTest`.
-`results_lost_with_their_start` has the lost start, and is expected to fail for `assign()` alone.
+`results_lost_with_their_start` has the lost start and `assign()`. `resets_and_power` used to ask that a first offset is served; it now asks that it is served or withheld by name.
 
 ## Cost
 
 After such a failover plain groups read about 10 to 20 s again, also if only one broker had rebooted, or was killed with the only copy of a partition.
 If that partition had records without a mark, every plain group goes back to before them, and so by the broker's whole outage: 92 s in one run (blink3-1). Any later commit may rest on those records.
-The report does not show that. Left to try: add the groups whose later commits were passed over to `rewound_groups`.
+`rewound_groups` names them. Left to try: count no reboot of a follower that led nothing and has caught up.
 A log start takes one more pass of the point to cross, and a round if a leader of the writer has changed. The metadata log gets one more record every 2 to 10 s.

@@ -1,5 +1,6 @@
 """Offsets cross, the standby loses power, and the writer dies before it is back. No group may resume beyond its last commit:
-`new` had its first offset set by hand, and `back` was reset from 100 to 20. The standby syncs each write, and so loses none."""
+`new` had its first offset set by hand, and `back` was reset from 100 to 20. The standby syncs each write, and so loses none.
+Unless a sweep has marked it, `new` looks like a pipeline's first commit: it then waits, by name, and may never fall back on a reset."""
 
 import os
 import signal
@@ -7,8 +8,8 @@ import time
 
 from lib import attempt, main, named, need, pair, until, write
 from logs import commit
-from nodes import pids
-from polling import stored
+from nodes import checked, pids
+from polling import is_withheld, stored
 
 SYNCING = (
     "log.flush.interval.messages=1",
@@ -39,6 +40,10 @@ def check():
         p.act("kill", "east")
         p.act("start", "west")
         until(lambda: attempt("failover", "--bootstrap-server", p.west).returncode == 0, "the failover", 120)
+        if is_withheld(p.west, "new", "t"):
+            until(lambda: "so they wait: new." in checked(p.west)[1], "check names the group that waits")
+            commit(p.west, "new", "t", 20)
+            until(lambda: "group_behind_results" not in checked(p.west)[1], "check lets it go")
         offsets = {group: stored(p.west, group, "t") for group in GROUPS}
         need(set(offsets.values()) == {20}, f"both groups were at 20, and are at {offsets}")
         return "both resume at their last commit"

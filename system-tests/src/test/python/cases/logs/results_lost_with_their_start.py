@@ -1,6 +1,6 @@
 """Two plain pipelines make their first commit, the standby loses power, and the writer dies. The standby's coordinator keeps
 the commits. Its copy of the results loses them all, and its offsets shadow all that tells of the member's beginning.
-Neither may resume beyond its results. The one that uses assign() is an open bug."""
+Neither may resume beyond its results. The one that uses assign() has no start to go back to, and waits for its operator."""
 
 import glob
 import json
@@ -12,8 +12,8 @@ from confluent_kafka import Consumer, Producer, TopicPartition
 
 from lib import QUIET, attempt, main, missing, named, need, pair, read, until, write
 from logs import commit
-from nodes import pids
-from polling import stored
+from nodes import checked, pids
+from polling import is_withheld, stored
 
 INPUTS = named("i", 0, 20)
 SHADOW = "__twinlog.*.offsets"
@@ -84,14 +84,20 @@ def check():
             return '"partitions"' in answers[-1]
 
         until(has_failed_over, "the failover", 120)
-        if json.loads(answers[-1])["pending"]:
+        report = json.loads(answers[-1])
+        if report["pending"]:
             return "a sweep marked the results just in time, so their partition stays closed"
         need(stored(p.west, "idle", "in") == 7, "an earlier commit is gone")
         write(p.west, "in", ["end"])
+        named_groups = report["rewound_groups"]
+        need(set(BEGIN) <= set(named_groups) and "idle" not in named_groups, f"the report names {named_groups}")
+        until(lambda: "assigned" in checked(p.west)[1], "check names the group that waits")
+        need(is_withheld(p.west, "assigned", "in"), "assigned is given an offset beyond its results")
+        commit(p.west, "assigned", "in", 0)
         for group in BEGIN:
             gone = missing(INPUTS, read(p.west, "out") + consume(p.clients, group, "end")[1])
             need(not gone, f"{group} has inputs without a result: {gone}")
         return "every input has its result"
 
 
-main(check, known="^assigned has inputs without a result", race=True)
+main(check)

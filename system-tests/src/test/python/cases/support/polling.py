@@ -4,9 +4,10 @@ import threading
 import time
 from contextlib import suppress
 
-from confluent_kafka import Consumer, KafkaError, KafkaException, TopicPartition
+from confluent_kafka import Consumer, ConsumerGroupTopicPartitions, KafkaError, KafkaException, TopicPartition
+from confluent_kafka.admin import AdminClient
 
-from lib import QUIET, committed, until, write
+from lib import QUIET, committed, patiently, until, write
 
 
 class Polling(threading.Thread):
@@ -73,6 +74,14 @@ def stored(servers, group, topic, partition=0):
 
     until(answers, f"the offsets of {group}")
     return offsets[0]
+
+
+def is_withheld(servers, group, topic):
+    """Whether the group's coordinator answers, but asks its consumers to wait for their offset."""
+    client = AdminClient({"bootstrap.servers": servers, "client.id": "adminclient-probe", **QUIET})
+    asked = [ConsumerGroupTopicPartitions(group, [TopicPartition(topic, 0)])]
+    answer = patiently(lambda: client.list_consumer_group_offsets(asked)[group].result(30)).topic_partitions[0]
+    return answer.error is not None and answer.error.code() == KafkaError.UNSTABLE_OFFSET_COMMIT
 
 
 def stranded(servers, topic, **settings):

@@ -85,7 +85,11 @@ final class Coordinator {
         broker.service(Applications.class).note(link.id(), generation, groups);
     }
 
-    TopicsImage topics() {
+    int protocol() {
+ return broker.view().protocol();
+}
+
+TopicsImage topics() {
         return broker.view().image().topics();
     }
 

@@ -184,6 +184,7 @@ final class GroupGate {
         Shard shard = served(coordinator, answer.groupId());
         if (shard != null) {
             StoredOffsets.clampAnswer(shard, answer);
+ UnprovenOffsets.withhold(shard, answer);
         }
     }
 
@@ -217,6 +218,7 @@ final class GroupGate {
         }
         requireWriter(shard, admission);
         HeldPipelines.judge(shard, request, admission, returns);
+ UnprovenOffsets.release(shard, request, admission);
         claim(shard, client, request.group(), admission);
         if (shard.cuts() != null) {
             staleCommits.judge(shard, (RequestContext) client, request);

@@ -33,7 +33,7 @@ final class GroupHealth {
                             new Problem(
                                     "group_behind_results",
                                     false,
-                                    "A failover may have kept results of these groups and lost their offsets, so they cannot commit in a transaction: "
+                                    "After a failover, the offsets of these groups may not match their results, so they wait: "
                                             + named(held) + ".",
                                     "Set each one's offsets with kafka-consumer-groups.sh, just past the last input that has a result."));
         }

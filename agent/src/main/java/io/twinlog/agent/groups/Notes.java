@@ -178,7 +178,8 @@ final class Notes {
             case RETURNED -> isYoungerThan(note, Returns.WINDOW_MS);
             case DISMISSED -> isYoungerThan(note, Memberships.pollLimitMs(group));
             case BEHIND -> group != null || get(Note.on(Note.Kind.LOST_TAIL, "")) != null;
-            case GUEST, OUTLIVED -> group != null;
+            case UNPROVEN -> UnprovenOffsets.isHeld(shard, note);
+ case GUEST, OUTLIVED -> group != null;
         };
     }
 

@@ -1,5 +1,9 @@
 package io.twinlog.agent.groups;
 
+import io.twinlog.core.call.ProtocolVersion;
+import java.util.concurrent.ConcurrentSkipListSet;
+import io.twinlog.core.groups.Commit;
+import io.twinlog.core.groups.Slot;
 import io.twinlog.core.Futures;
 import io.twinlog.core.call.Done;
 import io.twinlog.core.call.NoAnswer;
@@ -45,7 +49,7 @@ final class Settlement {
         this.away = away;
     }
 
-    /** Returns the groups that had read lost records. */
+    /** Returns the groups that had read lost records, or that a loss of power sets back or holds. */
     Set<String> run(Link link) {
         readToEnd(link);
         boolean isShort = cuts.lossy() && reader.isShortOfPoint(link);
@@ -57,7 +61,7 @@ final class Settlement {
         boolean holds = isShort && reader.hasLostTail(link);
         // Before any loses its offsets.
         Set<String> known = holds ? coordinator.run((shard, records) -> Set.copyOf(shard.names())) : Set.of();
-        Set<String> rewound = new TreeSet<>();
+        Set<String> rewound = new ConcurrentSkipListSet<>();
         Set<String> guests = reader.guests();
         boolean described = reader.describes(cuts.generation() - 1);
         if (described || !cuts.keepsTransactions()) {
@@ -73,7 +77,7 @@ final class Settlement {
             Map<String, WriterGroup.Cut<CoordinatorRecord>> cut = coordinator.run(unlessOpen(
                     Map.of(),
                     (shard, records) ->
-                            writeOffsets(shard, Copies.withoutOwn(shard, toKeep(shard, groups), guests), records)));
+                            writeOffsets(shard, Copies.withoutOwn(shard, toKeep(shard, groups, rewound), guests), records)));
             cut.entrySet().stream()
                     .filter(group -> group.getValue().readLostRecords())
                     .forEach(group -> rewound.add(ShareOffsets.owner(group.getKey())));
@@ -90,7 +94,10 @@ final class Settlement {
                     "An offsets shadow of link {} is incomplete, so its groups keep the offsets last copied",
                     link.name());
         }
-        GroupMark theirs = reader.mark();
+        if (reader.hasLostPower() && coordinator.protocol() >= ProtocolVersion.FIFTH) {
+ rewound.addAll(coordinator.run(unlessOpen(Set.of(), (shard, records) -> UnprovenOffsets.hold(shard, reader::provenOffset, records))));
+}
+GroupMark theirs = reader.mark();
         if (holds) {
             coordinator.run(unlessOpen(Done.DONE, (shard, records) -> {
                 HeldPipelines.hold(shard, known, records);
@@ -113,8 +120,8 @@ final class Settlement {
 
     /** The shadow's offsets, with those of the coordinator's earlier copies that may stand in for what it lacks. */
     private Map<String, WriterGroup<CoordinatorRecord>> toKeep(
-            Shard shard, Map<String, WriterGroup<CoordinatorRecord>> groups) {
-        if (!reader.hasLostPower()) {
+            Shard shard, Map<String, WriterGroup<CoordinatorRecord>> groups, Set<String> rewound) {
+ if (!reader.hasLostPower()) {
             return reader.isWhole() ? groups : Copies.overEarlier(shard, groups);
         }
         Map<String, WriterGroup<CoordinatorRecord>> all = new HashMap<>(groups);
@@ -123,10 +130,13 @@ final class Settlement {
         Set<String> names = new HashSet<>(copies);
         names.addAll(reader.groupsWithUnsafeCommits());
         for (String name : names) {
-            WriterGroup<CoordinatorRecord> kept = reader.afterPowerLoss(
+            Map<Slot, Commit> copied = copies.contains(name) ? shard.offsets(name) : Map.of();
+ WriterGroup<CoordinatorRecord> kept = reader.afterPowerLoss(
                     name,
-                    groups.getOrDefault(name, new WriterGroup<>(Map.of(), false, List.of())),
-                    copies.contains(name) ? shard.offsets(name) : Map.of());
+                    groups.getOrDefault(name, new WriterGroup<>(Map.of(), false, List.of())), copied);
+ if (!GroupMark.isReserved(name) && (kept.isBelow(copied) || kept.isBelow(reader.lowestUnsafe(name)))) {
+  rewound.add(ShareOffsets.owner(name));
+ }
             if (kept.exists()) {
                 all.put(name, kept);
             }

@@ -28,6 +28,8 @@ public record Note(Kind kind, String group, Slot subject) {
         GUEST,
         /** A failover may have kept results of its transactions, and lost their offsets. */
         BEHIND,
+        /** A failover after a loss of power may have kept this offset, and lost its results. */
+        UNPROVEN,
         /** Of no group: that failover may have lost all the records of some. */
         LOST_TAIL,
         /** Of no group: the old writer has rejoined since the failover that began the generation in its offset. */

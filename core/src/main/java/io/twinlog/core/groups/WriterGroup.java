@@ -91,6 +91,14 @@ public record WriterGroup<R>(Map<Slot, Commit> offsets, boolean transactional, L
         return new WriterGroup<>(all, transactional, membership);
     }
 
+    /** Whether it would resume before some of these offsets. */
+    public boolean isBelow(Map<Slot, Commit> others) {
+        return others.entrySet().stream().anyMatch(other -> {
+            Commit own = offsets.get(other.getKey());
+            return own == null || own.offset() < other.getValue().offset();
+        });
+    }
+
     public boolean exists() {
         return !offsets.isEmpty() || !membership.isEmpty();
     }
