@@ -64,6 +64,8 @@ def check():
         told = {group: answer for verb, group, answer in answers if verb == "delete"}
         if back := Counter(told[g] for g, start in ask(tool, "list", deleted).items() if start == "100"):
             wrong.append(f"groups exist whose deletion was answered {back}")
+        if failed := Counter(answer for answer in told.values() if answer != "ok"):
+            wrong.append(f"deletions were answered {failed}")
         if untrue := sum(verb == "list" and answer == "none" for verb, _, answer in answers):
             wrong.append(f"{untrue} listings of an untouched group gave no offset")
         need(not wrong, wrong)

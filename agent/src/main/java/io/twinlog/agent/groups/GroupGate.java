@@ -259,7 +259,7 @@ final class GroupGate {
                     ? List.of(outlived)
                     : shard.notes().all();
             notes.stream()
-                    .filter(note -> ShareOffsets.owner(note.group()).equals(name) && note.kind() != Note.Kind.DISMISSED)
+                    .filter(note -> ShareOffsets.owner(note.group()).equals(name) && note.kind() != Note.Kind.DISMISSED && note.kind() != Note.Kind.DELETING)
                     .forEach(note -> shard.notes().delete(note, records));
             records.forEach(admission::alsoWrite);
         }

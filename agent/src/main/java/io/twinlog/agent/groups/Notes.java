@@ -175,7 +175,7 @@ final class Notes {
             case START -> isNeededStart(note, group, retentionMs);
             case REJOINED -> isRejoinNoted();
             case AWAITED, LOST_TAIL, CLEARED -> isYoungerThan(note, retentionMs);
-            case RETURNED -> isYoungerThan(note, Returns.WINDOW_MS);
+            case RETURNED, DELETING -> isYoungerThan(note, Returns.WINDOW_MS);
             case DISMISSED -> isYoungerThan(note, Memberships.pollLimitMs(group));
             case BEHIND -> group != null || get(Note.on(Note.Kind.LOST_TAIL, "")) != null;
             case UNPROVEN -> UnprovenOffsets.isHeld(shard, note);

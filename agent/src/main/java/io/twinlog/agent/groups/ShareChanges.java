@@ -1,5 +1,7 @@
 package io.twinlog.agent.groups;
 
+import java.util.Optional;
+import org.apache.kafka.common.message.DeleteGroupsResponseData.DeletableGroupResult;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.core.Futures;
@@ -123,8 +125,22 @@ final class ShareChanges {
             if (coordinator != null) {
                 ready.add(coordinator.ask(shard -> requireArrived(shard, group)));
             }
+ if (request.header().apiKey() == ApiKeys.DELETE_GROUPS && link != null && link.state().inOffice() && view.protocol() >= ProtocolVersion.FIFTH) {
+  Optional.ofNullable(coordinators.of(link, group)).ifPresent(own -> ready.add(own.submitIfNeeded((shard, records) -> announce(shard, group, records))));
+ }
         }
         return !ready.isEmpty() && admitAfter(request, Futures.all(ready));
+    }
+
+    /** Kafka deletes in steps. If a fence comes between them, the deletion may cross although it is refused. */
+    private static Done announce(Shard shard, String group, List<CoordinatorRecord> records) {
+        if (shard.isShareGroup(group)) {
+            if (shard.access() != GroupAccess.OPEN) {
+                throw new NoAnswer("the deletion would not cross");
+            }
+            shard.notes().put(Note.on(Note.Kind.DELETING, group), records);
+        }
+        return Done.DONE;
     }
 
     private static Done requireArrived(Shard shard, String group) {
@@ -190,14 +206,28 @@ final class ShareChanges {
 
     private CompletableFuture<?> removed(Request request, AbstractResponse response) {
         return Futures.all(((DeleteGroupsResponse) response)
-                .data().results().stream()
-                        .filter(each -> each.errorCode() == Errors.NONE.code())
-                        .map(each -> carry(
-                                request,
-                                each.groupId(),
-                                (shard, records) -> remove(shard, each.groupId(), records),
-                                each::setErrorCode))
-                        .toList());
+                .data().results().stream().map(each -> removed(request, each)).toList());
+    }
+
+    private CompletableFuture<Done> removed(Request request, DeletableGroupResult result) {
+        String group = result.groupId();
+        return isRetry(result).thenCompose(retry -> {
+            if (retry) {
+                result.setErrorCode(Errors.NONE.code());
+            }
+            return result.errorCode() == Errors.NONE.code()
+                    ? carry(request, group, (shard, records) -> remove(shard, group, records), result::setErrorCode)
+                    : CompletableFuture.completedFuture(Done.DONE);
+        });
+    }
+
+    /** Whether a group is not found because a deletion that was refused has taken effect. */
+    private CompletableFuture<Boolean> isRetry(DeletableGroupResult result) {
+        Link link = result.errorCode() == Errors.GROUP_ID_NOT_FOUND.code() ? broker.view().linkOfGroup(result.groupId()) : null;
+        Coordinator coordinator = link == null ? null : coordinators.of(link, result.groupId());
+        return coordinator == null
+                ? CompletableFuture.completedFuture(false)
+                : coordinator.ask(shard -> shard.notes().get(Note.on(Note.Kind.DELETING, result.groupId())) != null).exceptionally(failure -> false);
     }
 
     /** Repeats a change of the writer where it crosses. If it is too late for that, the client must make it again. */
@@ -225,7 +255,7 @@ final class ShareChanges {
         });
     }
 
-    private static Done set(Shard shard, String group, Map<Slot, Long> starts, List<CoordinatorRecord> records) {
+    static Done set(Shard shard, String group, Map<Slot, Long> starts, List<CoordinatorRecord> records) {
         String holder = ShareOffsets.holder(group);
         starts.forEach((slot, start) -> {
             PartitionId partition = shard.carries(slot) ? shard.partition(slot, Commit.NO_TOPIC_ID) : null;
@@ -241,6 +271,7 @@ final class ShareChanges {
 
     /** Offsets that are still awaited were not those of the deleted group, which only had their name. */
     private static Done remove(Shard shard, String group, List<CoordinatorRecord> records) {
+ shard.notes().delete(Note.on(Note.Kind.DELETING, group), records);
         String holder = ShareOffsets.holder(group);
         if (!ShareGroups.awaitsOffsets(shard, group)) {
             shard.slots(holder).forEach(slot -> records.add(GroupRecords.deletion(holder, slot)));

@@ -105,7 +105,7 @@ final class ShareStarts {
         return owed.exact() ? stood : Math.min(stood, byKafka);
     }
 
-    private static OffsetNotAvailableException notYet(TopicIdPartition partition) {
+    static OffsetNotAvailableException notYet(TopicIdPartition partition) {
         return new OffsetNotAvailableException("The group's start in " + partition + " is not known yet.");
     }
 

@@ -36,6 +36,8 @@ public record Note(Kind kind, String group, Slot subject) {
         REJOINED,
         /** This share group's offsets in a topic were deleted since the failover, so it has no lost start there. */
         CLEARED,
+        /** Someone began to delete this share group, and has yet to be told that it is gone. */
+        DELETING,
         /** The writer deleted offsets of this share group, of which this cluster has state from when it last wrote. */
         OUTLIVED;
 
