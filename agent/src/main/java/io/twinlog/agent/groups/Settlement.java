@@ -41,8 +41,10 @@ final class Settlement {
     private final ShadowReader reader;
     private final Cuts cuts;
     private final AwayMembers away;
+ private final EndingOffsets ending;
 
-    Settlement(Coordinator coordinator, ShadowReader reader, Cuts cuts, AwayMembers away) {
+    Settlement(Coordinator coordinator, ShadowReader reader, Cuts cuts, AwayMembers away, EndingOffsets ending) {
+ this.ending = ending;
         this.coordinator = coordinator;
         this.reader = reader;
         this.cuts = cuts;
@@ -87,7 +89,7 @@ final class Settlement {
             // The members of a shadow that is not whole may be only some of a group's, so all of them rejoin.
             installMembers(whole ? cut : Map.of());
             if (cuts.keepsTransactions()) {
-                installOpenOffsets();
+                installOpenOffsets(link);
             }
         } else {
             LOG.warn(
@@ -163,7 +165,7 @@ GroupMark theirs = reader.mark();
         }
         long deadline = System.nanoTime() + HIGH_WATERMARK_WAIT_NANOS;
         boolean atEnd = reader.read(link, Duration.ZERO);
-        while (!atEnd || (reader.isShortOfPoint(link) && deadline - System.nanoTime() > 0)) {
+        while (!atEnd || (reader.isShortOfPoint(link) && deadline - System.nanoTime() > 0 && !reader.hasReadAll(link))) {
             atEnd = reader.read(link, SHORT_POLL);
         }
     }
@@ -187,13 +189,16 @@ GroupMark theirs = reader.mark();
         return all;
     }
 
-    private void installOpenOffsets() {
+    private void installOpenOffsets(Link link) {
         List<OpenOffset> open = reader.ledger().openOffsets();
         if (!open.isEmpty()) {
             List<OpenOffset> linked = coordinator.run((shard, records) -> open.stream()
                     .filter(offset -> shard.covers(offset.group()) && shard.covers(offset.slot()))
                     .toList());
             OpenOffsets.install(coordinator, linked, write -> unlessOpen(Done.DONE, write));
+ if (reader.readsAll(link)) {
+ ending.installed(linked);
+}
         }
     }
 
