@@ -1,7 +1,7 @@
 # A switchover undid acknowledged resets and deletions of share groups
 
 IDs: cli5-2
-State: fixed; open for what the README's known issues list
+State: fixed
 Found by: a model testing clients and connectors
 
 ## How it showed
@@ -18,7 +18,8 @@ Only a sweep put start offsets where they cross, and a switchover waits one seco
 A reset or deletion is answered only once it is among the offsets that cross. After the fence it gets a retriable error (`ShareChanges`). The sweep writes nothing over a change that came meanwhile.
 Listings and deletions wait until the crossed offsets are in force.
 
-A deletion that meets the fence may have crossed all the same. Its retry is then told that there is no such group.
+A deletion that meets the fence may have crossed all the same. Its retry was then told that there is no such group. A note that crosses now precedes each deletion, and goes when the deletion is confirmed.
+While it stands, "no such group" is answered as success. Acknowledging in the fence instead would not do: Kafka deletes in steps, and the fence can refuse the second.
 
 ## Test
 
@@ -26,4 +27,4 @@ A deletion that meets the fence may have crossed all the same. Its retry is then
 
 ## Cost
 
-One more write for each such order.
+One more write for each such order, and two for a deletion.
