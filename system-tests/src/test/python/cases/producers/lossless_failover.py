@@ -5,6 +5,7 @@ import glob
 import os
 import signal
 import threading
+import time
 
 from confluent_kafka import Consumer, KafkaException, Producer, TopicPartition
 
@@ -15,7 +16,7 @@ from settling import Payer
 from synchronous import make_synchronous
 from txns import Txns
 
-TRANSACTIONS = "__transaction_state"
+TRANSACTIONS, SHADOW = "__transaction_state", "__twinlog.*.transactions"
 
 
 def pipeline(p, name):
@@ -30,24 +31,25 @@ def pipeline(p, name):
     return producer
 
 
+def logs(p, cluster, topic):
+    return f"{p.folder}/{cluster}/**/{topic}-*/*.log"
+
+
 def logged(p, cluster, topic):
-    return sum(map(os.path.getsize, glob.glob(f"{p.folder}/{cluster}/**/{topic}-*/*.log", recursive=True)))
+    return sum(map(os.path.getsize, glob.glob(logs(p, cluster, topic), recursive=True)))
 
 
 def decide_as_the_writer_dies(p, producer):
-    """The decision waits in the frozen standby's socket, so no receipt lets its markers go. Returns the outcome to come."""
-    outcome, before = [], logged(p, "east", TRANSACTIONS)
-    committing = threading.Thread(target=lambda: outcome.append(attempted(producer.commit_transaction)), daemon=True)
-    p.act("pause", "west")
-    try:
-        committing.start()
-        until(lambda: logged(p, "east", TRANSACTIONS) > before, "the decision")
-        committing.join(2)
-        need(not outcome, "a commit was answered while the standby was frozen")
-        for pid in pids(p, "east"):
-            os.kill(pid, signal.SIGKILL)
-    finally:
-        p.act("resume", "west")
+    """It dies while the decision's receipt is on its way back, and so before any marker. Returns the outcome to come."""
+    until(lambda: logged(p, "west", SHADOW) == logged(p, "east", TRANSACTIONS), "all earlier records cross")
+    outcome, before, writers = [], logged(p, "west", SHADOW), pids(p, "east")
+    files, end = glob.glob(logs(p, "west", SHADOW), recursive=True), time.monotonic() + 60
+    threading.Thread(target=lambda: outcome.append(attempted(producer.commit_transaction)), daemon=True).start()
+    while sum(map(os.path.getsize, files)) == before:
+        need(time.monotonic() < end, "inconclusive: the decision did not cross")
+        time.sleep(0.002)
+    for pid in writers:
+        os.kill(pid, signal.SIGKILL)
     return outcome
 
 
@@ -60,7 +62,7 @@ def attempted(call):
 
 
 def check():
-    with pair("--set", "group.initial.rebalance.delay.ms=0") as p:
+    with pair("--set", "group.initial.rebalance.delay.ms=0", rtt_ms=200) as p:
         p.topics(**{"in": 1, "out": 1, "wire": 1})
         make_synchronous(p, "never")
         write(p.clients, "in", ["first"])

@@ -86,10 +86,10 @@ final class Coordinator {
     }
 
     int protocol() {
- return broker.view().protocol();
-}
+        return broker.view().protocol();
+    }
 
-TopicsImage topics() {
+    TopicsImage topics() {
         return broker.view().image().topics();
     }
 

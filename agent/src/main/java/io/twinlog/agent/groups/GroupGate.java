@@ -184,7 +184,7 @@ final class GroupGate {
         Shard shard = served(coordinator, answer.groupId());
         if (shard != null) {
             StoredOffsets.clampAnswer(shard, answer);
- UnprovenOffsets.withhold(shard, answer);
+            UnprovenOffsets.withhold(shard, answer);
         }
     }
 
@@ -218,7 +218,7 @@ final class GroupGate {
         }
         requireWriter(shard, admission);
         HeldPipelines.judge(shard, request, admission, returns);
- UnprovenOffsets.release(shard, request, admission);
+        UnprovenOffsets.release(shard, request, admission);
         claim(shard, client, request.group(), admission);
         if (shard.cuts() != null) {
             staleCommits.judge(shard, (RequestContext) client, request);
@@ -259,7 +259,9 @@ final class GroupGate {
                     ? List.of(outlived)
                     : shard.notes().all();
             notes.stream()
-                    .filter(note -> ShareOffsets.owner(note.group()).equals(name) && note.kind() != Note.Kind.DISMISSED && note.kind() != Note.Kind.DELETING)
+                    .filter(note -> ShareOffsets.owner(note.group()).equals(name)
+                            && note.kind() != Note.Kind.DISMISSED
+                            && note.kind() != Note.Kind.DELETING)
                     .forEach(note -> shard.notes().delete(note, records));
             records.forEach(admission::alsoWrite);
         }

@@ -179,7 +179,7 @@ final class Notes {
             case DISMISSED -> isYoungerThan(note, Memberships.pollLimitMs(group));
             case BEHIND -> group != null || get(Note.on(Note.Kind.LOST_TAIL, "")) != null;
             case UNPROVEN -> UnprovenOffsets.isHeld(shard, note);
- case GUEST, OUTLIVED -> group != null;
+            case GUEST, OUTLIVED -> group != null;
         };
     }
 

@@ -1,16 +1,15 @@
 package io.twinlog.agent.groups;
 
-import io.twinlog.core.call.ProtocolVersion;
-import java.util.concurrent.ConcurrentSkipListSet;
-import io.twinlog.core.groups.Commit;
-import io.twinlog.core.groups.Slot;
 import io.twinlog.core.Futures;
 import io.twinlog.core.call.Done;
 import io.twinlog.core.call.NoAnswer;
+import io.twinlog.core.call.ProtocolVersion;
+import io.twinlog.core.groups.Commit;
 import io.twinlog.core.groups.GroupAccess;
 import io.twinlog.core.groups.GroupMark;
 import io.twinlog.core.groups.OpenOffset;
 import io.twinlog.core.groups.ShareOffsets;
+import io.twinlog.core.groups.Slot;
 import io.twinlog.core.groups.WriterGroup;
 import io.twinlog.core.link.Cuts;
 import io.twinlog.core.link.Link;
@@ -21,8 +20,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 import org.slf4j.Logger;
@@ -41,10 +40,10 @@ final class Settlement {
     private final ShadowReader reader;
     private final Cuts cuts;
     private final AwayMembers away;
- private final EndingOffsets ending;
+    private final EndingOffsets ending;
 
     Settlement(Coordinator coordinator, ShadowReader reader, Cuts cuts, AwayMembers away, EndingOffsets ending) {
- this.ending = ending;
+        this.ending = ending;
         this.coordinator = coordinator;
         this.reader = reader;
         this.cuts = cuts;
@@ -78,12 +77,13 @@ final class Settlement {
             boolean whole = reader.isWhole();
             Map<String, WriterGroup.Cut<CoordinatorRecord>> cut = coordinator.run(unlessOpen(
                     Map.of(),
-                    (shard, records) ->
-                            writeOffsets(shard, Copies.withoutOwn(shard, toKeep(shard, groups, rewound), guests), records)));
+                    (shard, records) -> writeOffsets(
+                            shard, Copies.withoutOwn(shard, toKeep(shard, groups, rewound), guests), records)));
             cut.entrySet().stream()
                     .filter(group -> group.getValue().readLostRecords())
                     .forEach(group -> rewound.add(ShareOffsets.owner(group.getKey())));
             if (cuts.lossy()) {
+                coordinator.noteApplications(cuts.generation(), cut);
                 cut.forEach((name, group) -> away.cut(name, group.kept().membership(), group.keepsMembers()));
             }
             // The members of a shadow that is not whole may be only some of a group's, so all of them rejoin.
@@ -97,9 +97,10 @@ final class Settlement {
                     link.name());
         }
         if (reader.hasLostPower() && coordinator.protocol() >= ProtocolVersion.FIFTH) {
- rewound.addAll(coordinator.run(unlessOpen(Set.of(), (shard, records) -> UnprovenOffsets.hold(shard, reader::provenOffset, records))));
-}
-GroupMark theirs = reader.mark();
+            rewound.addAll(coordinator.run(unlessOpen(
+                    Set.of(), (shard, records) -> UnprovenOffsets.hold(shard, reader::provenOffset, records))));
+        }
+        GroupMark theirs = reader.mark();
         if (holds) {
             coordinator.run(unlessOpen(Done.DONE, (shard, records) -> {
                 HeldPipelines.hold(shard, known, records);
@@ -123,7 +124,7 @@ GroupMark theirs = reader.mark();
     /** The shadow's offsets, with those of the coordinator's earlier copies that may stand in for what it lacks. */
     private Map<String, WriterGroup<CoordinatorRecord>> toKeep(
             Shard shard, Map<String, WriterGroup<CoordinatorRecord>> groups, Set<String> rewound) {
- if (!reader.hasLostPower()) {
+        if (!reader.hasLostPower()) {
             return reader.isWhole() ? groups : Copies.overEarlier(shard, groups);
         }
         Map<String, WriterGroup<CoordinatorRecord>> all = new HashMap<>(groups);
@@ -133,12 +134,11 @@ GroupMark theirs = reader.mark();
         names.addAll(reader.groupsWithUnsafeCommits());
         for (String name : names) {
             Map<Slot, Commit> copied = copies.contains(name) ? shard.offsets(name) : Map.of();
- WriterGroup<CoordinatorRecord> kept = reader.afterPowerLoss(
-                    name,
-                    groups.getOrDefault(name, new WriterGroup<>(Map.of(), false, List.of())), copied);
- if (!GroupMark.isReserved(name) && (kept.isBelow(copied) || kept.isBelow(reader.lowestUnsafe(name)))) {
-  rewound.add(ShareOffsets.owner(name));
- }
+            WriterGroup<CoordinatorRecord> kept = reader.afterPowerLoss(
+                    name, groups.getOrDefault(name, new WriterGroup<>(Map.of(), false, List.of())), copied);
+            if (!GroupMark.isReserved(name) && (kept.isBelow(copied) || kept.isBelow(reader.lowestUnsafe(name)))) {
+                rewound.add(ShareOffsets.owner(name));
+            }
             if (kept.exists()) {
                 all.put(name, kept);
             }
@@ -165,7 +165,8 @@ GroupMark theirs = reader.mark();
         }
         long deadline = System.nanoTime() + HIGH_WATERMARK_WAIT_NANOS;
         boolean atEnd = reader.read(link, Duration.ZERO);
-        while (!atEnd || (reader.isShortOfPoint(link) && deadline - System.nanoTime() > 0 && !reader.hasReadAll(link))) {
+        while (!atEnd
+                || (reader.isShortOfPoint(link) && deadline - System.nanoTime() > 0 && !reader.hasReadAll(link))) {
             atEnd = reader.read(link, SHORT_POLL);
         }
     }
@@ -196,9 +197,9 @@ GroupMark theirs = reader.mark();
                     .filter(offset -> shard.covers(offset.group()) && shard.covers(offset.slot()))
                     .toList());
             OpenOffsets.install(coordinator, linked, write -> unlessOpen(Done.DONE, write));
- if (reader.readsAll(link)) {
- ending.installed(linked);
-}
+            if (reader.readsAll(link)) {
+                ending.installed(linked);
+            }
         }
     }
 

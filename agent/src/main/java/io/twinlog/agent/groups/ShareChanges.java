@@ -1,7 +1,5 @@
 package io.twinlog.agent.groups;
 
-import java.util.Optional;
-import org.apache.kafka.common.message.DeleteGroupsResponseData.DeletableGroupResult;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.core.Futures;
@@ -21,12 +19,14 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.WeakHashMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import org.apache.kafka.common.message.DeleteGroupsResponseData.DeletableGroupResult;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AbstractResponse;
@@ -125,9 +125,14 @@ final class ShareChanges {
             if (coordinator != null) {
                 ready.add(coordinator.ask(shard -> requireArrived(shard, group)));
             }
- if (request.header().apiKey() == ApiKeys.DELETE_GROUPS && link != null && link.state().inOffice() && view.protocol() >= ProtocolVersion.FIFTH) {
-  Optional.ofNullable(coordinators.of(link, group)).ifPresent(own -> ready.add(own.submitIfNeeded((shard, records) -> announce(shard, group, records))));
- }
+            if (request.header().apiKey() == ApiKeys.DELETE_GROUPS
+                    && link != null
+                    && link.state().inOffice()
+                    && view.protocol() >= ProtocolVersion.FIFTH) {
+                Optional.ofNullable(coordinators.of(link, group))
+                        .ifPresent(own ->
+                                ready.add(own.submitIfNeeded((shard, records) -> announce(shard, group, records))));
+            }
         }
         return !ready.isEmpty() && admitAfter(request, Futures.all(ready));
     }
@@ -223,11 +228,15 @@ final class ShareChanges {
 
     /** Whether a group is not found because a deletion that was refused has taken effect. */
     private CompletableFuture<Boolean> isRetry(DeletableGroupResult result) {
-        Link link = result.errorCode() == Errors.GROUP_ID_NOT_FOUND.code() ? broker.view().linkOfGroup(result.groupId()) : null;
+        Link link = result.errorCode() == Errors.GROUP_ID_NOT_FOUND.code()
+                ? broker.view().linkOfGroup(result.groupId())
+                : null;
         Coordinator coordinator = link == null ? null : coordinators.of(link, result.groupId());
         return coordinator == null
                 ? CompletableFuture.completedFuture(false)
-                : coordinator.ask(shard -> shard.notes().get(Note.on(Note.Kind.DELETING, result.groupId())) != null).exceptionally(failure -> false);
+                : coordinator
+                        .ask(shard -> shard.notes().get(Note.on(Note.Kind.DELETING, result.groupId())) != null)
+                        .exceptionally(failure -> false);
     }
 
     /** Repeats a change of the writer where it crosses. If it is too late for that, the client must make it again. */
@@ -271,7 +280,7 @@ final class ShareChanges {
 
     /** Offsets that are still awaited were not those of the deleted group, which only had their name. */
     private static Done remove(Shard shard, String group, List<CoordinatorRecord> records) {
- shard.notes().delete(Note.on(Note.Kind.DELETING, group), records);
+        shard.notes().delete(Note.on(Note.Kind.DELETING, group), records);
         String holder = ShareOffsets.holder(group);
         if (!ShareGroups.awaitsOffsets(shard, group)) {
             shard.slots(holder).forEach(slot -> records.add(GroupRecords.deletion(holder, slot)));

@@ -1,8 +1,8 @@
 package io.twinlog.agent.groups;
 
-import io.twinlog.agent.fence.CoordinatorLogs;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
+import io.twinlog.agent.fence.CoordinatorLogs;
 import io.twinlog.core.Futures;
 import io.twinlog.core.call.Done;
 import io.twinlog.core.call.NoAnswer;
@@ -52,7 +52,7 @@ public final class ShareGroups {
     private final Broker broker;
     private final ShareLeaders leaders;
     private final ShareStarts starts;
- private final ShareBeginnings beginnings;
+    private final ShareBeginnings beginnings;
 
     /** @param held the offsets of its holder */
     private record Known(int generation, boolean exists, Map<Slot, Commit> held) {}
@@ -70,7 +70,7 @@ public final class ShareGroups {
         this.broker = broker;
         leaders = new ShareLeaders(broker);
         starts = new ShareStarts(broker, coordinators);
- beginnings = new ShareBeginnings(broker, coordinators, broker.service(CoordinatorLogs.class));
+        beginnings = new ShareBeginnings(broker, coordinators, broker.service(CoordinatorLogs.class));
         new ShareFetches(broker, leaders);
         new ShareChanges(broker, coordinators);
     }
@@ -79,7 +79,9 @@ public final class ShareGroups {
     public static long begin(Object share, String group, TopicIdPartition partition, long stored, long byKafka) {
         ShareGroups groups =
                 Objects.requireNonNull(Broker.running()).service(Groups.class).shareGroups();
-        long start = stored == NO_START ? groups.beginnings.begin(group, partition, () -> groups.starts.begin(group, partition, byKafka)) : byKafka;
+        long start = stored == NO_START
+                ? groups.beginnings.begin(group, partition, () -> groups.starts.begin(group, partition, byKafka))
+                : byKafka;
         groups.leaders.began(share, group, start);
         return start;
     }

@@ -1,6 +1,5 @@
 package io.twinlog.agent.groups;
 
-
 import io.twinlog.core.groups.Note;
 import io.twinlog.core.groups.ShareOffsets;
 import io.twinlog.core.groups.Slot;
