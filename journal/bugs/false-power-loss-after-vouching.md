@@ -1,7 +1,7 @@
 # A rejoin reported a power failure after a deposed writer took the link back
 
 IDs: op5-6
-State: fixed; open for a partition that the rejoining cluster never had
+State: fixed
 Found by: a model testing the operator's tools
 
 ## How it showed
@@ -16,11 +16,12 @@ Its logs were compared with the new cuts, below which the deposed writer has rec
 
 Where the writer's log has nothing of the rejoining cluster's generation, that cluster's own cut counts if it is lower (`OldWriters.cut`).
 
-By reading, a topic or partition that the deposed writer made behind the first cut still counts as lost, since it has no such cut. Neither has one that joined the link later, and that one can be short.
+A topic or partition that the deposed writer made behind the first cut has no such cut. Neither has one that joined the link later, and that one can be short. The stamp tells them apart: if the other cluster never
+raised it in this one's generation, it has copied nothing from here (`OldWriters.neverHad`).
 
 ## Test
 
-`by-hand/false_power_loss.py`.
+`cases/replay/false_power_loss.py`.
 
 ## Cost
 

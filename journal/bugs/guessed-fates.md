@@ -1,7 +1,7 @@
 # `lost` and replay guessed what had become of a record
 
 IDs: accounts-1, accounts-2, accounts-3, accounts-4, accounts-5, accounts-6, history-6, more-11, core-4, bgroups-3, K18
-State: fixed
+State: fixed; open for two payments that are equal down to the millisecond of their timestamps
 Found by: a model testing `lost`, reports and replay, and one testing random load
 
 ## How it showed
@@ -28,7 +28,11 @@ the ID of the topic that it first wrote to.
 The scan reads uncommitted and follows the markers itself, since a read-committed one would wait for every application's open transaction.
 
 One rule is a judgement: equal key, value, headers and producer's timestamp count as a retry even from another producer, since an application's own repeat looks
-so. Two payments that differ in nothing at all, across a failover, pass for one.
+so. A timestamp that was taken before the failover, on a record that arrived after it, is the evidence. One that the application has rounded, such as a booking day, is none. So since 0.5.0 such a record is doubtful
+if all of its producer's lost timestamps in that partition are whole seconds. A producer with one lost record meets that by chance once in a thousand times, on the safe side.
+
+Calling every such repeat doubtful was rejected. Each retry of a producer that is not idempotent would make `lost` incomplete, and `--write-doubtful`, given for other records, would pay those twice. Two payments that
+are equal to the millisecond leave the same bytes in both logs as a repeat does, and still pass for one.
 
 ## Test
 

@@ -22,7 +22,7 @@ A topic that the old writer deleted whole is not counted if none of its records 
 
 ## Test
 
-`LostTransactionsTest` has the reasons. `system-tests/by-hand/upgrade.py` requires that reason of `lost`, and no other, for exactly those rejoins; it needs the previous release, so the suite does not run it.
+`OldLogsTest` requires that reason for a note as 0.3.0 stored it, and `LostTransactionsTest` has the replay's. `system-tests/by-hand/upgrade.py` requires that reason of `lost`, and no other, for exactly those rejoins; it needs the previous release, so the suite does not run it.
 
 ## Cost
 

@@ -1,7 +1,7 @@
 # `lost` names a transaction that the new writer has, after the old one's unclean election
 
 IDs: chk5-3
-State: open
+State: fixed; open for the list of aborted transactions in the rejoin's report
 Found by: a model testing with a secured `chaos-small`, seed 9516
 
 ## How it showed
@@ -16,11 +16,13 @@ The election took that marker from the old writer. The likely cause is that `Und
 
 ## Fix
 
-None was tried. Where a suffix begins below the cut, look for the named records on the writer before you send them again by hand.
+A record from before the range is not gone if its producer's next marker in the new writer's log is a commit (`RangeReplay.endCrossed`). `lost` leaves it out, and a replay writes the producer's later transactions without it.
+
+The rejoin's report and the export have only the old writer's log to go by, and still name it.
 
 ## Test
 
-`by-hand/surviving_commit_is_lost.py` is the expected failure. The drill's `loss-accounted` finds it when `failover-unclean` happens to tear such a transaction.
+`cases/replay/surviving_commit.py` and `RangeReplayTest`.
 
 ## Cost
 

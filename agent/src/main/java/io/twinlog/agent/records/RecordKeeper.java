@@ -1,5 +1,6 @@
 package io.twinlog.agent.records;
 
+import io.twinlog.agent.broker.Protections;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Component;
 import io.twinlog.agent.broker.History;
@@ -84,7 +85,12 @@ public final class RecordKeeper implements Component, History {
         reboots.start();
         RecordHooks.testimonies = testimonies;
         broker.threads().repeat("reboots", Testimonies.EVERY, reboots::tend);
-        broker.threads().repeat("testimonies", Testimonies.EVERY, testimonies::tend);
+        Passes passes = new Passes(broker);
+        broker.service(Protections.class).onChange(() -> CompletableFuture.runAsync(passes::tend, broker.threads().workers()));
+        broker.threads().repeat("testimonies", Testimonies.EVERY, () -> {
+            testimonies.tend();
+            passes.tend();
+        });
         broker.threads().repeat("rebooted-copies", Duration.ofMillis(250), reboots::tell);
         broker.threads().repeat("records", Duration.ofMillis(250), this::createTopics);
         broker.threads().repeat("journal", Duration.ofSeconds(30), journal::tidy);

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Puts in an old writer's history that the failover was lossless. Its quarantine then holds only what no client was told
- * of, and a replay must know that without the other cluster.
+ * of, and a replay must know that without the other cluster. The new writer's verdict counts only if this cluster's {@link Passes} agree.
  */
 final class Verdicts {
     private static final Duration TIMEOUT = Duration.ofSeconds(5);
@@ -90,7 +90,7 @@ final class Verdicts {
     synchronized Verdict of(Link link) {
         Known last = known.get(link.spec().id());
         if (last == null || last.generation() != link.generation()) {
-            last = new Known(link.generation(), ask(link));
+            last = new Known(link.generation(), Passes.endedInOne(broker.view(), link) ? Verdict.LOSSY : ask(link));
             known.put(link.spec().id(), last);
         }
         return last.verdict();

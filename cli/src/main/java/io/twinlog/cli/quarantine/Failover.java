@@ -1,5 +1,7 @@
 package io.twinlog.cli.quarantine;
 
+import io.twinlog.core.report.FlipReport;
+import java.util.Optional;
 import io.twinlog.cli.Remote;
 import io.twinlog.cli.Text;
 import io.twinlog.cli.quarantine.Fates.Held;
@@ -104,11 +106,13 @@ record Failover(
                 successor == null ? List.of() : cutOff(successor, generation, Objects.requireNonNull(event), unknown),
                 deposed == null ? null : reads(deposed, link, generation),
                 unknown,
-                Stream.concat(
-                                Stream.ofNullable(event),
-                                Stream.ofNullable(deposed)
-                                        .flatMap(old -> old.flip(link.name(), Kind.REJOIN, generation).stream()))
-                        .anyMatch(flip -> Objects.requireNonNull(flip.report()).lossless()));
+                // The old writer knows best what it has acknowledged.
+                Optional.ofNullable(deposed)
+                        .flatMap(old -> old.flip(link.name(), Kind.REJOIN, generation))
+                        .or(() -> Optional.ofNullable(event))
+                        .map(Event::report)
+                        .filter(FlipReport::lossless)
+                        .isPresent());
     }
 
     private static Link peerSide(Link link, Remote peer) {
