@@ -1,10 +1,10 @@
 package io.twinlog.agent.records;
 
-import io.twinlog.agent.broker.Protections;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Component;
 import io.twinlog.agent.broker.History;
 import io.twinlog.agent.broker.LastRun;
+import io.twinlog.agent.broker.Protections;
 import io.twinlog.agent.broker.Quarantine;
 import io.twinlog.agent.call.Access;
 import io.twinlog.core.Refusal;
@@ -86,7 +86,9 @@ public final class RecordKeeper implements Component, History {
         RecordHooks.testimonies = testimonies;
         broker.threads().repeat("reboots", Testimonies.EVERY, reboots::tend);
         Passes passes = new Passes(broker);
-        broker.service(Protections.class).onChange(() -> CompletableFuture.runAsync(passes::tend, broker.threads().workers()));
+        broker.service(Protections.class)
+                .onChange(() -> CompletableFuture.runAsync(
+                        passes::tend, broker.threads().workers()));
         broker.threads().repeat("testimonies", Testimonies.EVERY, () -> {
             testimonies.tend();
             passes.tend();

@@ -1,7 +1,5 @@
 package io.twinlog.cli.quarantine;
 
-import io.twinlog.core.report.FlipReport;
-import java.util.Optional;
 import io.twinlog.cli.Remote;
 import io.twinlog.cli.Text;
 import io.twinlog.cli.quarantine.Fates.Held;
@@ -13,6 +11,7 @@ import io.twinlog.core.call.Quarantined.Saved;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.Phase;
 import io.twinlog.core.report.Event;
+import io.twinlog.core.report.FlipReport;
 import io.twinlog.core.report.FlipReport.Kind;
 import io.twinlog.core.report.Suffix;
 import java.util.ArrayList;
@@ -22,6 +21,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
