@@ -43,3 +43,13 @@ but its answer waits for the held one. The Java producer also puts both topics i
 A full batch wakes the client's sender and tells the broker nothing, so the stall is inferred to be [the one in Kafka's `Selector`](connections.md): a login's answer lies in the TLS buffer behind another answer.
 It was not shown on stock Kafka. Held answers make it likelier, since one is nearly always under way at a login. The test now wakes the producer after its last write, and still allows no retry.
 Not tried: answering the handshake a few milliseconds after the last held answer.
+
+## In 0.5.0
+
+The rest of this page is of the shelved 0.4.0, whose network code was ported unchanged. With a [bounded watermark](bounded-watermark.md), Kafka answers only after the receipt, so the moment to read on is new.
+
+- A write of any client, a transaction's too, is read past as soon as all of its partitions are appended. One with any refusal is not, which keeps the first rule of `SequenceGaps`
+  without making other clients than Java's wait for replication. A held offset commit is read past too.
+- The 17 classes that go by a connection were looked at where they use it. Only `SequenceGaps` keeps a note from a write's append to its answer. Its two notes now name the request;
+  `PipeliningIT#aStoredWriteIsNotToldThatALaterOneWasOutOfOrder` failed without that.
+- The gain in throughput was not measured again.

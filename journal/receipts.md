@@ -1,5 +1,7 @@
 # Receipts
 
+This is the shelved 0.4.0's design. Release 0.5.0 keeps its way back, and [bounds the high watermark](bounded-watermark.md) in place of the rest.
+
 **Problem.** A zero-loss write may be acknowledged only once a failover would keep it, and nothing told the writer what the standby had.
 A fetch does not: the writer moves a stream's offsets itself. The floor is one round trip and the standby's own replication.
 

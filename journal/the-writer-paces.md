@@ -68,3 +68,13 @@ With 0.2.1 the last truncation came 12 s after the election, and with the notes 
 - Each change of any topic made every broker answer all of its followers at once, on the metadata thread.
 
 Concurrent alignments now share one store, the expression runs only for a key of another version, and only a change of a partition that the broker led concerns its followers.
+
+## The port to 0.5.0
+
+The stream was written for the shelved 0.4.0, and ported by feature. The figures above are that release's; it was not run at that size again.
+
+- The writer's half is the package `feed`. The standby's stays in `mirror`, whose classes share their fields with it.
+- The writer trims each answer at the [local mark](bounded-watermark.md) that it took before the read. So no record lies beyond the end that an answer reports, and the repair of that end has gone.
+  The standby still takes such a batch, from a writer of 0.3.1.
+- Kept from 0.3.1: the test for new gaps in a stale copy, and a connection's end at a superseded login.
+- Replaced tests: `PaceTest`, `ActivityTest` and two of `AwkwardTopicsIT`, [checked by another model](replaced-tests-0.5.md).

@@ -1,7 +1,7 @@
 # Lag runs away on a busy writer
 
 IDs: K9
-State: open
+State: fixed; not run again at the size where it showed
 Found by: a model testing at full size
 
 ## How it showed
@@ -15,13 +15,13 @@ And a record beyond the high watermark that an answer reported caused a new alig
 
 ## Fix
 
-That release's stream is a new protocol, and is not carried over. Two small changes are: a feed whose answers are late asks at its slowest pace, and a batch that follows on is taken
-beyond the reported high watermark. Neither was run at that size, so the bug counts as open.
+That release's stream is ported: the writer paces its answers, and the standby measures only the line. In 0.4.0 it gave 0.65 and 1.5 s at that size, one run each.
+Release 0.3.1 had only slowed a feed whose answers were late.
 
 ## Test
 
-`PaceTest` has the first change. The second has none. The lag showed only on 96 machines, so no test here can show it.
+`WindowTest`, `PaceTest` and `FetchPathIT` have the rules. The lag showed only on 96 machines, so no test here can show it.
 
 ## Cost
 
-Light traffic on a slow writer waits up to 15 ms longer.
+In 0.4.0 light traffic lagged 4 ms more, and the standby used about 20% more CPU beside 3,000 idle partitions.
