@@ -2,7 +2,6 @@ package io.twinlog.agent.mirror;
 
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Doubts;
-import io.twinlog.agent.broker.LastRun;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.call.Access;
 import io.twinlog.agent.log.Leader;
@@ -39,16 +38,12 @@ final class DoubtedLogs implements Doubts {
     private static final Logger LOG = LoggerFactory.getLogger(DoubtedLogs.class);
 
     private final Broker broker;
-    private final LastRun lastRun;
     private final Standings standings;
-    private final SuspectReplicas suspects;
     private final Restores restores;
 
-    DoubtedLogs(Broker broker, LastRun lastRun, Standings standings, Restores restores) {
+    DoubtedLogs(Broker broker, Standings standings, Restores restores) {
         this.broker = broker;
-        this.lastRun = lastRun;
         this.standings = standings;
-        suspects = new SuspectReplicas(broker, lastRun);
         this.restores = restores;
         broker.calls().serve(LastReplica.ReportComparisons.class, Access.NODE, (call, caller) -> compared(call));
     }
@@ -62,32 +57,11 @@ final class DoubtedLogs implements Doubts {
         return standings.isAnyClosed() || restores.isAnyClosed();
     }
 
-    /** Before Kafka applies the view's leaders. */
-    void see(LinkView view) {
-        standings.read();
-        suspects.see(view);
-    }
-
-    /** Blocks. Passes what this broker has found on to the metadata log. */
-    void store(Link link) {
-        standings.store(link);
-    }
-
-    /** Blocks. Until then a restart must doubt the disks again. */
-    void releaseDisks() {
-        if (suspects.isDone() && standings.isAllStored()) {
-            lastRun.doubtNoted();
-        }
-    }
-
     /** Before Kafka makes this broker the leader, or tells it of a new ISR. */
-    void electing(TopicPartition name) {
+    void electing(TopicPartition name, boolean suspect) {
         LinkView view = broker.view();
         PartitionRegistration state = Logs.registration(broker, name);
-        boolean suspect = suspects.contains(name);
-        if (state == null
-                || !(suspect || state.leaderRecoveryState == LeaderRecoveryState.RECOVERING)
-                || !broker.isCurrent(view)) {
+        if (state == null || !(suspect || state.leaderRecoveryState == LeaderRecoveryState.RECOVERING)) {
             return;
         }
         PartitionId id = WrittenLogs.id(view, name).orElseThrow();
@@ -98,7 +72,6 @@ final class DoubtedLogs implements Doubts {
                 standings.add(link, Standing.atElection(id, state.leaderEpoch, Kind.DOUBTED));
             }
         }
-        suspects.remove(name);
     }
 
     private static boolean isSpoken(LinkView view) {

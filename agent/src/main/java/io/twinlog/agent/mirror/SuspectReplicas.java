@@ -1,5 +1,6 @@
 package io.twinlog.agent.mirror;
 
+import java.util.function.BooleanSupplier;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LastRun;
 import io.twinlog.agent.broker.LinkView;
@@ -41,7 +42,7 @@ final class SuspectReplicas {
     private Set<TopicPartition> find(LinkView view) {
         Set<TopicPartition> found = ConcurrentHashMap.newKeySet();
         view.image().topics().topicsByName().forEach((name, topic) -> {
-            if (!WrittenLogs.linksOf(view, name).isEmpty()) {
+            if (Logs.linkOf(view, name) != null || !WrittenLogs.linksOf(view, name).isEmpty()) {
                 topic.partitions().forEach((index, state) -> {
                     if (lastRun.mayHaveLostTails() ? mayLeadAsItIs(state) : isOldImage(state)) {
                         found.add(new TopicPartition(name, index));
@@ -79,7 +80,7 @@ final class SuspectReplicas {
         return known != null && known.contains(name);
     }
 
-    /** Once its doubt is among the {@link Standings}. */
+    /** Once its doubt is among the {@link Standings}, or with {@link IntactCopies}. */
     void remove(TopicPartition name) {
         Set<TopicPartition> known = suspects;
         if (known != null) {
@@ -87,8 +88,11 @@ final class SuspectReplicas {
         }
     }
 
-    boolean isDone() {
+    /** Blocks. Until every doubt is in the metadata log, a restart must doubt the disks again. */
+    void releaseDisks(BooleanSupplier allStored) {
         Set<TopicPartition> known = suspects;
-        return known != null && known.isEmpty();
+        if (known != null && known.isEmpty() && allStored.getAsBoolean()) {
+            lastRun.doubtNoted();
+        }
     }
 }

@@ -6,6 +6,7 @@ import static net.bytebuddy.matcher.ElementMatchers.named;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.twinlog.agent.broker.Levels;
 import io.twinlog.agent.broker.LastRun;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.broker.Private;
@@ -141,6 +142,7 @@ class FollowersTest extends WithBroker {
     private void follow(String cleanup) throws Exception {
         node = new TestBroker(folder, Map.of("cleanup.policy", cleanup));
         node.see(LINK, Map.of());
+        node.broker.provide(Levels.class, SimKafka.proxy(Levels.class, (method, all) -> null));
         node.broker.provide(LastRun.class, SimKafka.proxy(LastRun.class, (method, all) -> false));
         MirrorHooks.mirror = new Mirror(node.broker);
         partition = node.host(TestBroker.ledBy(LEADER, EPOCH));

@@ -3,6 +3,7 @@ package io.twinlog.agent.mirror;
 import static io.twinlog.agent.broker.TestBroker.PARTITION;
 import static io.twinlog.agent.broker.TestBroker.TOPIC_ID;
 
+import io.twinlog.agent.broker.Levels;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Coverage;
 import io.twinlog.agent.broker.Effects;
@@ -50,6 +51,8 @@ final class SimBroker {
     boolean lostRecords;
     /** Whether its disk shows that it may, which takes less. */
     boolean diskInDoubt;
+    /** How often it has said that its standby is not level. */
+    int levelsEnded;
 
     Partition partition;
     Mirror mirror;
@@ -117,6 +120,10 @@ final class SimBroker {
         broker.provide(LastRun.class, SimKafka.proxy(LastRun.class, (method, all) -> {
             diskInDoubt &= !method.equals("doubtNoted");
             return inDoubt;
+        }));
+        broker.provide(Levels.class, SimKafka.proxy(Levels.class, (method, all) -> {
+            levelsEnded++;
+            return method.equals("endLevel") ? CompletableFuture.completedFuture(Done.DONE) : null;
         }));
         broker.provide(LostTails.class, new LostTails(broker));
         broker.provide(Leases.class, SimKafka.proxy(Leases.class, (method, all) -> cluster.holdsLease));
