@@ -51,3 +51,16 @@ Tests that were replaced, since the behaviour changed:
 | `logs/writer_loses_tails.py` | The standby must keep its copies until the word; then as before |
 | `producers/lost_batches.py`, `replay/retry_lost_again.py` | Wait for `writer-short` and give the word; then as before |
 | `logs/restored_writer_lacks.py`, `WritersDiskIT` | Wait for `writer-in-doubt` and give the word before the backup writes; then as before |
+
+## On a synchronous link
+
+A closed log never counts as late, so the link stays level, and a lossless failover mends it. `IntactCopies` ends the standby's claim before any copy is truncated, and when a suspect replica begins to lead a copy.
+It also withholds the claim while a copy is partial or short of the recovery point. The simulation's `shrunk-is-not-level` and `cases/logs/level_standby_loses_a_disk.py` check that.
+
+## What is left
+
+- An automatic failover does not start for a short writer, which still renews its lease. Only the short logs are closed, and `check` names the two commands. To build it, let the writer's answer to
+  `RaiseStamp` say that a log is short, and have `AutoFailover` take the operator's path through `Hold.decide` when the verdict is lossless. It deposes a live writer, so it belongs in the protocol's simulation first.
+- The log simulation has no shadows. Only cases cover the coordinators' logs.
+- A deposed leader of the standby that wakes with a shorter copy could vouch for a log. The real leader then closes it again, but the writer may have forked by then.
+- `accept-restore` takes the logs that are closed when it runs. A broker that comes back later needs the word again.

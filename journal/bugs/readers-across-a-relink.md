@@ -37,3 +37,11 @@ The case `readers_across_a_relink`, and `stale_rewind.py` and `reader_below_a_ga
 
 The attachments `rewinds.*`, until the next flip. A consumer that is sent back for a transaction reads the records in between again. One that is out of range waits while its copy is paused, cut off or behind,
 and a Java one asks again without a pause.
+
+## Since 0.5.0
+
+[The standby is the last replica](../last-replica.md) removes the truncations that nobody chose. The two remainders were thought through again, and nothing was built.
+
+A consumer that stands between an aborted transaction's records and its marker names the writer's epoch. So does one that read those records after the relink, once they were committed.
+A check of a position carries neither the position nor the isolation level, so sending the first back sends the second back too, at every later election, for as long as the writer's epoch lasts.
+What would work is to cut a leaving copy at its first open transaction instead of aborting it. That drops the plain records behind it from a copy that the operator may want to keep.

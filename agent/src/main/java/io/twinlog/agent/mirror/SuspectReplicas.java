@@ -1,12 +1,12 @@
 package io.twinlog.agent.mirror;
 
-import java.util.function.BooleanSupplier;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LastRun;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.log.Logs;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.metadata.PartitionRegistration;
 import org.apache.kafka.metadata.Replicas;
@@ -42,7 +42,8 @@ final class SuspectReplicas {
     private Set<TopicPartition> find(LinkView view) {
         Set<TopicPartition> found = ConcurrentHashMap.newKeySet();
         view.image().topics().topicsByName().forEach((name, topic) -> {
-            if (Logs.linkOf(view, name) != null || !WrittenLogs.linksOf(view, name).isEmpty()) {
+            if (Logs.linkOf(view, name) != null
+                    || !WrittenLogs.linksOf(view, name).isEmpty()) {
                 topic.partitions().forEach((index, state) -> {
                     if (lastRun.mayHaveLostTails() ? mayLeadAsItIs(state) : isOldImage(state)) {
                         found.add(new TopicPartition(name, index));

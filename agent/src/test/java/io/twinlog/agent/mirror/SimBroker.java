@@ -3,13 +3,13 @@ package io.twinlog.agent.mirror;
 import static io.twinlog.agent.broker.TestBroker.PARTITION;
 import static io.twinlog.agent.broker.TestBroker.TOPIC_ID;
 
-import io.twinlog.agent.broker.Levels;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Coverage;
 import io.twinlog.agent.broker.Effects;
 import io.twinlog.agent.broker.History;
 import io.twinlog.agent.broker.LastRun;
 import io.twinlog.agent.broker.Leases;
+import io.twinlog.agent.broker.Levels;
 import io.twinlog.agent.broker.Private;
 import io.twinlog.agent.broker.Quarantine;
 import io.twinlog.agent.broker.TestBroker;

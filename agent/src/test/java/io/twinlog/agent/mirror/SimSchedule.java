@@ -34,74 +34,13 @@ public final class SimSchedule implements BiFunction<Long, BitSet, List<String>>
     static final long UNCLEAN_OFF = 1_000_000_000;
 
     private final List<SimKafka> kafkas = new ArrayList<>();
-    /** Brokers that only {@link Step#RETURN} starts. */
+    /** Brokers that only {@link SimStep#RETURN} starts. */
     private final Queue<SimBroker> away = new ArrayDeque<>();
 
     private SimWorld world;
     private SimCluster.Backup backup;
     private boolean tellsStory;
     private boolean standbyCompacts;
-
-    private enum Step {
-        PRODUCE(24),
-        FOLLOW(8),
-        MIRROR(8),
-        ROUND(16),
-        CHORES(6),
-        ROLL(8),
-        CLEAN(12),
-        FLUSH(3),
-        DELETE(2),
-        CRASH(5),
-        CRASH_ALL(1),
-        START(8),
-        WIPE(1),
-        SHRINK_ISR(1),
-        ELECT(2),
-        ELECT_UNCLEANLY(3),
-        LINE(2),
-        FAIL_OVER(2),
-        FENCE(1),
-
-        DRIVE(8),
-        WAIT_HOURS(2),
-        BACK_UP(1),
-        RESTORE(1),
-        ACCEPT_RESTORE(1),
-        FLIP_BIT(1),
-        // Each of these is a usual run of the steps above, which chance alone would seldom line up.
-        BURST(5),
-        SETTLE_AND_COMPACT(5),
-        FLIP_AND_REJOIN(2),
-        LOSE_FOR_LONG(2),
-        RETURN(2),
-        REPLACE_DISK(2),
-        LONG_OUTAGE(1),
-        SWITCH_OVER(2),
-        FALL_BEHIND_AND_LEAD(1),
-        DELETE_UNHEARD(2),
-        MISS_A_FLIP_AND_LEAD(1),
-        LOSE_WHAT_WAS_DELETED(1),
-        // Only with unclean elections off, and in scenes.
-        LOSE_REGIONS_POWER(0),
-        GIVE_WORD(0),
-        HAND_A_DOUBT_ON(0),
-        // Only for scenes.
-        ACCEPT_RESTORE_AND_UPGRADE(0),
-        ELECT_A_HALF_COPIED_WRITER(0),
-        CHANGE_LEADER_IN_A_COPY(0),
-        RESTART_IN_A_BACKFILL(0),
-        ANSWER_A_COPY_LATE(0),
-        FILE_AN_EPOCH_LATE(0),
-        MISS_A_TOMBSTONE(0),
-        DELETE_A_TRANSACTION_AND_CUT_ITS_MARKER(0);
-
-        final int weight;
-
-        Step(int weight) {
-            this.weight = weight;
-        }
-    }
 
     public SimSchedule() throws IOException, ReflectiveOperationException {
         Object defaults = Private.method(NodeSettings.class, "of", String.class).invoke(null, (Object) null);
@@ -128,10 +67,10 @@ public final class SimSchedule implements BiFunction<Long, BitSet, List<String>>
         backup = null;
         away.clear();
         tellsStory = !skipped.isEmpty() || !scene.isEmpty();
-        List<Step> bag = bag(random);
+        List<SimStep> bag = bag(random);
         if (!world.uncleanEnabled) {
-            bag.addAll(List.of(Step.LOSE_REGIONS_POWER, Step.LOSE_REGIONS_POWER, Step.HAND_A_DOUBT_ON));
-            bag.addAll(Collections.nCopies(4, Step.GIVE_WORD));
+            bag.addAll(List.of(SimStep.LOSE_REGIONS_POWER, SimStep.LOSE_REGIONS_POWER, SimStep.HAND_A_DOUBT_ON));
+            bag.addAll(Collections.nCopies(4, SimStep.GIVE_WORD));
         }
         List<String> story = new ArrayList<>();
         try {
@@ -139,7 +78,10 @@ public final class SimSchedule implements BiFunction<Long, BitSet, List<String>>
             for (int i = 0; i < (scene.isEmpty() ? STEPS : scene.size()); i++) {
                 RandomGenerator own = random.split();
                 if (!skipped.get(i)) {
-                    take(scene.isEmpty() ? bag.get(own.nextInt(bag.size())) : Step.valueOf(scene.get(i)), own, story);
+                    take(
+                            scene.isEmpty() ? bag.get(own.nextInt(bag.size())) : SimStep.valueOf(scene.get(i)),
+                            own,
+                            story);
                 }
             }
             world.converge();
@@ -161,9 +103,9 @@ public final class SimSchedule implements BiFunction<Long, BitSet, List<String>>
     }
 
     /** Each seed leaves some faults out and has more of others, which reaches states that an even mix never would. */
-    private static List<Step> bag(RandomGenerator random) {
-        List<Step> bag = new ArrayList<>();
-        for (Step step : Step.values()) {
+    private static List<SimStep> bag(RandomGenerator random) {
+        List<SimStep> bag = new ArrayList<>();
+        for (SimStep step : SimStep.values()) {
             if (step.weight == 0) {
                 continue;
             }
@@ -177,7 +119,7 @@ public final class SimSchedule implements BiFunction<Long, BitSet, List<String>>
         return bag;
     }
 
-    private void take(Step step, RandomGenerator random, List<String> story) {
+    private void take(SimStep step, RandomGenerator random, List<String> story) {
         SimBroker broker = world.brokers().get(random.nextInt(6));
         world.answerBytes = random.nextInt(3) == 0 ? 1 + random.nextInt(300) : Integer.MAX_VALUE;
         SimEdges.wallMillis += 300;
@@ -224,7 +166,7 @@ public final class SimSchedule implements BiFunction<Long, BitSet, List<String>>
             case REPLACE_DISK -> replaceDisk(broker, random);
             case LONG_OUTAGE -> longOutage(random);
             case CRASH_ALL -> broker.cluster.live().forEach(each -> each.cluster.crash(each, powerLoss(random)));
-            case START, WIPE -> start(broker.cluster, step == Step.WIPE, random);
+            case START, WIPE -> start(broker.cluster, step == SimStep.WIPE, random);
             default -> {
                 if (broker.up) {
                     take(step, broker, random);
@@ -236,7 +178,7 @@ public final class SimSchedule implements BiFunction<Long, BitSet, List<String>>
         }
     }
 
-    private void take(Step step, SimBroker broker, RandomGenerator random) {
+    private void take(SimStep step, SimBroker broker, RandomGenerator random) {
         SimCluster cluster = broker.cluster;
         switch (step) {
             case ROLL -> cluster.live().forEach(each -> each.run(() -> roll(each.log())));
