@@ -1,6 +1,7 @@
 package io.twinlog.lab.drill;
 
 import io.twinlog.core.Refusal;
+import io.twinlog.core.link.LinkMode;
 import io.twinlog.core.store.Json;
 import io.twinlog.lab.drill.check.Checker;
 import io.twinlog.lab.drill.check.GrowthCheck;
@@ -57,9 +58,6 @@ public record Drill(Profile profile, long seed, Path dir, int basePort, boolean 
         Thread cleanup = new Thread(keep ? sandbox::down : sandbox::delete, "drill-cleanup");
         Runtime.getRuntime().addShutdownHook(cleanup);
         try (sandbox) {
-            if (profile.sync()) {
-                sandbox.link("--mode=sync");
-            }
             exercise(layout, workspace, sandbox, further);
         } finally {
             Runtime.getRuntime().removeShutdownHook(cleanup);
@@ -170,6 +168,7 @@ public record Drill(Profile profile, long seed, Path dir, int basePort, boolean 
 
     private SandboxOptions options() {
         SandboxOptions options = new SandboxOptions()
+                .mode(profile.sync() ? LinkMode.SYNC : LinkMode.ASYNC)
                 .fullSpeed(profile.fullSpeed())
                 .brokers(profile.brokers())
                 .controllers(profile.controllers())
@@ -177,9 +176,6 @@ public record Drill(Profile profile, long seed, Path dir, int basePort, boolean 
                 .libfaketime(profile.libfaketime())
                 .rttMs(profile.rttMs())
                 .internalPartitions(profile.internalPartitions());
-        if (profile.sync()) {
-            options.withoutLink();
-        }
         if (profile.secured()) {
             options.secured();
         }
