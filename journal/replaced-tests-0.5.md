@@ -13,3 +13,9 @@ A model that wrote none of these changes read the old and the new test, and the 
 | `CasesIT` (52397e1a, unasked) | `run-tests` runs the cases | The same cases and the same meaning of their exit codes |
 | `links/restored_topic_torn.py` | The line is cut before the deletion, which would otherwise wait | As strict: every old demand on the standby's copy stays, and the writer's own copy and offset are new |
 | `replay/topics_around_a_rejoin.py` | The old writer now also keeps `credits` | As strict: the list is still compared exactly |
+| `logs/resets_and_power.py` (be820c8d) | A first offset that was set by hand may be withheld by name | As strict for the new rule: it may never be absent or wrong. In that branch the case sets the offset itself, so only `back` still shows that one survives |
+| `logs/results_lost_with_their_start.py` (be820c8d) | No longer a known issue | Stricter: the offset must be withheld and named, and a group that is not at risk must not be |
+| `links/restored_with_the_last_stamp.py`, `logs/writers_old_disk.py`, `logs/writer_loses_tails.py` (ef62cb65, unasked) | The standby keeps its copy until `link accept-restore` | Stricter. What was demanded of following is now demanded after the operator's word, and the copy must be whole before it |
+| `WritersDiskIT`, `logs/restored_writer_lacks.py`, `producers/lost_batches.py`, `replay/retry_lost_again.py` (ef62cb65, unasked) | The set-up now needs the operator's word | As strict: no assertion changed |
+| `logs/unheard_election.py` (ef62cb65, unasked) | The broker now loses power, and must stay closed | Stricter for a loss of power. But it no longer stages a writer that goes on from a shorter log behind a cut line, which an ordered election or `link accept-restore` still allows. That remains a limit in docs/guarantees.md, and the drill's `failover-unclean` stages it |
+| The protocol's simulation (7b15a0ae, unasked) | A lossless automatic failover is exempt from `--max-loss` | As strict: `LOSSLESS_TAKES_NOTHING_BACK` covers what is exempted |
