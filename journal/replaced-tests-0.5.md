@@ -19,3 +19,5 @@ A model that wrote none of these changes read the old and the new test, and the 
 | `WritersDiskIT`, `logs/restored_writer_lacks.py`, `producers/lost_batches.py`, `replay/retry_lost_again.py` (ef62cb65, unasked) | The set-up now needs the operator's word | As strict: no assertion changed |
 | `logs/unheard_election.py` (ef62cb65, unasked) | The broker now loses power, and must stay closed | Stricter for a loss of power. But it no longer stages a writer that goes on from a shorter log behind a cut line, which an ordered election or `link accept-restore` still allows. That remains a limit in docs/guarantees.md, and the drill's `failover-unclean` stages it |
 | The protocol's simulation (7b15a0ae, unasked) | A lossless automatic failover is exempt from `--max-loss` | As strict: `LOSSLESS_TAKES_NOTHING_BACK` covers what is exempted |
+| `replay/backup_that_the_witness_forgot.py` | Moved into the suite; the backup is a cold one | Stricter: the disks now show nothing, and the demand is the same |
+| `replay/fates.py`, `replay/old_writers_logs.py`, `QuarantineIT` (63d6faad) | Their timestamps avoid whole seconds, which now make an equal record doubtful | As strict: no assertion changed |
