@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -103,15 +104,23 @@ final class Disasters {
         sandbox.start(site.toString());
         if (lostBy == Step.FAILOVER_POWER_LOSS) {
             long startUs = Clock.nowUs();
-            long[] ends = Topics.logEnds(layout, addresses, addresses.direct(site));
-            timeline.accept(new Fault(
-                    "the logs that " + site + " came back with",
-                    startUs,
-                    Clock.nowUs(),
-                    0,
-                    null,
-                    IntStream.range(0, ends.length).boxed().collect(Collectors.toMap(i -> i, i -> ends[i]))));
+            Map<Integer, Long> ends = electedEnds(site);
+            timeline.accept(
+                    new Fault("the logs that " + site + " came back with", startUs, Clock.nowUs(), 0, null, ends));
         }
+    }
+
+    /** From the leaders' disks, since one that may have lost its tail tells no client where it ends. */
+    private Map<Integer, Long> electedEnds(Site site) {
+        Map<Integer, Node> brokers = sandbox.cluster(site.toString()).brokers().stream()
+                .collect(Collectors.toMap(Node::id, broker -> broker));
+        Map<Integer, Long> ends = new HashMap<>();
+        Topics.leaders(layout, addresses, site)
+                .forEach((number, leader) -> ends.put(
+                        number,
+                        ReplicaLog.end(
+                                layout.name(number), folders(List.of(Objects.requireNonNull(brokers.get(leader)))))));
+        return ends;
     }
 
     /** Follows the manual's page on a lost region. */

@@ -8,6 +8,7 @@ import io.twinlog.lab.drill.record.Timeline.Tear;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -94,6 +95,22 @@ public final class ReplicaLog implements AutoCloseable {
             all.forEach(ReplicaLog::close);
         });
         return tears;
+    }
+
+    /** Where one broker's replica ends. That broker may be running, and its cleaner may take a segment away meanwhile. */
+    public static long end(TopicPartition partition, List<Path> logDirs) {
+        while (true) {
+            try {
+                List<ReplicaLog> logs = of(partition, logDirs);
+                long end = logs.stream().mapToLong(ReplicaLog::end).max().orElse(0);
+                logs.forEach(ReplicaLog::close);
+                return end;
+            } catch (UncheckedIOException e) {
+                if (!(e.getCause() instanceof NoSuchFileException)) {
+                    throw e;
+                }
+            }
+        }
     }
 
     long start() {

@@ -111,6 +111,29 @@ public final class Topics {
                 .isPresent();
     }
 
+    /** The node ID of each partition's leader on one cluster, by partition number, once all have one. */
+    public static Map<Integer, Integer> leaders(Layout layout, Bootstraps addresses, Site site) {
+        Map<Integer, Integer> leaders = new HashMap<>();
+        try (Admin admin = Admin.create(addresses.settingsFor(addresses.direct(site)))) {
+            Await.until(
+                    LIMIT,
+                    () -> {
+                        leaders.clear();
+                        answer(admin.describeTopics(layout.topicNames()).allTopicNames())
+                                .orElse(Map.of())
+                                .forEach((name, topic) -> topic.partitions().stream()
+                                        .filter(p -> p.leader() != null
+                                                && !p.leader().isEmpty())
+                                        .forEach(p -> leaders.put(
+                                                layout.number(name, p.partition()),
+                                                p.leader().id())));
+                        return leaders.size() == layout.profile().partitions();
+                    },
+                    () -> "Not all partitions on " + site + " got a leader; see its controllers' logs.");
+        }
+        return leaders;
+    }
+
     /** Once the controller has given up on the dead brokers, elects whoever is left. */
     public static void electUncleanly(Layout layout, Bootstraps addresses, String survivors, int survivorCount) {
         try (Admin admin = Admin.create(addresses.settingsFor(survivors))) {
@@ -181,10 +204,7 @@ public final class Topics {
 
     /** Each partition's end on the writer, by partition number. */
     static long[] logEnds(Layout layout, Bootstraps addresses) {
-        return logEnds(layout, addresses, addresses.clients());
-    }
-
-    public static long[] logEnds(Layout layout, Bootstraps addresses, String brokers) {
+        String brokers = addresses.clients();
         Map<String, Object> settings = addresses.settingsFor(brokers);
         // Half of these addresses may be frozen.
         settings.putAll(Stage.TUNED);
