@@ -1,7 +1,7 @@
 # A failover during the first copy of added topics tore their transactions
 
 IDs: hist3-1, hist3-3, hist5-4
-State: fixed; open for what the README's known issues list
+State: fixed. What was left over below is ended by [a staged join](../topics-enter-and-leave.md), and all added topics now stay closed
 Found by: a model testing histories of clients' requests
 
 ## How it showed

@@ -1,7 +1,7 @@
 """One `link alter` adds an application's topics, and the region dies while the largest is in its first copy.
 
-Each of its old transactions wrote `debits` (small) and `credits` (large). Neither may open by itself. `orders` has no
-transactions, and `earlier` was added before and has caught up, so those two must. Nothing bounds the age of what is lost.
+Each of its old transactions wrote `debits` (small) and `credits` (large). Neither may open by itself, nor may
+`orders`, which was added with them. `earlier` was added before and has joined, so it must. The loss of the rest has a bound.
 While they are closed, a reader sees no half of a transaction.
 """
 
@@ -12,9 +12,13 @@ from confluent_kafka import Producer
 from books import values
 from lib import QUIET, admin, main, named, need, pair, until, write
 from linking import await_ready, create_topics, link
-from logs import configure, extent, named_in
+from logs import configure, named_in
 
 N = 60
+
+
+def lagging(p):
+    return [each["topic"] for each in p.command("status", p.west)["lags"] if each["lag_records"] != 0]
 
 
 def check():
@@ -48,25 +52,24 @@ def check():
         until(lambda: values(p.west, "earlier") == ["e"], "the first topic is in the recovery point", 120)
         await_ready(p.west, "main")
         p.settle()
-        add("urgent|earlier|orders|debits|credits", 1, "--throttle", "100KB")
-        until(lambda: len(values(p.west, "debits")) == N, "the debits are in the recovery point", 120)
-        until(lambda: p.command("status", p.west)["figures"]["records_at_risk"], "a credit has arrived", 120)
-        need(extent(p.west, "credits")[1] < 2 * N, "inconclusive: the first copy has ended")
+        add("urgent|earlier|orders|debits|credits", 3, "--throttle", "100KB")
+        until(lambda: lagging(p) == ["credits"], "only the credits are still being copied", 120)
+        
 
         loss_ms = p.command("status", p.west).get("loss_ms")
         report, _ = p.fail_over()
         closed = sorted(report["pending"])
-        need(closed == ["credits-0", "debits-0"], f"half of each transaction is open; the closed ones are {closed}")
+        need(closed == ["credits-0", "debits-0", "orders-0"], f"half of each transaction is open; the closed ones are {closed}")
         since = report["loss_window"].get("from_ms")
-        need(loss_ms is None and since is None, f"records of any age are lost, but the bounds are {loss_ms}, {since}")
-        need(values(p.west, "orders") == named("o", 0, N), "the plain topic lacks records")
+        need(loss_ms is not None and since is not None, f"the first copy hides the rest's bound: {loss_ms}, {since}")
+        need(values(p.west, "earlier") == ["e"], "the topic that had joined lacks records")
         shown = [len(values(p.west, topic)) for topic in ("debits", "credits")]
         configure(p.west, "debits", {"unclean.leader.election.enable": "true"})
         write(p.west, "debits", ["after"])
         until(lambda: named_in(p, p.west, "short") == {"debits"}, "the history says that it was opened by hand")
         need(values(p.west, "debits") == named("o", 0, N) + ["after"], "the debits are not all there")
         need(shown[0] == shown[1], f"while both were closed, a reader saw these debits and credits: {shown}")
-        return "the topics with transactions stayed closed until they were opened by hand"
+        return "the added topics stayed closed until they were opened by hand"
 
 
 main(check)

@@ -35,7 +35,7 @@ import org.slf4j.LoggerFactory;
  */
 final class Admission implements TransactionOwners {
     private static final Logger LOG = LoggerFactory.getLogger(Admission.class);
-    private static final String UNLINKED = "no link";
+    private static final String UNLINKED = "no link"; private static final String JOINING = "'s joining topics";
     private static final int MAX_REMEMBERED = 100_000;
 
     /** From a group's coordinator, since Kafka does not tell a transaction's whose offsets it commits. */
@@ -77,6 +77,11 @@ final class Admission implements TransactionOwners {
 
     static String owner(@Nullable Link link) {
         return link == null ? UNLINKED : "link " + link.name();
+    }
+
+    /** A transaction that spanned a joining topic and another would hold the recovery point up until the first copy ends. */
+    static String owner(@Nullable Link link, String topic) {
+        return owner(link) + (link != null && link.spec().isJoining(topic) ? JOINING : "");
     }
 
     Errors check(String transactionalId, Set<TopicPartition> added) {
@@ -170,7 +175,7 @@ final class Admission implements TransactionOwners {
 
     @Override
     public Optional<Boolean> belongs(String transactionalId, Link link) {
-        return Optional.ofNullable(lastOwners.get(transactionalId)).map(owner(link)::equals);
+        return Optional.ofNullable(lastOwners.get(transactionalId)).map(List.of(owner(link), owner(link) + JOINING)::contains);
     }
 
     private static List<TopicPartition> openPartitions(TransactionMetadata transaction) {
@@ -192,7 +197,7 @@ final class Admission implements TransactionOwners {
     private static Set<String> owners(LinkView view, Collection<TopicPartition> partitions) {
         return partitions.stream()
                 .filter(partition -> !Coordinator.isOffsets(partition))
-                .map(partition -> owner(view.linkOfTopic(partition.topic())))
+                .map(partition -> owner(view.linkOfTopic(partition.topic()), partition.topic()))
                 .collect(Collectors.toCollection(TreeSet::new));
     }
 }

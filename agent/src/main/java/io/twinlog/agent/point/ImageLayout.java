@@ -15,7 +15,8 @@ import org.apache.kafka.image.TopicImage;
 import org.apache.kafka.metadata.PartitionRegistration;
 import org.jspecify.annotations.Nullable;
 
-/** A link's partitions in one metadata image. On the standby, the shadows stand for the coordinators' logs. */
+/** A link's partitions in one metadata image. On the standby, the shadows stand for the coordinators' logs.
+ * Topics that are still joining are left out, so that nothing waits for their first copy. */
 record ImageLayout(LinkView view, Link link) implements Layout {
     @Override
     public @Nullable Leader leader(PartitionId partition) {
@@ -27,7 +28,7 @@ record ImageLayout(LinkView view, Link link) implements Layout {
     @Override
     public List<PartitionId> all() {
         List<PartitionId> all = new ArrayList<>();
-        for (TopicImage topic : view.topics(link)) {
+        for (TopicImage topic : view.topics(link)) { if (isJoining(topic.name())) { continue; }
             UUID id = LinkView.id(topic.id());
             topic.partitions().keySet().forEach(index -> all.add(new PartitionId(id, index)));
         }
@@ -83,7 +84,10 @@ record ImageLayout(LinkView view, Link link) implements Layout {
                 return log(shadow);
             }
         }
-        return view.topic(link, partition.topic());
+        TopicImage topic = view.topic(link, partition.topic());
+ return topic == null || isJoining(topic.name()) ? null : topic; }
+
+ private boolean isJoining(String topic) { Link now = view.link(link.name()); return now != null && now.spec().isJoining(topic);
     }
 
     private @Nullable TopicImage log(Shadow shadow) {
@@ -95,6 +99,6 @@ record ImageLayout(LinkView view, Link link) implements Layout {
     @Override
     public boolean isLinked(String topic) {
         Link owner = view.linkOfTopic(topic);
-        return owner != null && owner.name().equals(link.name());
+        return owner != null && owner.name().equals(link.name()) && !owner.spec().isJoining(topic);
     }
 }

@@ -79,7 +79,7 @@ final class OffsetAdmission {
     }
 
     private static boolean coversAll(LinkView view, LinkSpec link, String group) {
-        return link.topics().equals(NameFilter.ALL) && view.hasGroup(link, group);
+        return link.topics().equals(NameFilter.ALL) && !link.hasJoining() && view.hasGroup(link, group);
     }
 
     private static Set<OffsetSource> sources(LinkView view, TxnOffsetCommitRequestData commit) {
@@ -94,7 +94,7 @@ final class OffsetAdmission {
     /** An offset crosses over only if one link covers both its topic and its group. */
     static String owner(LinkView view, String group, String topic) {
         Link link = view.linkOfTopic(topic);
-        return Admission.owner(link != null && view.hasGroup(link.spec(), group) ? link : null);
+        return Admission.owner(link != null && view.hasGroup(link.spec(), group) ? link : null, topic);
     }
 
     /** Negative if there is none. */

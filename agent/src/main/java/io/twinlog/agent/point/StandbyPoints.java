@@ -252,7 +252,7 @@ final class StandbyPoints {
                             "unprotected_topics",
                             false,
                             topics.size() + " topics, such as " + topics.get(0)
-                                    + ", have yet to join the recovery point, so a failover would cut them at their first transaction. If a link alter added them, it would keep closed those of its topics that hold transactions.",
+                                    + ", have yet to join the recovery point, so a failover would cut them at their first transaction. If a link alter added them, it would keep them closed.",
                             "Wait for them to catch up."));
         }
     }

@@ -1,5 +1,9 @@
 package io.twinlog.agent.sync;
 
+import io.twinlog.core.call.LinkChecks;
+import io.twinlog.core.sync.LinkSize;
+import io.twinlog.core.call.LocalCluster;
+import io.twinlog.core.call.Done;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Coverage;
 import io.twinlog.agent.broker.LinkView;
@@ -29,30 +33,52 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
 
-/** What {@link Leaving} asks of both clusters' brokers. */
+/** Compares some topics' ends on both clusters, for those that are {@link Leaving} and for those that join. */
 final class LeavingCalls {
     private static final Duration BROKER_TIMEOUT = Duration.ofSeconds(1);
     private static final Duration PEER_TIMEOUT = Duration.ofSeconds(3);
-    private static final Duration PAUSE = Duration.ofMillis(50);
+    private static final Duration NEAR = Duration.ofSeconds(1);
+ private static final Duration PAUSE = Duration.ofMillis(50);
 
     private final Broker broker;
 
     /** To each of the writer's brokers. */
     record HoldLeaving(UUID deletion, Set<UUID> topics, Leaving.Stage stage) implements Call<Leaving.Ends> {}
 
-    /** To any broker of the standby, which asks them all. */
-    record AskLacking(String link, UUID id, int generation, Marks ends) implements Call<Lacking> {}
+    /** To any broker of the standby, which asks them all.
+     *
+     * @param covered whether only what the recovery point covers counts, and not all that has arrived
+     */
+    record AskLacking(String link, UUID id, int generation, Marks ends, boolean covered) implements Call<Lacking> {}
 
     record Lacking(long offsets) {}
 
     /** To each of them: what a failover would keep of the partitions that it leads. */
-    record ReadKeptEnds(String link, Set<UUID> topics) implements Call<Marks> {}
+    record ReadKeptEnds(String link, Set<UUID> topics, boolean covered) implements Call<Marks> {}
 
     LeavingCalls(Broker broker) {
         this.broker = broker;
         broker.calls().serve(HoldLeaving.class, Access.NODE, (call, caller) -> hold(call));
         broker.calls().serve(AskLacking.class, Access.NODE, (call, caller) -> lacking(call));
         broker.calls().serve(ReadKeptEnds.class, Access.NODE, (call, caller) -> keptEnds(call));
+ broker.calls().serveOnDriver(LinkChecks.AwaitJoiningTopics.class, Access.NODE, (call, caller) -> awaitJoining(broker.awaitLink(call.link())));
+    }
+
+    /** A standby that takes longer than this to reach the topics' ends would make a synchronous link late. */
+    private Done awaitJoining(Link link) {
+        List<LocalCluster.Topic> joining = broker.topics(link.name()).stream()
+                .filter(topic -> link.spec().isJoining(topic.name()))
+                .toList();
+        Leaving.Pair pair = pair(link, joining.stream().map(LocalCluster.Topic::id).collect(Collectors.toSet()));
+        Marks ends = pair.hold(Leaving.Stage.OPEN).marks();
+        long deadline = pair.nanos() + NEAR.toNanos();
+        while (ends.byPartition().size() >= LinkSize.of(joining).partitions() && deadline - pair.nanos() > 0) {
+            if (askStandby(link, ends, false).equals(OptionalLong.of(0))) {
+                return Done.DONE;
+            }
+            pair.pause();
+        }
+        throw new NoAnswer("the added topics are still being copied");
     }
 
     /** One deletion of some topics of a link that this cluster writes. */
@@ -69,7 +95,7 @@ final class LeavingCalls {
 
             @Override
             public OptionalLong lacking(Marks ends) {
-                return askStandby(link, ends);
+                return askStandby(link, ends, true);
             }
 
             @Override
@@ -84,12 +110,12 @@ final class LeavingCalls {
         };
     }
 
-    private OptionalLong askStandby(Link link, Marks ends) {
+    private OptionalLong askStandby(Link link, Marks ends, boolean covered) {
         if (ends.byPartition().values().stream().allMatch(end -> end.offset() == 0)) {
             return OptionalLong.of(0);
         }
         try {
-            var call = new AskLacking(link.name(), link.spec().id(), link.generation(), ends);
+            var call = new AskLacking(link.name(), link.spec().id(), link.generation(), ends, covered);
             long lacking = broker.network()
                     .await(Address.peer(link.spec()), call, PEER_TIMEOUT)
                     .offsets();
@@ -145,7 +171,7 @@ final class LeavingCalls {
         Map<PartitionId, Mark> ends = call.ends().byPartition();
         Set<UUID> topics = ends.keySet().stream().map(PartitionId::topic).collect(Collectors.toSet());
         Map<PartitionId, Mark> kept =
-                joined(askAll(new ReadKeptEnds(call.link(), topics))).byPartition();
+                joined(askAll(new ReadKeptEnds(call.link(), topics, call.covered()))).byPartition();
         long lacking = ends.entrySet().stream()
                 .mapToLong(end -> Math.max(
                         0,
@@ -162,7 +188,8 @@ final class LeavingCalls {
         Map<PartitionId, Mark> kept = new HashMap<>();
         for (Leader leader : leaders(call.topics())) {
             UnifiedLog log = leader.log();
-            kept.put(leader.id(), mark(log, Math.min(log.highWatermark(), coverage.keepBelow(link, log))));
+            long end = call.covered() ? coverage.keepBelow(link, log) : Long.MAX_VALUE;
+ kept.put(leader.id(), mark(log, Math.min(log.highWatermark(), end)));
         }
         return new Marks(kept);
     }

@@ -1,5 +1,6 @@
 package io.twinlog.core.call;
 
+import io.twinlog.core.link.LinkVersion;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkSpec;
@@ -73,4 +74,7 @@ public interface LinkChecks {
 
     /** To any broker of the other cluster, which so learns the listener that it is reached on. */
     record CheckListeners(LinkSpec spec) implements Call<Done> {}
+
+    /** To the writer's driver: fails unless the standby soon has all that the joining topics hold now. */
+    record AwaitJoiningTopics(LinkVersion link) implements Call<Done> {}
 }

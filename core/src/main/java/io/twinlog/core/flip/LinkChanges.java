@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 final class LinkChanges {
     private static final Duration FORWARDED = Site.LONG.multipliedBy(3);
 
-    private final Site site;
+     private final Site site;
     private final Pilots pilots;
     private final PeerService peers;
     private final Driver.Archive archive;
@@ -85,9 +85,9 @@ final class LinkChanges {
         Change change = wanted(link, call, orderedBy);
         int revision = link.state().agreement().revision() + 1;
         return check(link, change)
-                .thenCompose(fit -> isHarmless(link, change) ? tune(link, change) : change(link, change))
-                .thenCompose(done -> awaitCopy(link, revision));
-    }
+                .thenCompose(fit -> isHarmless(link, change) ? tune(link, change) : change(link, Joining.staged(site, link, change, fit.orElseThrow())))
+ .thenCompose(done -> awaitCopy(link, revision))
+ .thenCompose(copied -> isHarmless(link, change) ? completedFuture(copied) : Joining.await(site, pilots.contacts(link), link)); }
 
     static Change wanted(Link link, Operator.AlterLink call, String orderedBy) {
         if (link.phase() != Phase.WRITING || link.state().change() != null) {
@@ -165,7 +165,7 @@ final class LinkChanges {
                         .thenCompose(CompletableFuture::failedFuture));
     }
 
-    /** The standby is disarmed while it is made. */
+    /** The standby is disarmed while it is made, unless it only adds names. */
     private CompletableFuture<Done> change(Link link, Change change) {
         return site.commit(Transitions.requestChange(link, change))
                 .thenCompose(requested ->

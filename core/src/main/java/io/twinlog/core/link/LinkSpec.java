@@ -13,6 +13,7 @@ import java.util.UUID;
  * @param followingListeners this cluster's listeners whose clients follow the link
  * @param principals whose ACLs, quotas and SCRAM credentials cross over
  * @param throttleBytesPerSecond the limit of catching up, for each broker; 0 for none
+ * @param earlier the selections of topics before each addition that has yet to join; empty if there is none
  */
 public record LinkSpec(
         String name,
@@ -26,8 +27,7 @@ public record LinkSpec(
         List<String> followingListeners,
         long throttleBytesPerSecond,
         boolean paused,
-        FailoverPolicy failover) {
-    public LinkSpec {
+        FailoverPolicy failover, List<NameFilter> earlier) { public LinkSpec { earlier = Objects.requireNonNullElse(earlier, List.of());
         failover = Objects.requireNonNullElse(failover, FailoverPolicy.DEFAULT);
     }
 
@@ -54,11 +54,18 @@ public record LinkSpec(
                 principals,
                 followingListeners,
                 throttleBytesPerSecond,
-                paused,
-                FailoverPolicy.DEFAULT);
+                paused, FailoverPolicy.DEFAULT, List.of());
     }
 
     public LinkSpec with(FailoverPolicy policy) {
+        return with(policy, earlier);
+    }
+
+    public LinkSpec withEarlier(List<NameFilter> selections) {
+        return with(failover, selections);
+    }
+
+    private LinkSpec with(FailoverPolicy policy, List<NameFilter> selections) {
         return new LinkSpec(
                 name,
                 id,
@@ -70,8 +77,7 @@ public record LinkSpec(
                 principals,
                 followingListeners,
                 throttleBytesPerSecond,
-                paused,
-                policy);
+                paused, policy, selections);
     }
 
     public boolean synchronous() {
@@ -84,6 +90,15 @@ public record LinkSpec(
 
     public boolean coversTopic(String topic) {
         return !Internal.isInternal(topic) && topics.matches(topic);
+    }
+
+    public boolean hasJoining() {
+        return !earlier.isEmpty();
+    }
+
+    /** Whether a covered topic is still outside the promise, since its first copy has not ended. */
+    public boolean isJoining(String topic) {
+        return hasJoining() && coversTopic(topic) && !earlier.stream().allMatch(selection -> selection.matches(topic));
     }
 
     public boolean coversGroup(String group) {

@@ -1,5 +1,8 @@
 package io.twinlog.core.link;
 
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import java.util.Set;
 import com.google.re2j.Pattern;
 import com.google.re2j.PatternSyntaxException;
 import io.twinlog.core.Refusal;
@@ -27,8 +30,18 @@ public record NameFilter(List<String> include, List<String> exclude) {
 
     /** Whether the patterns' text alone shows that the other selects every name that this does. */
     public boolean isWithin(NameFilter other) {
-        return (other.include.contains(".*") || other.include.containsAll(include))
-                && exclude.containsAll(other.exclude);
+        Set<String> theirs = alternatives(other.include);
+        return (theirs.contains(".*") || theirs.containsAll(alternatives(include)))
+                && alternatives(exclude).containsAll(alternatives(other.exclude));
+    }
+
+    /** Only a pattern without groups, classes or quoting is split, since a bar there may mean something else. */
+    private static Set<String> alternatives(List<String> patterns) {
+        return patterns.stream()
+                .flatMap(pattern -> Stream.of("(", "[", "\\|", "\\Q").anyMatch(pattern::contains)
+                        ? Stream.of(pattern)
+                        : Stream.of(pattern.split("\\|", -1)))
+                .collect(Collectors.toSet());
     }
 
     private static boolean any(List<String> patterns, String name) {

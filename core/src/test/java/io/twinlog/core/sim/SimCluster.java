@@ -1,5 +1,7 @@
 package io.twinlog.core.sim;
 
+import io.twinlog.core.store.Json;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.call.Call;
 import io.twinlog.core.call.Done;
@@ -209,7 +211,10 @@ final class SimCluster {
 
     private Store.CommitLink weaken(Link before, Store.CommitLink commit) {
         Link next = commit.next();
-        if (next == null || before == null || next.phase() == before.phase()) {
+        if (world.steps.joinKeepsLevel && next != null && before != null && before.state().inOffice() && before.spec().hasJoining() && !next.spec().hasJoining()) {
+            return new Store.CommitLink(commit.expected(), protectedAsBefore(next), commit.attachments());
+        }
+ if (next == null || before == null || next.phase() == before.phase()) {
             return commit;
         }
         if (next.phase() == Phase.DEPOSED
@@ -218,8 +223,8 @@ final class SimCluster {
                 && peer().link().state().ticket().generation() == next.generation()) {
             throw SimNetwork.SILENCE;
         }
-        if (next.phase() != Phase.PROMOTING) {
-            return commit;
+        
+        if (next.phase() != Phase.PROMOTING) { return commit;
         }
         Order order = next.state().order();
         boolean switchover = order.kind() == FlipReport.Kind.SWITCHOVER;
@@ -230,6 +235,12 @@ final class SimCluster {
                         commit.attachments(),
                         next.state().ticket())
                 : commit;
+    }
+
+    private Link protectedAsBefore(Link next) {
+        ObjectNode state = Json.TEXT.valueToTree(next.state());
+        state.put("term", link().state().term()).set("protection", Json.TEXT.valueToTree(link().state().protection()));
+        return new Link(next.spec(), Json.read(state.toString(), LinkState.class));
     }
 
     static Link forced(Link link, Phase phase, Arming arming, Order order) {

@@ -188,7 +188,7 @@ final class SimOperator {
                 cluster,
                 new Operator.AlterLink(
                         LINK,
-                        what == 0 ? new NameFilter(List.of(".*"), List.of("x" + world.random.nextInt(3))) : null,
+                        what == 0 ? topics(world.random.nextInt(3)) : null,
                         null,
                         null,
                         null,
@@ -197,6 +197,11 @@ final class SimOperator {
                         null,
                         what == 3 ? world.random.nextLong(1000) : null,
                         what == 4 ? true : null));
+    }
+
+    /** Each selects more than the next. */
+    static NameFilter topics(int excluded) {
+        return new NameFilter(List.of(".*"), List.of("x", "y").subList(0, excluded));
     }
 
     private void setPolicy(SimCluster cluster) {

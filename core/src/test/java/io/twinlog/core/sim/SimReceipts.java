@@ -27,7 +27,7 @@ final class SimReceipts {
     }
 
     /** What a standby had when it began to decide a lossless failover. */
-    private record Claim(Era era, long keptUntil, long lostAt) {}
+    private record Claim(Era era, long keptUntil, long lostAt, boolean joined) {}
 
     int lossless;
     int degradings;
@@ -36,7 +36,9 @@ final class SimReceipts {
 
     private final World world;
     private final Map<Era, Long> passedAt = new HashMap<>();
-    private final Map<SimCluster, Long> toldKept = new HashMap<>();
+    /** For a topic that was joining the link, and so was not held. */
+ private final Map<Era, Long> joiningPassedAt = new HashMap<>();
+ private final Map<SimCluster, Long> toldKept = new HashMap<>();
     private final Map<SimCluster, Long> keptWhenLevel = new HashMap<>();
     private final Map<SimCluster, Long> lostAt = new HashMap<>();
     private final Map<UUID, Claim> claims = new HashMap<>();
@@ -52,8 +54,16 @@ final class SimReceipts {
     void accepts(SimBroker broker) {
         Link link = broker.view.link();
         if (link != null && broker.mayPass()) {
-            passedAt.put(Era.of(link), world.clock.millis());
+            passedAt.put(Era.of(link), world.clock.millis()); }
+        if (link != null && link.spec().hasJoining()  && link.state().agreement().revision() <= standbysRevision(broker)) {
+            joiningPassedAt.put(Era.of(link), world.clock.millis());
         }
+    }
+
+    /** A standby that has not heard of a topic claims nothing of it. */
+    private static int standbysRevision(SimBroker writer) {
+        Link standby = writer.cluster.peer().link();
+        return standby == null ? -1 : standby.state().agreement().revision();
     }
 
     boolean isLate(SimBroker broker) {
@@ -118,7 +128,7 @@ final class SimReceipts {
             claims.put(
                     now.state().hold(),
                     new Claim(
-                            Era.of(now), keptWhenLevel.getOrDefault(cluster, -1L), lostAt.getOrDefault(cluster, -1L)));
+                            Era.of(now), keptWhenLevel.getOrDefault(cluster, -1L), lostAt.getOrDefault(cluster, -1L), !now.spec().hasJoining()));
         }
         Order order = now.state().order();
         if (order != null
@@ -148,7 +158,8 @@ final class SimReceipts {
     void checkVerdicts() {
         for (Claim claim : verdicts) {
             long lacked = Math.max(passedAt.getOrDefault(claim.era(), -1L), claim.lostAt());
-            if (lacked > claim.keptUntil()
+            lacked = Math.max(lacked, claim.joined() ? joiningPassedAt.getOrDefault(claim.era(), -1L) : -1);
+ if (lacked > claim.keptUntil()
                     && claim.era().generation() > writerRestoredIn
                     && !world.promises.oneWriterWaived) {
                 world.promises.fail(

@@ -335,6 +335,58 @@ class SynchronousTest extends Stories {
         assertThat(view(world.east).protection()).isEqualTo("asynchronous");
     }
 
+    @Test
+    void aFirstCopyLeavesTheRestArmedAndLevel() {
+        addTopics(60_000);
+        world.clock.runFor(20_000);
+        assertThat(refusal(new Operator.StartFlip(null, Kind.SWITCHOVER, true, 30_000, false))).contains("joining");
+        world.faults.kill(world.east);
+        assertThat(failOver(FAILOVER).lossless()).isTrue();
+        assertThat(world.west.link().spec().isJoining("x")).isTrue();
+    }
+
+    @Test
+    void topicsThatHaveJoinedAreInThePromise() {
+        failOverAfterAJoin();
+    }
+
+    @Test
+    void aJoinThatDoesNotLevelAgainTakesAnswersBack() {
+        world.steps.joinKeepsLevel = true;
+        failOverAfterAJoin();
+        world.receipts.checkVerdicts();
+        assertThat(world.promises.violation.invariant()).isEqualTo(Promises.Invariant.LOSSLESS_TAKES_NOTHING_BACK);
+        world = World.atRest(true);
+    }
+
+    private void failOverAfterAJoin() {
+        addTopics(20_000);
+        runUntil(() -> {
+            assertThat(world.east.brokers).noneMatch(broker -> broker.acceptsWrites() && broker.mayPass());
+            return !world.west.link().spec().hasJoining();
+        });
+        awaitZeroLoss();
+        world.faults.kill(world.east);
+        assertThat(failOver(FAILOVER).lossless()).isTrue();
+    }
+
+    /** Returns once the standby copies them. It has been promotable and level throughout. */
+    private void addTopics(long firstCopyMillis) {
+        ask(world.east, selecting(2));
+        protect(1000);
+        world.steps.firstCopyUntil = world.clock.millis() + firstCopyMillis;
+        world.network.enter(world.east, selecting(0), (ok, no) -> {});
+        runUntil(() -> {
+            assertThat(world.west.link().state().promotable()).isTrue();
+            assertThat(stage(world.west)).isEqualTo(Stage.LEVEL);
+            return world.west.link().spec().hasJoining();
+        });
+    }
+
+    private static Operator.AlterLink selecting(int excluded) {
+        return new Operator.AlterLink(null, SimOperator.topics(excluded), null, null, null, null, null, null, null, null);
+    }
+
     private void protect(long degradeAfterMs) {
         ask(world.west, new SetFailoverPolicy(null, null, null, null, LinkMode.SYNC, degradeAfterMs));
         awaitZeroLoss();
