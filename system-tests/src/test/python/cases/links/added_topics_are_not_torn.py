@@ -54,12 +54,14 @@ def check():
         p.settle()
         add("urgent|earlier|orders|debits|credits", 3, "--throttle", "100KB")
         until(lambda: lagging(p) == ["credits"], "only the credits are still being copied", 120)
-        
 
         loss_ms = p.command("status", p.west).get("loss_ms")
         report, _ = p.fail_over()
         closed = sorted(report["pending"])
-        need(closed == ["credits-0", "debits-0", "orders-0"], f"half of each transaction is open; the closed ones are {closed}")
+        need(
+            closed == ["credits-0", "debits-0", "orders-0"],
+            f"half of each transaction is open; the closed ones are {closed}",
+        )
         since = report["loss_window"].get("from_ms")
         need(loss_ms is not None and since is not None, f"the first copy hides the rest's bound: {loss_ms}, {since}")
         need(values(p.west, "earlier") == ["e"], "the topic that had joined lacks records")

@@ -31,7 +31,9 @@ def check():
         until(lambda: p.command("status", p.west)["promotable"], "the standby is promotable")
         report, _ = p.fail_over()
         closed = sorted(report["pending"])
-        need(closed == ["orders-0", "results-0"], f"the group goes on without its results; the closed ones are {closed}")
+        need(
+            closed == ["orders-0", "results-0"], f"the group goes on without its results; the closed ones are {closed}"
+        )
         write(p.west, "urgent", ["after"])
         write_fails = not Write(p.west, "orders", "after").is_acknowledged(3)
         need(write_fails and not values(p.west, "orders"), "the input is open, although its results are not")

@@ -35,7 +35,8 @@ import org.slf4j.LoggerFactory;
  */
 final class Admission implements TransactionOwners {
     private static final Logger LOG = LoggerFactory.getLogger(Admission.class);
-    private static final String UNLINKED = "no link"; private static final String JOINING = "'s joining topics";
+    private static final String UNLINKED = "no link";
+    private static final String JOINING = "'s joining topics";
     private static final int MAX_REMEMBERED = 100_000;
 
     /** From a group's coordinator, since Kafka does not tell a transaction's whose offsets it commits. */
@@ -175,7 +176,8 @@ final class Admission implements TransactionOwners {
 
     @Override
     public Optional<Boolean> belongs(String transactionalId, Link link) {
-        return Optional.ofNullable(lastOwners.get(transactionalId)).map(List.of(owner(link), owner(link) + JOINING)::contains);
+        return Optional.ofNullable(lastOwners.get(transactionalId))
+                .map(List.of(owner(link), owner(link) + JOINING)::contains);
     }
 
     private static List<TopicPartition> openPartitions(TransactionMetadata transaction) {

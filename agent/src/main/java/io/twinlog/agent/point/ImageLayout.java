@@ -28,7 +28,10 @@ record ImageLayout(LinkView view, Link link) implements Layout {
     @Override
     public List<PartitionId> all() {
         List<PartitionId> all = new ArrayList<>();
-        for (TopicImage topic : view.topics(link)) { if (isJoining(topic.name())) { continue; }
+        for (TopicImage topic : view.topics(link)) {
+            if (isJoining(topic.name())) {
+                continue;
+            }
             UUID id = LinkView.id(topic.id());
             topic.partitions().keySet().forEach(index -> all.add(new PartitionId(id, index)));
         }
@@ -85,9 +88,12 @@ record ImageLayout(LinkView view, Link link) implements Layout {
             }
         }
         TopicImage topic = view.topic(link, partition.topic());
- return topic == null || isJoining(topic.name()) ? null : topic; }
+        return topic == null || isJoining(topic.name()) ? null : topic;
+    }
 
- private boolean isJoining(String topic) { Link now = view.link(link.name()); return now != null && now.spec().isJoining(topic);
+    private boolean isJoining(String topic) {
+        Link now = view.link(link.name());
+        return now != null && now.spec().isJoining(topic);
     }
 
     private @Nullable TopicImage log(Shadow shadow) {
@@ -99,6 +105,8 @@ record ImageLayout(LinkView view, Link link) implements Layout {
     @Override
     public boolean isLinked(String topic) {
         Link owner = view.linkOfTopic(topic);
-        return owner != null && owner.name().equals(link.name()) && !owner.spec().isJoining(topic);
+        return owner != null
+                && owner.name().equals(link.name())
+                && !owner.spec().isJoining(topic);
     }
 }

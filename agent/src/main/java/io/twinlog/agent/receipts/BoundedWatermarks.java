@@ -58,7 +58,9 @@ final class BoundedWatermarks {
     /** Whether a topic's clients may have to wait for the standby. */
     boolean holds(String topic) {
         Link link = broker.view().linkOfTopic(topic);
-        return link != null && protections.holding(link) != Holding.NOTHING && !link.spec().isJoining(topic);
+        return link != null
+                && protections.holding(link) != Holding.NOTHING
+                && !link.spec().isJoining(topic);
     }
 
     /** The high watermark to take in place of Kafka's own. Runs under the partition's lock. */
@@ -69,7 +71,10 @@ final class BoundedWatermarks {
             return link.spec().synchronous() && mirror.awaitsRejoin(link, log) ? UNCHANGED : wanted;
         }
         // The standby can align with a log only once its cut has been replicated.
-        if (link == null || protections.holding(link) == Holding.NOTHING || link.spec().isJoining(log.topicPartition().topic()) || mirror.awaitsCut(log)) {
+        if (link == null
+                || protections.holding(link) == Holding.NOTHING
+                || link.spec().isJoining(log.topicPartition().topic())
+                || mirror.awaitsCut(log)) {
             // What was held until now may have nobody left to raise it.
             long mark = LocalMarks.of(log);
             return mark > wanted.messageOffset ? at(log, mark) : wanted;

@@ -50,7 +50,8 @@ final class Ledger {
                 && link.state().inOffice()
                 && link.generation() == first.generation()
                 && link.spec().id().equals(first.spec().id())
-                && !link.spec().isJoining(partition.topic()) && partition.isLeader()
+                && !link.spec().isJoining(partition.topic())
+                && partition.isLeader()
                 && partition.getLeaderEpoch() == leaderEpoch
                 && partition.log().isDefined();
     }

@@ -101,7 +101,8 @@ public final class ReceiptKeeper implements Component, Receipts {
     @Override
     public CompletableFuture<Void> crossed(Link link, TopicPartition log, long endOffset) {
         Holding holding = protections.holding(link);
-        if (holding == Holding.NOTHING || link.spec().isJoining(log.topic())) { return CompletableFuture.completedFuture(null);
+        if (holding == Holding.NOTHING || link.spec().isJoining(log.topic())) {
+            return CompletableFuture.completedFuture(null);
         }
         Ledger ledger = Logs.partition(broker, log)
                 .map(partition -> ledgers.open(link, partition))

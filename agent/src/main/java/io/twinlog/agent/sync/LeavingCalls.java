@@ -1,9 +1,5 @@
 package io.twinlog.agent.sync;
 
-import io.twinlog.core.call.LinkChecks;
-import io.twinlog.core.sync.LinkSize;
-import io.twinlog.core.call.LocalCluster;
-import io.twinlog.core.call.Done;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Coverage;
 import io.twinlog.agent.broker.LinkView;
@@ -14,6 +10,9 @@ import io.twinlog.core.Futures;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Call;
+import io.twinlog.core.call.Done;
+import io.twinlog.core.call.LinkChecks;
+import io.twinlog.core.call.LocalCluster;
 import io.twinlog.core.call.NoAnswer;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.PartitionId;
@@ -21,6 +20,7 @@ import io.twinlog.core.link.Phase;
 import io.twinlog.core.point.Mark;
 import io.twinlog.core.point.Marks;
 import io.twinlog.core.sync.Leaving;
+import io.twinlog.core.sync.LinkSize;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -38,7 +38,7 @@ final class LeavingCalls {
     private static final Duration BROKER_TIMEOUT = Duration.ofSeconds(1);
     private static final Duration PEER_TIMEOUT = Duration.ofSeconds(3);
     private static final Duration NEAR = Duration.ofSeconds(1);
- private static final Duration PAUSE = Duration.ofMillis(50);
+    private static final Duration PAUSE = Duration.ofMillis(50);
 
     private final Broker broker;
 
@@ -61,7 +61,11 @@ final class LeavingCalls {
         broker.calls().serve(HoldLeaving.class, Access.NODE, (call, caller) -> hold(call));
         broker.calls().serve(AskLacking.class, Access.NODE, (call, caller) -> lacking(call));
         broker.calls().serve(ReadKeptEnds.class, Access.NODE, (call, caller) -> keptEnds(call));
- broker.calls().serveOnDriver(LinkChecks.AwaitJoiningTopics.class, Access.NODE, (call, caller) -> awaitJoining(broker.awaitLink(call.link())));
+        broker.calls()
+                .serveOnDriver(
+                        LinkChecks.AwaitJoiningTopics.class,
+                        Access.NODE,
+                        (call, caller) -> awaitJoining(broker.awaitLink(call.link())));
     }
 
     /** A standby that takes longer than this to reach the topics' ends would make a synchronous link late. */
@@ -69,7 +73,8 @@ final class LeavingCalls {
         List<LocalCluster.Topic> joining = broker.topics(link.name()).stream()
                 .filter(topic -> link.spec().isJoining(topic.name()))
                 .toList();
-        Leaving.Pair pair = pair(link, joining.stream().map(LocalCluster.Topic::id).collect(Collectors.toSet()));
+        Leaving.Pair pair =
+                pair(link, joining.stream().map(LocalCluster.Topic::id).collect(Collectors.toSet()));
         Marks ends = pair.hold(Leaving.Stage.OPEN).marks();
         long deadline = pair.nanos() + NEAR.toNanos();
         while (ends.byPartition().size() >= LinkSize.of(joining).partitions() && deadline - pair.nanos() > 0) {
@@ -170,8 +175,8 @@ final class LeavingCalls {
         }
         Map<PartitionId, Mark> ends = call.ends().byPartition();
         Set<UUID> topics = ends.keySet().stream().map(PartitionId::topic).collect(Collectors.toSet());
-        Map<PartitionId, Mark> kept =
-                joined(askAll(new ReadKeptEnds(call.link(), topics, call.covered()))).byPartition();
+        Map<PartitionId, Mark> kept = joined(askAll(new ReadKeptEnds(call.link(), topics, call.covered())))
+                .byPartition();
         long lacking = ends.entrySet().stream()
                 .mapToLong(end -> Math.max(
                         0,
@@ -189,7 +194,7 @@ final class LeavingCalls {
         for (Leader leader : leaders(call.topics())) {
             UnifiedLog log = leader.log();
             long end = call.covered() ? coverage.keepBelow(link, log) : Long.MAX_VALUE;
- kept.put(leader.id(), mark(log, Math.min(log.highWatermark(), end)));
+            kept.put(leader.id(), mark(log, Math.min(log.highWatermark(), end)));
         }
         return new Marks(kept);
     }

@@ -1,9 +1,9 @@
 package io.twinlog.core.call;
 
-import io.twinlog.core.link.LinkVersion;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkSpec;
+import io.twinlog.core.link.LinkVersion;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;

@@ -1,11 +1,8 @@
 package io.twinlog.core.flip;
 
 import io.twinlog.core.beat.KeptUntil;
-import java.time.Duration;
-import java.util.Optional;
-import java.util.UUID;
-import io.twinlog.core.call.Done;
 import io.twinlog.core.call.Address;
+import io.twinlog.core.call.Done;
 import io.twinlog.core.call.LinkChecks;
 import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.core.call.Store;
@@ -14,8 +11,11 @@ import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkSpec;
 import io.twinlog.core.link.NameFilter;
 import io.twinlog.core.link.Phase;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -24,9 +24,9 @@ import java.util.concurrent.CompletableFuture;
  */
 final class Joining {
     private static final Duration PATIENCE = Duration.ofSeconds(8);
- private static final Duration RECHECK = Duration.ofMillis(100);
+    private static final Duration RECHECK = Duration.ofMillis(100);
 
- private final Job job;
+    private final Job job;
     private final Link link;
 
     Joining(Job job) {
@@ -71,8 +71,13 @@ final class Joining {
             return CompletableFuture.completedFuture(Done.DONE);
         }
         long deadlineNanos = site.loop.nanos() + PATIENCE.toNanos();
-        return site.await(() -> Optional.ofNullable(contacts.peer()).filter(peer -> !peer.spec().hasJoining()
-                        && peer.state().agreement().revision() > before.state().agreement().revision()).isPresent(), PATIENCE)
+        return site.await(
+                        () -> Optional.ofNullable(contacts.peer())
+                                .filter(peer -> !peer.spec().hasJoining()
+                                        && peer.state().agreement().revision()
+                                                > before.state().agreement().revision())
+                                .isPresent(),
+                        PATIENCE)
                 .thenCompose(joined -> awaitPoint(site, before, deadlineNanos));
     }
 
@@ -102,7 +107,8 @@ final class Joining {
                         () -> job.call(Address.DRIVER, new LinkChecks.AwaitJoiningTopics(link.at()), Site.LONG)))
                 .thenCompose(near -> job.commit(
                         Transitions.join(link),
-                        () -> Logbook.note(job.site, link, "topics-joined", "The added topics and groups have joined.")));
+                        () -> Logbook.note(
+                                job.site, link, "topics-joined", "The added topics and groups have joined.")));
     }
 
     private boolean standbyCopiesThem() {

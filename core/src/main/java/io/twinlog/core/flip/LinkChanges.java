@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 final class LinkChanges {
     private static final Duration FORWARDED = Site.LONG.multipliedBy(3);
 
-     private final Site site;
+    private final Site site;
     private final Pilots pilots;
     private final PeerService peers;
     private final Driver.Archive archive;
@@ -85,9 +85,14 @@ final class LinkChanges {
         Change change = wanted(link, call, orderedBy);
         int revision = link.state().agreement().revision() + 1;
         return check(link, change)
-                .thenCompose(fit -> isHarmless(link, change) ? tune(link, change) : change(link, Joining.staged(site, link, change, fit.orElseThrow())))
- .thenCompose(done -> awaitCopy(link, revision))
- .thenCompose(copied -> isHarmless(link, change) ? completedFuture(copied) : Joining.await(site, pilots.contacts(link), link)); }
+                .thenCompose(fit -> isHarmless(link, change)
+                        ? tune(link, change)
+                        : change(link, Joining.staged(site, link, change, fit.orElseThrow())))
+                .thenCompose(done -> awaitCopy(link, revision))
+                .thenCompose(copied -> isHarmless(link, change)
+                        ? completedFuture(copied)
+                        : Joining.await(site, pilots.contacts(link), link));
+    }
 
     static Change wanted(Link link, Operator.AlterLink call, String orderedBy) {
         if (link.phase() != Phase.WRITING || link.state().change() != null) {

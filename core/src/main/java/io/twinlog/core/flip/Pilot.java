@@ -169,7 +169,8 @@ final class Pilot {
         Transitions.react(link, contacts.peer(), contacts.witnessFloor()).ifPresent(move -> {
             reacting = true;
             Map<String, String> event = move.to().phase() == Phase.DEPOSED
-                    ? Logbook.note(site, link, "deposed", "Stopped being the writer: " + move.reason() + ".") : Release.unjoined(site, move);
+                    ? Logbook.note(site, link, "deposed", "Stopped being the writer: " + move.reason() + ".")
+                    : Release.unjoined(site, move);
             site.commit(move, event).whenComplete((stored, failure) -> {
                 reacting = false;
                 refused = failure != null && Futures.cause(failure) instanceof Refusal ? Words.cause(failure) : null;

@@ -53,7 +53,9 @@ final class Release {
 
     private Map<String, String> uncompared() {
         Map<String, String> changes = new HashMap<>(withoutOldMarks());
-        List.of(Uncompared.KEY, Uncompared.UNJOINED).forEach(key -> changes.put(key, added(job.site, link, key, List.of(link.spec().topics()))));
+        List.of(Uncompared.KEY, Uncompared.UNJOINED)
+                .forEach(key -> changes.put(
+                        key, added(job.site, link, key, List.of(link.spec().topics()))));
         return changes;
     }
 
@@ -66,15 +68,21 @@ final class Release {
                         .cluster
                         .attachment(link.name(), key, StoredPoint.Piece.class)
                         .orElseThrow());
-        return point.retain(Rounds.partitions(job.site, link, topic -> !link.releases(topic)), "released-" + link.state().version());
+        return point.retain(
+                Rounds.partitions(job.site, link, topic -> !link.releases(topic)),
+                "released-" + link.state().version());
     }
 
     /** On a standby that hears that added topics have joined. They count as added until its recovery point has them. */
     static Map<String, String> unjoined(Site site, Transitions.Move move) {
         Link from = move.from();
         Link to = move.to();
-        return from.spec().hasJoining() && !to.spec().earlier().containsAll(from.spec().earlier()) && to.phase().mirrors()
-                ? Map.of(Uncompared.UNJOINED, added(site, to, Uncompared.UNJOINED, from.spec().earlier()))
+        return from.spec().hasJoining()
+                        && !to.spec().earlier().containsAll(from.spec().earlier())
+                        && to.phase().mirrors()
+                ? Map.of(
+                        Uncompared.UNJOINED,
+                        added(site, to, Uncompared.UNJOINED, from.spec().earlier()))
                 : Map.of();
     }
 

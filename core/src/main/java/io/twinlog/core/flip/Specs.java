@@ -30,7 +30,8 @@ final class Specs {
                 shared.followingListeners(),
                 shared.throttleBytesPerSecond(),
                 shared.paused(),
-                shared.failover(), shared.earlier());
+                shared.failover(),
+                shared.earlier());
     }
 
     static LinkSpec withPeer(LinkSpec spec, List<String> peerBootstrap) {
@@ -87,7 +88,8 @@ final class Specs {
                 requireNonNullElse(alter.followingListeners(), spec.followingListeners()),
                 throttle,
                 requireNonNullElse(alter.paused(), spec.paused()),
-                spec.failover(), spec.earlier());
+                spec.failover(),
+                spec.earlier());
     }
 
     /** The same request as the other cluster must read it. One new witness address stands for both. */

@@ -27,7 +27,10 @@ public record LinkSpec(
         List<String> followingListeners,
         long throttleBytesPerSecond,
         boolean paused,
-        FailoverPolicy failover, List<NameFilter> earlier) { public LinkSpec { earlier = Objects.requireNonNullElse(earlier, List.of());
+        FailoverPolicy failover,
+        List<NameFilter> earlier) {
+    public LinkSpec {
+        earlier = Objects.requireNonNullElse(earlier, List.of());
         failover = Objects.requireNonNullElse(failover, FailoverPolicy.DEFAULT);
     }
 
@@ -54,7 +57,9 @@ public record LinkSpec(
                 principals,
                 followingListeners,
                 throttleBytesPerSecond,
-                paused, FailoverPolicy.DEFAULT, List.of());
+                paused,
+                FailoverPolicy.DEFAULT,
+                List.of());
     }
 
     public LinkSpec with(FailoverPolicy policy) {
@@ -77,7 +82,9 @@ public record LinkSpec(
                 principals,
                 followingListeners,
                 throttleBytesPerSecond,
-                paused, policy, selections);
+                paused,
+                policy,
+                selections);
     }
 
     public boolean synchronous() {

@@ -1,14 +1,14 @@
 package io.twinlog.core.link;
 
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
-import java.util.Set;
 import com.google.re2j.Pattern;
 import com.google.re2j.PatternSyntaxException;
 import io.twinlog.core.Refusal;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Selects the names that match one include pattern and no exclude pattern, in full. Patterns are RE2. */
 public record NameFilter(List<String> include, List<String> exclude) {

@@ -1,6 +1,5 @@
 package io.twinlog.core.sim;
 
-import io.twinlog.core.store.Json;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.call.Call;
@@ -17,6 +16,7 @@ import io.twinlog.core.link.Order;
 import io.twinlog.core.link.Phase;
 import io.twinlog.core.report.Event;
 import io.twinlog.core.report.FlipReport;
+import io.twinlog.core.store.Json;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -211,10 +211,15 @@ final class SimCluster {
 
     private Store.CommitLink weaken(Link before, Store.CommitLink commit) {
         Link next = commit.next();
-        if (world.steps.joinKeepsLevel && next != null && before != null && before.state().inOffice() && before.spec().hasJoining() && !next.spec().hasJoining()) {
+        if (world.steps.joinKeepsLevel
+                && next != null
+                && before != null
+                && before.state().inOffice()
+                && before.spec().hasJoining()
+                && !next.spec().hasJoining()) {
             return new Store.CommitLink(commit.expected(), protectedAsBefore(next), commit.attachments());
         }
- if (next == null || before == null || next.phase() == before.phase()) {
+        if (next == null || before == null || next.phase() == before.phase()) {
             return commit;
         }
         if (next.phase() == Phase.DEPOSED
@@ -223,8 +228,9 @@ final class SimCluster {
                 && peer().link().state().ticket().generation() == next.generation()) {
             throw SimNetwork.SILENCE;
         }
-        
-        if (next.phase() != Phase.PROMOTING) { return commit;
+
+        if (next.phase() != Phase.PROMOTING) {
+            return commit;
         }
         Order order = next.state().order();
         boolean switchover = order.kind() == FlipReport.Kind.SWITCHOVER;
@@ -239,7 +245,8 @@ final class SimCluster {
 
     private Link protectedAsBefore(Link next) {
         ObjectNode state = Json.TEXT.valueToTree(next.state());
-        state.put("term", link().state().term()).set("protection", Json.TEXT.valueToTree(link().state().protection()));
+        state.put("term", link().state().term())
+                .set("protection", Json.TEXT.valueToTree(link().state().protection()));
         return new Link(next.spec(), Json.read(state.toString(), LinkState.class));
     }
 

@@ -37,8 +37,9 @@ final class SimReceipts {
     private final World world;
     private final Map<Era, Long> passedAt = new HashMap<>();
     /** For a topic that was joining the link, and so was not held. */
- private final Map<Era, Long> joiningPassedAt = new HashMap<>();
- private final Map<SimCluster, Long> toldKept = new HashMap<>();
+    private final Map<Era, Long> joiningPassedAt = new HashMap<>();
+
+    private final Map<SimCluster, Long> toldKept = new HashMap<>();
     private final Map<SimCluster, Long> keptWhenLevel = new HashMap<>();
     private final Map<SimCluster, Long> lostAt = new HashMap<>();
     private final Map<UUID, Claim> claims = new HashMap<>();
@@ -54,8 +55,11 @@ final class SimReceipts {
     void accepts(SimBroker broker) {
         Link link = broker.view.link();
         if (link != null && broker.mayPass()) {
-            passedAt.put(Era.of(link), world.clock.millis()); }
-        if (link != null && link.spec().hasJoining()  && link.state().agreement().revision() <= standbysRevision(broker)) {
+            passedAt.put(Era.of(link), world.clock.millis());
+        }
+        if (link != null
+                && link.spec().hasJoining()
+                && link.state().agreement().revision() <= standbysRevision(broker)) {
             joiningPassedAt.put(Era.of(link), world.clock.millis());
         }
     }
@@ -128,7 +132,10 @@ final class SimReceipts {
             claims.put(
                     now.state().hold(),
                     new Claim(
-                            Era.of(now), keptWhenLevel.getOrDefault(cluster, -1L), lostAt.getOrDefault(cluster, -1L), !now.spec().hasJoining()));
+                            Era.of(now),
+                            keptWhenLevel.getOrDefault(cluster, -1L),
+                            lostAt.getOrDefault(cluster, -1L),
+                            !now.spec().hasJoining()));
         }
         Order order = now.state().order();
         if (order != null
@@ -159,7 +166,7 @@ final class SimReceipts {
         for (Claim claim : verdicts) {
             long lacked = Math.max(passedAt.getOrDefault(claim.era(), -1L), claim.lostAt());
             lacked = Math.max(lacked, claim.joined() ? joiningPassedAt.getOrDefault(claim.era(), -1L) : -1);
- if (lacked > claim.keptUntil()
+            if (lacked > claim.keptUntil()
                     && claim.era().generation() > writerRestoredIn
                     && !world.promises.oneWriterWaived) {
                 world.promises.fail(

@@ -339,7 +339,8 @@ class SynchronousTest extends Stories {
     void aFirstCopyLeavesTheRestArmedAndLevel() {
         addTopics(60_000);
         world.clock.runFor(20_000);
-        assertThat(refusal(new Operator.StartFlip(null, Kind.SWITCHOVER, true, 30_000, false))).contains("joining");
+        assertThat(refusal(new Operator.StartFlip(null, Kind.SWITCHOVER, true, 30_000, false)))
+                .contains("joining");
         world.faults.kill(world.east);
         assertThat(failOver(FAILOVER).lossless()).isTrue();
         assertThat(world.west.link().spec().isJoining("x")).isTrue();
@@ -384,7 +385,8 @@ class SynchronousTest extends Stories {
     }
 
     private static Operator.AlterLink selecting(int excluded) {
-        return new Operator.AlterLink(null, SimOperator.topics(excluded), null, null, null, null, null, null, null, null);
+        return new Operator.AlterLink(
+                null, SimOperator.topics(excluded), null, null, null, null, null, null, null, null);
     }
 
     private void protect(long degradeAfterMs) {
