@@ -1,5 +1,6 @@
 package io.twinlog.core.flip;
 
+import java.util.UUID;
 import io.twinlog.core.call.Steps;
 import io.twinlog.core.lease.LeaseCalls.Standing;
 import io.twinlog.core.link.Arming;
@@ -101,7 +102,8 @@ final class Diagnosis {
                                 ? "Run 'twinlog rejoin' here."
                                 : "Bring it back and rejoin. If it is lost, run 'twinlog failover --vouch-peer-dead' here.");
             case REJOINING -> checkJoining();
-            case DRAINING, FENCED, PROMOTING -> blocking("flipping", "A flip is under way.", "Wait for it to end.");
+            case DRAINING, FENCED, PROMOTING -> blocking("flipping", "A flip is under way.", WitnessSeal.isOutOfReach(link, contacts)
+? "The witness has restarted, so it waits for the old writer. If that is lost, run 'twinlog failover --vouch-peer-dead' here." : "Wait for it to end.");
             case FOLLOWING -> {
                 if (!armed) {
                     blocking(
@@ -141,6 +143,11 @@ final class Diagnosis {
                     "two-witnesses",
                     "The two clusters reach different witnesses, so a seal would not stop the writer.",
                     "Stop the witness that should not run, or correct the address with 'twinlog link alter --witness'.");
+        }
+        UUID boot = contacts.witnessBoot();
+        if (writer && boot != null && link.state().arming().bindsWriter() && !link.state().pin().isSealedBy(boot)) {
+            blocking("witness-unpinned", "The witness has restarted, and the clusters have yet to agree on it.",
+                    "That takes seconds once both reach it, or 35 s if a broker of the writer is down.");
         }
         if (!contacts.peerLine.answers()) {
             problems.add(new Problem(
@@ -190,8 +197,7 @@ final class Diagnosis {
     private boolean cutOff() {
         return link.state().inOffice()
                 && !contacts.writesAlone(link)
-                && !contacts.witnessKnowsPeer(link)
-                && !standbyGrants();
+                && !(contacts.witnessKnowsPeer(link) && link.state().pin().admits(contacts.witnessBoot())) && !standbyGrants();
     }
 
     private boolean standbyGrants() {

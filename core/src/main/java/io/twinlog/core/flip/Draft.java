@@ -1,5 +1,6 @@
 package io.twinlog.core.flip;
 
+import io.twinlog.core.link.WitnessPin;
 import io.twinlog.core.link.Agreement;
 import io.twinlog.core.link.Arming;
 import io.twinlog.core.link.Change;
@@ -29,6 +30,7 @@ final class Draft {
     private @Nullable UUID hold;
     private @Nullable LinkSpec claim;
     private Protection protection;
+private WitnessPin pin;
     private @Nullable Order awaited;
 
     Draft(Link from, Phase... allowed) {
@@ -46,6 +48,7 @@ final class Draft {
         change = from.state().change();
         claim = from.state().claim();
         protection = from.state().protection();
+pin = from.state().pin();
         whole = phase == Phase.FOLLOWING || from.state().whole();
     }
 
@@ -54,10 +57,10 @@ final class Draft {
         return this;
     }
 
-    /** A generation begins unarmed and degraded, unless a switchover says otherwise. */
+    /** A generation begins unarmed, degraded and with no pin, unless a switchover says otherwise. */
     Draft begin(int nextGeneration) {
         generation = nextGeneration;
-        return term(0).arming(Arming.SOLO).notWhole().protection(Protection.NONE);
+        return term(0).arming(Arming.SOLO).notWhole().protection(Protection.NONE).pin(WitnessPin.NONE);
     }
 
     /** For a standby whose copy must not be opened until it has rejoined. */
@@ -93,7 +96,12 @@ final class Draft {
         return this;
     }
 
-    Draft degrade() {
+    Draft pin(WitnessPin next) {
+pin = next;
+return this;
+}
+
+Draft degrade() {
         return protection(protection.at(Protection.Stage.DEGRADED));
     }
 
@@ -113,7 +121,10 @@ final class Draft {
     }
 
     Draft settings(LinkSpec nextSpec, Agreement nextAgreement) {
-        spec = nextSpec;
+        if (nextAgreement.witnessRevision() != agreement.witnessRevision() && phase.writerSide()) {
+pin = pin.cleared();
+}
+spec = nextSpec;
         agreement = nextAgreement;
         return this;
     }
@@ -156,8 +167,7 @@ final class Draft {
                 whole && phase == Phase.REJOINING,
                 hold,
                 undecided ? claim : null,
-                protection,
-                awaited);
+                protection, awaited, pin);
         return new Transitions.Move(from, new Link(spec, state), reason, null);
     }
 }

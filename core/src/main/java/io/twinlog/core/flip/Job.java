@@ -1,5 +1,10 @@
 package io.twinlog.core.flip;
 
+import io.twinlog.core.lease.LeaseCalls.Seat;
+import io.twinlog.core.lease.LeaseCalls.Grant;
+import io.twinlog.core.lease.LeaseCalls.AskWitness;
+import io.twinlog.core.lease.LeaseRules;
+import io.twinlog.core.link.LinkState;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.twinlog.core.Futures;
@@ -114,8 +119,23 @@ final class Job {
     CompletableFuture<Done> refuseEarlierTerms() {
         Ticket raised = link.state().ticket();
         return until(() -> contacts.peerIs(peer -> peer.ticket().atLeast(raised)))
-                .thenCompose(refused -> retry(() -> contacts.tellWitness(link)))
-                .thenApply(told -> Done.DONE);
+                .thenCompose(refused -> retry(() -> contacts.tellWitness(link).thenApply(witness -> {
+if (!link.state().pin().isSealedBy(witness.boot())) {
+throw new NoAnswer(Words.UNPINNED);
+}
+return Done.DONE;
+})));
+    }
+
+    /** For a writer. A failover waits out the witness's last grant, so the longest lease from there outlasts all that it has now. */
+    CompletableFuture<Done> outlastLeasesAtWitness() {
+        LinkState state = link.state();
+        CompletableFuture<Done> whole = sleep(LeaseRules.WAIT);
+        // Nobody writes under this grant, so it is no degraded one.
+        AskWitness longest = new AskWitness(Seat.of(link), link.spec().peerClusterId(), state.ticket(), 0, true);
+        return call(new Address.Witness(link.spec().witness()), longest, Site.QUICK)
+                .exceptionally(failure -> new Grant(false))
+                .thenCompose(grant -> grant.granted() && state.pin().admits(grant.boot()) ? completedFuture(Done.DONE) : whole);
     }
 
     /** Returns once each broker that is registered, even a fenced one, has answered. */

@@ -86,9 +86,10 @@ final class Lossless {
         if (unbroken == null) {
             return Optional.of("the witness has not heard from the writer since it started");
         }
-        return standby.state().levelSince().atLeast(unbroken)
-                ? Optional.empty()
-                : Optional.of("the writer went on without the standby");
+        if (!standby.state().levelSince().atLeast(unbroken)) {
+return Optional.of("the writer went on without the standby");
+}
+return standby.state().pin().isSealedBy(witness.boot()) ? Optional.empty() : Optional.of(Words.UNPINNED);
     }
 
     /** Fails unless every live broker answers. */

@@ -36,6 +36,7 @@ final class Pilot {
     private final Driver.Archive archive;
     private final PauseWatch pauses;
     private final ReturnPauses returns;
+private final Pinning pinning;
     private @Nullable Job job;
     private @Nullable FinalPoint finalPoint;
     /** Why the controller will not store what the news calls for, if it will not. */
@@ -53,6 +54,7 @@ final class Pilot {
         this.archive = archive;
         contacts = new Contacts(site, this::onNews);
         times = new FlipTimes(site);
+pinning = new Pinning(site);
         returns = new ReturnPauses(site.loop::nanos);
     }
 
@@ -137,7 +139,10 @@ final class Pilot {
         if (next.link.phase().mirrors() && !next.link.state().takingBack()) {
             new AutoFailover(next, this, archive).start();
         }
-        if (change != null && next.link.state().releasing()) {
+        if (next.link.phase() == Phase.WRITING) {
+pinning.start(next);
+}
+if (change != null && next.link.state().releasing()) {
             return new Release(next, archive).run(change).thenApply(ended -> Done.DONE);
         }
         CompletableFuture<?> work =
@@ -166,7 +171,7 @@ final class Pilot {
         if (reacting) {
             return;
         }
-        Transitions.react(link, contacts.peer(), contacts.witnessFloor()).ifPresent(move -> {
+        Transitions.react(link, contacts.peer(), contacts.witnessFloor()).or(() -> Transitions.copyPin(link, contacts.relayedPin(link))).ifPresent(move -> {
             reacting = true;
             Map<String, String> event = move.to().phase() == Phase.DEPOSED
                     ? Logbook.note(site, link, "deposed", "Stopped being the writer: " + move.reason() + ".")

@@ -168,9 +168,8 @@ final class Promotion {
         CompletableFuture<Done> standbys = own.exceptionallyCompose(unknown -> whole)
                 .applyToEither(whole, done -> done)
                 .thenCompose(over -> whole.isDone() ? outlast(0) : completedFuture(over));
-        return job.timed("seal", () -> job.retry(() -> job.contacts.tellWitness(link)))
-                .thenCompose(witness ->
-                        job.timed("lease_wait", () -> outlast(witness.left()).thenCompose(over -> standbys)));
+        return job.timed("seal", () -> new WitnessSeal(job).make(order))
+                .thenCompose(leftMs -> job.timed("lease_wait", () -> outlast(leftMs).thenCompose(over -> standbys)));
     }
 
     /** @param leftMs of a grantor's last lease; negative once it has ended */
@@ -180,9 +179,9 @@ final class Promotion {
     }
 
     private String awaited(Order order) {
-        return order.vouched() || job.contacts.witnessLine.answers()
-                ? "waiting out the old writer's lease"
-                : "sealing at the witness; if it is gone too, repeat the failover with --vouch-peer-dead";
+
+        return order.vouched() || (job.contacts.witnessLine.answers() && !WitnessSeal.isOutOfReach(link, job.contacts)) ? "waiting out the old writer's lease"
+                : "sealing at the witness; if it is gone too or has restarted, repeat the failover with --vouch-peer-dead";
     }
 
     private CompletableFuture<Done> cutRest() {

@@ -37,7 +37,7 @@ final class Stalemate {
     }
 
     /** A hold may have sealed the witness, and then ends in a failover. */
-    private static boolean isIdle(LinkState state) {
+    static boolean isIdle(LinkState state) {
         return !state.inOffice()
                 && state.hold() == null
                 && state.phase() != Phase.PROMOTING

@@ -7,7 +7,9 @@ import java.util.Locale;
 
 /** Phrases that several messages share. */
 final class Words {
-    private Words() {}
+    static final String UNPINNED = "the witness has restarted or is another one, and the writer has not agreed to it yet";
+
+private Words() {}
 
     static String of(Enum<?> kind) {
         return kind.name().toLowerCase(Locale.ROOT);

@@ -1,5 +1,6 @@
 package io.twinlog.core.lease;
 
+import io.twinlog.core.link.WitnessPin;
 import io.twinlog.core.call.Call;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkState;
@@ -30,10 +31,13 @@ public interface LeaseCalls {
         }
     }
 
-    /** @param stamp the standby's {@linkplain io.twinlog.core.link.Stamps stamp}, if the grantor knows it; null before release 0.3.1 */
-    record Grant(boolean granted, @Nullable Long stamp) {
+    /**
+     * @param stamp the standby's {@linkplain io.twinlog.core.link.Stamps stamp}, if the grantor knows it; null before release 0.3.1
+     * @param boot the witness's own, or the one that an armed standby relies on; null before release 0.5.0
+     */
+    record Grant(boolean granted, @Nullable Long stamp, @Nullable UUID boot) {
         public Grant(boolean granted) {
-            this(granted, null);
+            this(granted, null, null);
         }
     }
 
@@ -72,7 +76,7 @@ public interface LeaseCalls {
      * @param mirrors whether the cluster is the standby of the floor's generation; false before release 0.3.0
      * @param seal if set, asks to end the floor's generation
      * @param stamp the cluster's own in that generation; null before release 0.3.1
-     * @param unbrokenSince as in {@link LinkState#unbrokenSince}; null before release 0.5.0
+     * @param unbrokenSince as in {@link LinkState#unbrokenSince}; null before release 0.5.0, as is the pin
      */
     record TellWitness(
             Seat seat,
@@ -83,22 +87,21 @@ public interface LeaseCalls {
             boolean mirrors,
             @Nullable Seal seal,
             @Nullable Long stamp,
-            @Nullable Ticket unbrokenSince)
-            implements Call<Standing> {
+            @Nullable Ticket unbrokenSince, @Nullable WitnessPin pin) implements Call<Standing> {
         public TellWitness {
             Objects.requireNonNull(clusterId);
         }
 
         public TellWitness(Seat seat, String clusterId, Ticket floor, boolean alone, @Nullable UUID boot) {
-            this(seat, clusterId, floor, alone, boot, false, null, null, null);
+            this(seat, clusterId, floor, alone, boot, false, null, null, null, null);
         }
 
         public TellWitness sealing(Seal wanted) {
-            return new TellWitness(seat, clusterId, floor, alone, boot, mirrors, wanted, stamp, unbrokenSince);
+            return new TellWitness(seat, clusterId, floor, alone, boot, mirrors, wanted, stamp, unbrokenSince, pin);
         }
 
         public TellWitness stamped(long own) {
-            return new TellWitness(seat, clusterId, floor, alone, boot, mirrors, seal, own, unbrokenSince);
+            return new TellWitness(seat, clusterId, floor, alone, boot, mirrors, seal, own, unbrokenSince, pin);
         }
 
         public static TellWitness of(Link link, String clusterId, @Nullable UUID boot) {
@@ -113,7 +116,7 @@ public interface LeaseCalls {
                     state.phase().mirrors() && !state.takingBack(),
                     null,
                     null,
-                    state.unbrokenSince());
+                    state.unbrokenSince(), state.pin());
         }
     }
 
@@ -150,6 +153,7 @@ public interface LeaseCalls {
      * @param unbrokenSince the first ticket from which the caller's peer has had no degraded lease here, in any boot; null
      *     until that peer has introduced itself, and before release 0.5.0
      * @param ageMs of this boot
+     * @param peersPin the latest that the caller's peer has told in the caller's generation
      */
     record Standing(
             UUID boot,
@@ -161,7 +165,7 @@ public interface LeaseCalls {
             @Nullable Long grants,
             @Nullable UUID sealedFor,
             @Nullable Ticket unbrokenSince,
-            long ageMs) {
+            long ageMs, @Nullable WitnessPin peersPin) {
         public long left() {
             return LeaseRules.left(quietMs, leftMs);
         }

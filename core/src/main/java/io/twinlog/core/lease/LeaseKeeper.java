@@ -1,5 +1,6 @@
 package io.twinlog.core.lease;
 
+import io.twinlog.core.link.Arming;
 import io.twinlog.core.call.Address;
 import io.twinlog.core.call.LocalCluster;
 import io.twinlog.core.call.Loop;
@@ -62,6 +63,7 @@ public final class LeaseKeeper {
     private final Network network;
     private final Loop loop;
     private final LocalCluster cluster;
+private final ConfirmedPins pins;
     private final Map<UUID, Lease> leases = new ConcurrentHashMap<>();
     private final Map<UUID, Degraded> degraded = new ConcurrentHashMap<>();
     /** The links whose last request the witness has granted. */
@@ -79,6 +81,7 @@ public final class LeaseKeeper {
         this.network = network;
         this.loop = loop;
         this.cluster = cluster;
+pins = new ConfirmedPins(loop::nanos, () -> network.call(Address.CONTROLLER, new Store.ReadLinks(), ASK_TIMEOUT));
     }
 
     /** Whether this broker may, at this instant, write the link's generation. For any thread; it takes no lock. */
@@ -158,10 +161,9 @@ public final class LeaseKeeper {
                 .thenApply(read -> {
                     find(read, ask.link(), own -> LeaseRules.mustDegradeFirst(own, ask))
                             .ifPresent(onDegradedWriter);
-                    return new Grant(
-                            find(read, ask.link(), own -> LeaseRules.standbyGrants(own, ask))
-                                    .isPresent(),
-                            stamp(ask));
+                    Optional<LinkState> granting = find(read, ask.link(), own -> LeaseRules.standbyGrants(own, ask)).map(Link::state);
+UUID relied = granting.filter(own -> own.arming() == Arming.ARMED && own.pin().next() == null).map(own -> own.pin().boot()).orElse(null);
+return new Grant(granting.isPresent(), stamp(ask), relied);
                 });
     }
 
@@ -189,6 +191,7 @@ public final class LeaseKeeper {
         }
         leases.keySet().retainAll(present);
         degraded.keySet().retainAll(present);
+pins.retain(present);
         witnessGranted.retainAll(present);
         askedAtVersion.keySet().retainAll(present);
         alone.keySet().retainAll(present);
@@ -202,7 +205,8 @@ public final class LeaseKeeper {
         Ticket ticket = link.state().ticket();
         askedAtVersion.put(spec.id(), link.state().version());
         long leaseMs = spec.failover().leaseMs();
-        Lease asked = new Lease(ticket.generation(), loop.nanos() + leaseMs * 1_000_000);
+        long askedNanos = loop.nanos();
+Lease asked = new Lease(ticket.generation(), askedNanos + leaseMs * 1_000_000);
         boolean holding = link.state().protection().holdingSince() != null;
         Consumer<Grant> keep = grant -> {
             if (grant.granted()) {
@@ -221,18 +225,18 @@ public final class LeaseKeeper {
         };
         boolean needed = !witnessGranted.remove(spec.id());
         if (needed) {
-            network.call(Address.peer(spec), new AskStandby(spec.id(), ticket, leaseMs, holding), ASK_TIMEOUT)
-                    .thenAccept(keep);
+            network.call(Address.peer(spec), new AskStandby(spec.id(), ticket, leaseMs, holding), ASK_TIMEOUT).thenAccept(keep.andThen(grant -> pins.confirm(link, grant.boot(), askedNanos)));
         }
         if (link.state().arming().grantsItself() && (needed || ticks % TICKS_A_REMINDER == 0)) {
             askOwnController(spec.id(), ticket).thenAccept(keep);
         }
         AskWitness ask = new AskWitness(Seat.of(link), spec.peerClusterId(), ticket, leaseMs, holding);
-        network.call(new Address.Witness(spec.witness()), ask, ASK_TIMEOUT).thenAccept(keep.andThen(grant -> {
-            if (grant.granted()) {
+        network.call(new Address.Witness(spec.witness()), ask, ASK_TIMEOUT).thenAcceptBoth(pins.stands(link), (grant, pinned) -> {
+if (grant.granted() && pinned && link.state().pin().admits(grant.boot())) {
+keep.accept(grant);
                 witnessGranted.add(spec.id());
-            }
-        }));
+}
+});
     }
 
     private void keepDegraded(Link link, Degraded lease) {

@@ -17,6 +17,11 @@ public final class LeaseRules {
     /** Outlasts any lease asked for before it began, though two clocks' rates differ by up to 2%. */
     public static final Duration WAIT = LEASE.plusMillis(80);
 
+    /** For how long a broker goes by a pin that neither its controller nor the standby has confirmed. */
+    static final Duration PIN_LIFE = Duration.ofSeconds(30);
+    /** Outlasts every lease that a silent broker may take under a pin which both have given up. */
+    public static final Duration PIN_WAIT = PIN_LIFE.plus(PIN_LIFE.dividedBy(50)).plus(WAIT);
+
     private LeaseRules() {}
 
     /** Outlasts a lease of this length, on another clock. */

@@ -1,5 +1,6 @@
 package io.twinlog.core.lease;
 
+import io.twinlog.core.link.WitnessPin;
 import io.twinlog.core.lease.LeaseCalls.AskWitness;
 import io.twinlog.core.lease.LeaseCalls.Grant;
 import io.twinlog.core.lease.LeaseCalls.Seat;
@@ -31,6 +32,12 @@ public final class WitnessLedger {
     private final LongSupplier nanos;
     private final Map<Seat, Entry> seats = new LinkedHashMap<>(16, 0.75f, true);
 
+    private record ToldPin(int generation, WitnessPin pin) {
+        boolean follows(@Nullable ToldPin earlier) {
+            return earlier == null || (generation != earlier.generation ? generation > earlier.generation : pin.edition() > earlier.pin.edition());
+        }
+    }
+
     private static final class Entry {
         final UUID boot;
         /** An earlier boot may have granted until then. */
@@ -52,7 +59,9 @@ public final class WitnessLedger {
         /** For each cluster, the ticket above the last degraded lease that this boot gave the other one. */
         final Map<String, Ticket> grantedUnbroken = new HashMap<>();
 
-        Ticket floor = Ticket.LOWEST;
+        final Map<String, ToldPin> pins = new HashMap<>();
+
+Ticket floor = Ticket.LOWEST;
         Ticket aloneAt = Ticket.LOWEST;
 
         @Nullable
@@ -69,6 +78,35 @@ public final class WitnessLedger {
                     .filter(said -> !said.getKey().equals(clusterId))
                     .map(said -> said.getValue().max(grantedUnbroken.getOrDefault(clusterId, Ticket.LOWEST)))
                     .reduce(Ticket::max)
+                    .orElse(null);
+        }
+
+        /**
+         * A writer's word on its degraded leases is as old as its introduction, and another boot may have granted one since. So
+         * the word that comes with a new pin counts too.
+         */
+        void hear(TellWitness told) {
+            Ticket unbroken = told.unbrokenSince();
+            if (unbroken == null || told.pin() == null || !heard.containsKey(told.clusterId())) {
+                return;
+            }
+            ToldPin pin = new ToldPin(told.floor().generation(), told.pin());
+            ToldPin earlier = pins.get(told.clusterId());
+            boolean repinned = earlier != null && pin.follows(earlier) && !pin.pin().equals(earlier.pin());
+            if (boot.equals(told.boot()) || repinned) {
+                introducedUnbroken.merge(told.clusterId(), unbroken, Ticket::max);
+            }
+            if (pin.follows(earlier)) {
+                pins.put(told.clusterId(), pin);
+            }
+        }
+
+        @Nullable
+        WitnessPin peersPin(TellWitness told) {
+            return pins.entrySet().stream()
+                    .filter(said -> !said.getKey().equals(told.clusterId()) && said.getValue().generation() == told.floor().generation())
+                    .map(said -> said.getValue().pin())
+                    .findAny()
                     .orElse(null);
         }
 
@@ -99,7 +137,7 @@ public final class WitnessLedger {
             Ticket next = new Ticket(ask.ticket().generation(), ask.ticket().term() + 1);
             seat.grantedUnbroken.merge(ask.peerClusterId(), next, Ticket::max);
         }
-        return new Grant(true, seat.stampByGeneration.get(ask.ticket().generation()));
+        return new Grant(true, seat.stampByGeneration.get(ask.ticket().generation()), seat.boot);
     }
 
     /** A restored cluster may hold leases of a generation that ended without this witness's knowledge. */
@@ -140,9 +178,7 @@ public final class WitnessLedger {
         if (seat.boot.equals(told.boot()) && seat.heard.size() < CLUSTERS_PER_LINK) {
             seat.heard.putIfAbsent(told.clusterId(), new LastGrant(seat.bootNanos));
         }
-        if (seat.boot.equals(told.boot()) && seat.heard.containsKey(told.clusterId()) && told.unbrokenSince() != null) {
-            seat.introducedUnbroken.merge(told.clusterId(), told.unbrokenSince(), Ticket::max);
-        }
+        seat.hear(told);
         if (told.mirrors() && seat.heard.containsKey(told.clusterId())) {
             seat.mirrored.merge(told.clusterId(), told.floor().generation(), Math::max);
         }
@@ -172,7 +208,7 @@ public final class WitnessLedger {
                 last.count(),
                 seat.sealedFor,
                 seat.peerUnbrokenSince(told.clusterId()),
-                seat.ageMs(now));
+                seat.ageMs(now), seat.peersPin(told));
     }
 
     private static boolean stands(LeaseCalls.Seal seal, Entry seat, String standby, LastGrant last, long now) {

@@ -32,9 +32,10 @@ public record LinkState(
         @Nullable UUID hold,
         @Nullable LinkSpec claim,
         Protection protection,
-        @Nullable Order awaited) {
+        @Nullable Order awaited, WitnessPin pin) {
     public LinkState {
         protection = Objects.requireNonNullElse(protection, Protection.NONE);
+pin = Objects.requireNonNullElse(pin, WitnessPin.NONE);
     }
 
     public LinkState(
@@ -58,8 +59,7 @@ public record LinkState(
                 false,
                 null,
                 null,
-                Protection.NONE,
-                null);
+                Protection.NONE, null, WitnessPin.NONE);
     }
 
     /** A link at rest. */

@@ -354,8 +354,7 @@ class RacingChangesTest {
                             was.whole(),
                             was.hold(),
                             was.claim(),
-                            was.protection(),
-                            null));
+                            was.protection(), null, was.pin()));
             links.put(side, stored);
             if (was.inOffice()) {
                 news.add(stored);

@@ -71,7 +71,7 @@ class WitnessLedgerTest {
 
         assertThat(ledger.ask(successor).granted()).isFalse();
         assertThat(grantsToEast(SEAT, CURRENT)).isFalse();
-        ledger.tell(new TellWitness(SEAT, "east", new Ticket(4, 0), false, null, true, null, null, null));
+        ledger.tell(new TellWitness(SEAT, "east", new Ticket(4, 0), false, null, true, null, null, null, null));
         assertThat(ledger.ask(successor).granted()).isTrue();
     }
 
@@ -120,7 +120,7 @@ class WitnessLedgerTest {
     @Test
     void aGrantNamesTheStandbysLastStampOfItsGeneration() {
         introduce(SEAT, "west");
-        TellWitness standby = new TellWitness(SEAT, "west", CURRENT, false, null, true, null, null, null);
+        TellWitness standby = new TellWitness(SEAT, "west", CURRENT, false, null, true, null, null, null, null);
 
         ledger.tell(standby.stamped(9));
         ledger.tell(standby.stamped(7));
@@ -128,13 +128,13 @@ class WitnessLedgerTest {
 
         assertThat(ledger.ask(new AskWitness(SEAT, "west", CURRENT)).stamp()).isEqualTo(7);
         millis += LeaseRules.WAIT.toMillis();
-        assertThat(ledger.ask(new AskWitness(SEAT, "west", new Ticket(4, 0)))).isEqualTo(new LeaseCalls.Grant(true));
+        assertThat(ledger.ask(new AskWitness(SEAT, "west", new Ticket(4, 0)))).matches(LeaseCalls.Grant::granted).matches(grant -> grant.stamp() == null);
     }
 
     private Standing introduce(Seat seat, String cluster) {
         UUID boot = ledger.tell(new TellWitness(seat, cluster, CURRENT, false, null))
                 .boot();
-        return ledger.tell(new TellWitness(seat, cluster, CURRENT, false, boot, true, null, null, null));
+        return ledger.tell(new TellWitness(seat, cluster, CURRENT, false, boot, true, null, null, null, null));
     }
 
     private boolean grantsToEast(Seat seat, Ticket ticket) {

@@ -121,18 +121,6 @@ class LastResortTest extends Stories {
         return ((Steps.ProtocolView) ask(cluster, new Steps.DescribeProtocol("main"))).problems();
     }
 
-    /** A known issue: this fails once it is mended. To the standby, a second witness looks just like a restart. */
-    @Test
-    void aSecondWitnessBehindACutLineStillGivesTwoWriters() {
-        world.network.cut("east", "west", 60_000);
-        world.network.cut("west", "east", 60_000);
-        world.west.strayWitness = world.witnesses.get(World.SECOND_WITNESS);
-        world.clock.runFor(5000);
-        timeUntilOpen(Kind.FAILOVER);
-
-        assertThat(world.promises.violation.invariant()).isEqualTo(Promises.Invariant.ONE_WRITER);
-    }
-
     @Test
     void anOldWriterCanResumeAPausedLinkAndThenRejoin() {
         tune(null, true);

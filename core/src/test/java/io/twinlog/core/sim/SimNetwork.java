@@ -1,5 +1,6 @@
 package io.twinlog.core.sim;
 
+import io.twinlog.core.call.Store;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.twinlog.core.Refusal;
@@ -76,7 +77,7 @@ final class SimNetwork {
         if ((call instanceof Steps.ConfirmFence && world.weakened(Weakening.SILENCE_CONFIRMS_FENCE))
                 || (call instanceof DriverCalls.ConfirmView
                         && (world.weakened(Weakening.SILENCE_CONFIRMS_LINK)
-                                || world.weakened(Weakening.SILENCE_CONFIRMS_RETURN)))) {
+                                || world.weakened(Weakening.SILENCE_CONFIRMS_RETURN) || world.weakened(Weakening.SILENCE_CONFIRMS_PIN)))) {
             answer.complete(Done.DONE);
         }
         answer.completeExceptionally(SILENCE);
@@ -99,8 +100,14 @@ final class SimNetwork {
                 && (to instanceof Address.Witness || to instanceof Address.PeerVia)) {
             return;
         }
-        if (to instanceof Address.Witness address) {
-            SimWitness witness = own.strayWitness != null ? own.strayWitness : world.witnesses.get(address.url());
+        if (world.clock.millis() < caller.peerlessUntil && to instanceof Address.PeerVia) {
+return;
+}
+if (world.weakened(Weakening.PIN_NEVER_LAPSES) && new Store.ReadLinks().equals(call) && world.clock.millis() < caller.strandedUntil && !caller.isDriver()) {
+reply.accept(new Store.Links(caller.view.links()), null);
+}
+if (to instanceof Address.Witness address) {
+            SimWitness witness = own.strayWitness != null ? own.strayWitness : world.strays.reachedBy(caller, world.witnesses.get(address.url()));
             between(own.id, witness.url, () -> {
                 if (witness.freezesAt(call)) {
                     world.clock.after(witness.downUntil - world.clock.millis(), () -> witness.serve(call));

@@ -1,5 +1,6 @@
 package io.twinlog.core.sim;
 
+import io.twinlog.core.link.Phase;
 import io.twinlog.core.Futures;
 import io.twinlog.core.call.Call;
 import io.twinlog.core.call.Operator;
@@ -35,8 +36,10 @@ final class SimOperator {
         boolean unattended = world.theme == World.Theme.UNATTENDED;
         mix.addAll(Collections.nCopies(unattended ? 0 : world.pick(0, 6, 6), this::failover));
         mix.addAll(Collections.nCopies(8, this::repair));
-        mix.addAll(Collections.nCopies(world.pick(0, 0, 1), this::alter));
-        mix.addAll(Collections.nCopies(world.pick(0, 0, 1), this::deleteSometimes));
+        // Both would leave the link without a pin for a moment.
+boolean twins = world.theme == World.Theme.TWO_WITNESSES;
+mix.addAll(Collections.nCopies(twins ? 0 : world.pick(0, 0, 1), this::alter));
+mix.addAll(Collections.nCopies(twins ? 0 : world.pick(0, 0, 1), this::deleteSometimes));
         mix.addAll(Collections.nCopies(unattended ? 6 : world.pick(0, 0, 3), this::setPolicy));
         mix.add(cluster -> send(cluster, new Steps.DescribeProtocol(LINK)));
         mix.addAll(Collections.nCopies(world.synchronous ? 1 : 0, this::setMode));
@@ -79,7 +82,7 @@ final class SimOperator {
             create(cluster);
         } else if (mourned == cluster.peer()) {
             vouch(cluster);
-        } else if (peerForgot && !link.spec().peerClusterId().equals(cluster.peer().clusterId)) {
+        } else if (peerForgot && link.phase() != Phase.PROMOTING && !link.spec().peerClusterId().equals(cluster.peer().clusterId)) {
             // The status can only say that another cluster answers. The runbook does the rest.
             follow(cluster, link.state().inOffice() ? "'twinlog link replace-standby'" : "'twinlog failover'");
         } else if (!peerForgot
@@ -102,7 +105,9 @@ final class SimOperator {
             flip(cluster, Kind.REJOIN, 0, false);
         } else if (advice.contains("'twinlog link replace-standby'")) {
             send(cluster, new Operator.ReplaceStandby(LINK, null, List.of("peer"), null, false));
-        } else if (advice.contains("'twinlog failover'")
+        } else if (advice.contains("The witness has restarted")) {
+overcome(cluster, Stories.FAILOVER, "repeat with --vouch-peer-dead");
+} else if (advice.contains("'twinlog failover'")
                 && !cluster.peer().image.plainWriter()) {
             flip(cluster, Kind.FAILOVER, 0, false);
         }

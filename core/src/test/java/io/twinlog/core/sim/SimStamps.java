@@ -130,7 +130,7 @@ final class SimStamps {
     }
 
     Grant weaken(Grant grant, Weakening silent) {
-        return world.weakened(silent) ? new Grant(grant.granted()) : grant;
+        return world.weakened(silent) ? new Grant(grant.granted(), null, grant.boot()) : grant;
     }
 
     /** For a broker that holds a lease. */

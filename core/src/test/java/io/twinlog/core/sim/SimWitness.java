@@ -70,7 +70,7 @@ final class SimWitness {
         }
         if (world.weakened(Weakening.WITNESS_GRANTS_BOTH)) {
             ledger.tell(new TellWitness(
-                    ask.seat(), ask.peerClusterId(), ask.ticket(), false, null, true, null, null, null));
+                    ask.seat(), ask.peerClusterId(), ask.ticket(), false, null, true, null, null, null, null));
         }
         Grant grant = ledger.ask(
                 world.weakened(Weakening.STANDBYS_LEASE_WAITED_OUT)
@@ -78,6 +78,9 @@ final class SimWitness {
                                 ask.seat(), ask.peerClusterId(), ask.ticket(), shortestSetting(), ask.holding())
                         : ask);
         hasGranted |= grant.granted();
+if (world.weakened(Weakening.ANY_WITNESS_GRANTS)) {
+return new Grant(grant.granted(), grant.stamp(), null);
+}
         return world.stamps.weaken(grant, Weakening.WITNESS_NAMES_NO_STAMP);
     }
 
@@ -113,8 +116,7 @@ final class SimWitness {
                     told.boot(),
                     told.mirrors(),
                     told.seal(),
-                    told.stamp(),
-                    Ticket.LOWEST));
+                    told.stamp(), Ticket.LOWEST, told.pin()));
         }
         if (earlier) {
             Standing now = ledger.tell(told.sealing(null));
@@ -125,10 +127,7 @@ final class SimWitness {
                     now.aloneAt(),
                     now.quietMs(),
                     now.leftMs(),
-                    null,
-                    null,
-                    null,
-                    0);
+                    null, null, null, 0, null);
         }
         return hidingGrants(told, ledger.tell(told));
     }
@@ -145,7 +144,7 @@ final class SimWitness {
                     0L,
                     hold(told),
                     known.unbrokenSince(),
-                    known.ageMs());
+                    known.ageMs(), known.peersPin());
         }
         return world.weakened(Weakening.ONLY_STANDBY_WAITED_OUT)
                         || world.weakened(Weakening.RESUMES_BY_OWN_GRANTS)
@@ -160,7 +159,7 @@ final class SimWitness {
                         0L,
                         hold(told),
                         known.unbrokenSince(),
-                        known.ageMs())
+                        known.ageMs(), known.peersPin())
                 : known;
     }
 
@@ -188,7 +187,7 @@ final class SimWitness {
                 told.mirrors(),
                 told.seal(),
                 told.stamp(),
-                told.unbrokenSince());
+                told.unbrokenSince(), told.pin());
     }
 
     /** For a witness that hides its grants, and so agrees to any seal. */

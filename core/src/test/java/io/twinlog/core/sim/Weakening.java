@@ -60,6 +60,12 @@ enum Weakening {
     SILENCE_CONFIRMS_FENCE,
     /** A new link or witness is armed although a broker has not heard of it. */
     SILENCE_CONFIRMS_LINK,
+    /** A broker takes leases from whichever witness it reaches. */
+    ANY_WITNESS_GRANTS,
+    /** A new pin is settled although a broker has not heard of it. */
+    SILENCE_CONFIRMS_PIN,
+    /** A broker that is cut off from its controller keeps its pin for ever. */
+    PIN_NEVER_LAPSES,
     /** A broker goes beyond its receipts once its metadata says DEGRADED, whatever its lease. */
     METADATA_LETS_PASS,
     /** A restarted witness takes it that the writer had no degraded lease before its start. */
@@ -92,7 +98,8 @@ enum Weakening {
                     RESTORED_WRITER_STAYS -> World.Theme.FORGETTING;
             case LOSS_ENDS_AT_LAST_GRANT, CUT_LINE_IS_SILENCE, HOLD_GRANTS, WITNESS_SEALS_ANYWAY ->
                 World.Theme.UNATTENDED;
-            default -> World.Theme.FAULTS;
+            case ANY_WITNESS_GRANTS, SILENCE_CONFIRMS_PIN, PIN_NEVER_LAPSES -> World.Theme.TWO_WITNESSES;
+default -> World.Theme.FAULTS;
         };
     }
 

@@ -34,8 +34,10 @@ final class World {
         FAULTS,
         FORGETTING,
         /** Automatic failover is on, regions fall silent, and the operator orders no failover. */
-        UNATTENDED
-    }
+        UNATTENDED,
+/** A second witness answers under the same name, to any broker at any time. */
+TWO_WITNESSES
+}
 
     final Theme theme;
     final Clock clock = new Clock();
@@ -48,7 +50,8 @@ final class World {
     final Forgetting forgetting = new Forgetting(this);
     final SimStamps stamps = new SimStamps(this);
     final SimReceipts receipts = new SimReceipts(this);
-    final SimCluster east = new SimCluster(this, "east", true);
+    final StrayWitnesses strays = new StrayWitnesses(this);
+final SimCluster east = new SimCluster(this, "east", true);
     final SimCluster west = new SimCluster(this, "west", false);
     final Map<String, SimWitness> witnesses = new TreeMap<>();
     final Set<Ticket> sealedEarly = new HashSet<>();
@@ -71,7 +74,7 @@ final class World {
         random = new SplittableRandom(seed);
         Theme drawn =
                 pick(Theme.FAULTS, Theme.FAULTS, Theme.FAULTS, Theme.FORGETTING, Theme.FORGETTING, Theme.UNATTENDED);
-        theme = weakening == Weakening.NONE ? drawn : weakening.theme();
+        theme = weakening == Weakening.NONE ? seed % 7 == 6 ? Theme.TWO_WITNESSES : drawn : weakening.theme();
         synchronous = weakening == Weakening.NONE ? seed % 3 == 2 : weakening.synchronous();
         network = new SimNetwork(this);
         operator = new SimOperator(this);
@@ -110,7 +113,10 @@ final class World {
             stamps.start();
         }
         clock.after(pick(0, 5000, 5000), faults::start);
-        if (theme != Theme.FAULTS) {
+        if (theme == Theme.TWO_WITNESSES) {
+            protocol = ProtocolVersion.LATEST;
+            clock.after(5000, strays::start);
+        } else if (theme != Theme.FAULTS) {
             for (int left = pick(1, 1, 2, 4); left > 0; left--) {
                 clock.after(
                         random.nextLong(STORM_MILLIS),
@@ -150,6 +156,7 @@ final class World {
         note(() -> "the storm ends");
         calm = true;
         network.heal();
+strays.end();
         operator.mourned = null;
         faults.revive(east);
         faults.revive(west);
