@@ -1,7 +1,7 @@
 # Two witnesses under one name give two writers behind a cut line
 
 IDs: K29
-State: open
+State: fixed
 Found by: a model testing release 0.3.0 by reading its code and journal
 
 ## How it showed
@@ -16,10 +16,9 @@ had died.
 
 ## Fix
 
-None keeps the other promises. Either the witness stops granting when the standby is silent, and then losing the standby alone stops writes. Or a
-failover needs the operator's word whenever the writer has not reached this boot of the witness, and then a witness cannot be replaced after the
-writer's death, nor an automatic failover survive its restart. While the line is up, `check` fails with `two-witnesses` and a failover is refused.
+Release 0.3.1 left it open, since any mend has a price. Release 0.5.0 pays it: both clusters [pin one boot](../pinning-the-witness.md), and a witness that restarts after
+the writer's death needs the operator's word.
 
 ## Test
 
-`LastResortTest.aSecondWitnessBehindACutLineStillGivesTwoWriters` shows it, and fails once it is mended.
+`PinnedWitnessTest`, and the simulation's runs with a twin. They replace `LastResortTest.aSecondWitnessBehindACutLineStillGivesTwoWriters`, which showed the fault.

@@ -1,6 +1,5 @@
 package io.twinlog.core.flip;
 
-import java.util.UUID;
 import io.twinlog.core.call.Steps;
 import io.twinlog.core.lease.LeaseCalls.Standing;
 import io.twinlog.core.link.Arming;
@@ -11,6 +10,7 @@ import io.twinlog.core.report.Problem;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** The protocol's part of a status: what stands between a link and a safe failover. */
@@ -102,8 +102,13 @@ final class Diagnosis {
                                 ? "Run 'twinlog rejoin' here."
                                 : "Bring it back and rejoin. If it is lost, run 'twinlog failover --vouch-peer-dead' here.");
             case REJOINING -> checkJoining();
-            case DRAINING, FENCED, PROMOTING -> blocking("flipping", "A flip is under way.", WitnessSeal.isOutOfReach(link, contacts)
-? "The witness has restarted, so it waits for the old writer. If that is lost, run 'twinlog failover --vouch-peer-dead' here." : "Wait for it to end.");
+            case DRAINING, FENCED, PROMOTING ->
+                blocking(
+                        "flipping",
+                        "A flip is under way.",
+                        WitnessSeal.isOutOfReach(link, contacts)
+                                ? "The witness has restarted, so it waits for the old writer. If that is lost, run 'twinlog failover --vouch-peer-dead' here."
+                                : "Wait for it to end.");
             case FOLLOWING -> {
                 if (!armed) {
                     blocking(
@@ -145,8 +150,13 @@ final class Diagnosis {
                     "Stop the witness that should not run, or correct the address with 'twinlog link alter --witness'.");
         }
         UUID boot = contacts.witnessBoot();
-        if (writer && boot != null && link.state().arming().bindsWriter() && !link.state().pin().isSealedBy(boot)) {
-            blocking("witness-unpinned", "The witness has restarted, and the clusters have yet to agree on it.",
+        if (writer
+                && boot != null
+                && link.state().arming().bindsWriter()
+                && !link.state().pin().isSealedBy(boot)) {
+            blocking(
+                    "witness-unpinned",
+                    "The witness has restarted, and the clusters have yet to agree on it.",
                     "That takes seconds once both reach it, or 35 s if a broker of the writer is down.");
         }
         if (!contacts.peerLine.answers()) {
@@ -197,7 +207,8 @@ final class Diagnosis {
     private boolean cutOff() {
         return link.state().inOffice()
                 && !contacts.writesAlone(link)
-                && !(contacts.witnessKnowsPeer(link) && link.state().pin().admits(contacts.witnessBoot())) && !standbyGrants();
+                && !(contacts.witnessKnowsPeer(link) && link.state().pin().admits(contacts.witnessBoot()))
+                && !standbyGrants();
     }
 
     private boolean standbyGrants() {

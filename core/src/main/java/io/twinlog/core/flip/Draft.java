@@ -1,6 +1,5 @@
 package io.twinlog.core.flip;
 
-import io.twinlog.core.link.WitnessPin;
 import io.twinlog.core.link.Agreement;
 import io.twinlog.core.link.Arming;
 import io.twinlog.core.link.Change;
@@ -10,6 +9,7 @@ import io.twinlog.core.link.LinkState;
 import io.twinlog.core.link.Order;
 import io.twinlog.core.link.Phase;
 import io.twinlog.core.link.Protection;
+import io.twinlog.core.link.WitnessPin;
 import io.twinlog.core.report.FlipReport;
 import java.util.List;
 import java.util.UUID;
@@ -30,7 +30,7 @@ final class Draft {
     private @Nullable UUID hold;
     private @Nullable LinkSpec claim;
     private Protection protection;
-private WitnessPin pin;
+    private WitnessPin pin;
     private @Nullable Order awaited;
 
     Draft(Link from, Phase... allowed) {
@@ -48,7 +48,7 @@ private WitnessPin pin;
         change = from.state().change();
         claim = from.state().claim();
         protection = from.state().protection();
-pin = from.state().pin();
+        pin = from.state().pin();
         whole = phase == Phase.FOLLOWING || from.state().whole();
     }
 
@@ -60,7 +60,10 @@ pin = from.state().pin();
     /** A generation begins unarmed, degraded and with no pin, unless a switchover says otherwise. */
     Draft begin(int nextGeneration) {
         generation = nextGeneration;
-        return term(0).arming(Arming.SOLO).notWhole().protection(Protection.NONE).pin(WitnessPin.NONE);
+        return term(0).arming(Arming.SOLO)
+                .notWhole()
+                .protection(Protection.NONE)
+                .pin(WitnessPin.NONE);
     }
 
     /** For a standby whose copy must not be opened until it has rejoined. */
@@ -97,11 +100,11 @@ pin = from.state().pin();
     }
 
     Draft pin(WitnessPin next) {
-pin = next;
-return this;
-}
+        pin = next;
+        return this;
+    }
 
-Draft degrade() {
+    Draft degrade() {
         return protection(protection.at(Protection.Stage.DEGRADED));
     }
 
@@ -122,9 +125,9 @@ Draft degrade() {
 
     Draft settings(LinkSpec nextSpec, Agreement nextAgreement) {
         if (nextAgreement.witnessRevision() != agreement.witnessRevision() && phase.writerSide()) {
-pin = pin.cleared();
-}
-spec = nextSpec;
+            pin = pin.cleared();
+        }
+        spec = nextSpec;
         agreement = nextAgreement;
         return this;
     }
@@ -167,7 +170,9 @@ spec = nextSpec;
                 whole && phase == Phase.REJOINING,
                 hold,
                 undecided ? claim : null,
-                protection, awaited, pin);
+                protection,
+                awaited,
+                pin);
         return new Transitions.Move(from, new Link(spec, state), reason, null);
     }
 }

@@ -208,7 +208,7 @@ final class FailoverOrder {
         return contacts.askUnlessDead(link, false)
                 .thenApply(news -> news.map(DriverCalls.News::link)
                         .filter(peer -> !(Stalemate.between(link, peer) && contacts.isFitter(link, peer)))
-.filter(peer -> !(WitnessSeal.isOutOfReach(link, contacts) && Stalemate.isIdle(peer.state())))
+                        .filter(peer -> !(WitnessSeal.isOutOfReach(link, contacts) && Stalemate.isIdle(peer.state())))
                         .isPresent());
     }
 
@@ -259,7 +259,7 @@ final class FailoverOrder {
         if (contacts.witnessesDiffer()) {
             return Optional.of("its writer was last seen using another witness");
         }
-        
+
         if (state.justHandedOver()
                 ? witness.aloneAt().atLeast(state.ticket())
                 : !state.ticket().atLeast(witness.aloneAt())) {
@@ -268,9 +268,9 @@ final class FailoverOrder {
         boolean witnessVouches = witness.heard().contains(link.spec().peerClusterId())
                 && (contacts.isConfirmed(link) || witness.floor().generation() == link.generation());
         if (!witnessVouches && !hasNoRival() && link.phase() != Phase.PROMOTING) {
-return Optional.of("neither this cluster nor the witness knows the writer's latest state");
-}
-return state.pin().isSealedBy(witness.boot()) ? Optional.empty() : Optional.of(Words.UNPINNED);
+            return Optional.of("neither this cluster nor the witness knows the writer's latest state");
+        }
+        return state.pin().isSealedBy(witness.boot()) ? Optional.empty() : Optional.of(Words.UNPINNED);
     }
 
     private Order vouch(Order order, String obstacle, boolean peerLeads) {

@@ -42,8 +42,6 @@ final class Hold {
         return witness.grants() != null && job.site.cluster.protocolWith(job.link) >= ProtocolVersion.FOURTH;
     }
 
-    
-
     static boolean isUnderstoodByClusters(Job job) {
         return job.site.cluster.protocolWithPeer(job.link) >= ProtocolVersion.FOURTH;
     }

@@ -1,10 +1,5 @@
 package io.twinlog.core.flip;
 
-import io.twinlog.core.lease.LeaseCalls.Seat;
-import io.twinlog.core.lease.LeaseCalls.Grant;
-import io.twinlog.core.lease.LeaseCalls.AskWitness;
-import io.twinlog.core.lease.LeaseRules;
-import io.twinlog.core.link.LinkState;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.twinlog.core.Futures;
@@ -12,7 +7,12 @@ import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Call;
 import io.twinlog.core.call.Done;
 import io.twinlog.core.call.NoAnswer;
+import io.twinlog.core.lease.LeaseCalls.AskWitness;
+import io.twinlog.core.lease.LeaseCalls.Grant;
+import io.twinlog.core.lease.LeaseCalls.Seat;
+import io.twinlog.core.lease.LeaseRules;
 import io.twinlog.core.link.Link;
+import io.twinlog.core.link.LinkState;
 import io.twinlog.core.link.Ticket;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -120,11 +120,11 @@ final class Job {
         Ticket raised = link.state().ticket();
         return until(() -> contacts.peerIs(peer -> peer.ticket().atLeast(raised)))
                 .thenCompose(refused -> retry(() -> contacts.tellWitness(link).thenApply(witness -> {
-if (!link.state().pin().isSealedBy(witness.boot())) {
-throw new NoAnswer(Words.UNPINNED);
-}
-return Done.DONE;
-})));
+                    if (!link.state().pin().isSealedBy(witness.boot())) {
+                        throw new NoAnswer(Words.UNPINNED);
+                    }
+                    return Done.DONE;
+                })));
     }
 
     /** For a writer. A failover waits out the witness's last grant, so the longest lease from there outlasts all that it has now. */
@@ -135,7 +135,8 @@ return Done.DONE;
         AskWitness longest = new AskWitness(Seat.of(link), link.spec().peerClusterId(), state.ticket(), 0, true);
         return call(new Address.Witness(link.spec().witness()), longest, Site.QUICK)
                 .exceptionally(failure -> new Grant(false))
-                .thenCompose(grant -> grant.granted() && state.pin().admits(grant.boot()) ? completedFuture(Done.DONE) : whole);
+                .thenCompose(grant ->
+                        grant.granted() && state.pin().admits(grant.boot()) ? completedFuture(Done.DONE) : whole);
     }
 
     /** Returns once each broker that is registered, even a fenced one, has answered. */

@@ -87,9 +87,9 @@ final class Lossless {
             return Optional.of("the witness has not heard from the writer since it started");
         }
         if (!standby.state().levelSince().atLeast(unbroken)) {
-return Optional.of("the writer went on without the standby");
-}
-return standby.state().pin().isSealedBy(witness.boot()) ? Optional.empty() : Optional.of(Words.UNPINNED);
+            return Optional.of("the writer went on without the standby");
+        }
+        return standby.state().pin().isSealedBy(witness.boot()) ? Optional.empty() : Optional.of(Words.UNPINNED);
     }
 
     /** Fails unless every live broker answers. */

@@ -36,7 +36,7 @@ final class Pilot {
     private final Driver.Archive archive;
     private final PauseWatch pauses;
     private final ReturnPauses returns;
-private final Pinning pinning;
+    private final Pinning pinning;
     private @Nullable Job job;
     private @Nullable FinalPoint finalPoint;
     /** Why the controller will not store what the news calls for, if it will not. */
@@ -54,7 +54,7 @@ private final Pinning pinning;
         this.archive = archive;
         contacts = new Contacts(site, this::onNews);
         times = new FlipTimes(site);
-pinning = new Pinning(site);
+        pinning = new Pinning(site);
         returns = new ReturnPauses(site.loop::nanos);
     }
 
@@ -140,9 +140,9 @@ pinning = new Pinning(site);
             new AutoFailover(next, this, archive).start();
         }
         if (next.link.phase() == Phase.WRITING) {
-pinning.start(next);
-}
-if (change != null && next.link.state().releasing()) {
+            pinning.start(next);
+        }
+        if (change != null && next.link.state().releasing()) {
             return new Release(next, archive).run(change).thenApply(ended -> Done.DONE);
         }
         CompletableFuture<?> work =
@@ -171,19 +171,23 @@ if (change != null && next.link.state().releasing()) {
         if (reacting) {
             return;
         }
-        Transitions.react(link, contacts.peer(), contacts.witnessFloor()).or(() -> Transitions.copyPin(link, contacts.relayedPin(link))).ifPresent(move -> {
-            reacting = true;
-            Map<String, String> event = move.to().phase() == Phase.DEPOSED
-                    ? Logbook.note(site, link, "deposed", "Stopped being the writer: " + move.reason() + ".")
-                    : Release.unjoined(site, move);
-            site.commit(move, event).whenComplete((stored, failure) -> {
-                reacting = false;
-                refused = failure != null && Futures.cause(failure) instanceof Refusal ? Words.cause(failure) : null;
-                if (failure == null) {
-                    onNews();
-                }
-            });
-        });
+        Transitions.react(link, contacts.peer(), contacts.witnessFloor())
+                .or(() -> Transitions.copyPin(link, contacts.relayedPin(link)))
+                .ifPresent(move -> {
+                    reacting = true;
+                    Map<String, String> event = move.to().phase() == Phase.DEPOSED
+                            ? Logbook.note(site, link, "deposed", "Stopped being the writer: " + move.reason() + ".")
+                            : Release.unjoined(site, move);
+                    site.commit(move, event).whenComplete((stored, failure) -> {
+                        reacting = false;
+                        refused = failure != null && Futures.cause(failure) instanceof Refusal
+                                ? Words.cause(failure)
+                                : null;
+                        if (failure == null) {
+                            onNews();
+                        }
+                    });
+                });
     }
 
     private void flush(Link link) {

@@ -1,16 +1,16 @@
 package io.twinlog.core.flip;
 
-import java.util.UUID;
-import java.util.Optional;
-import java.time.Duration;
-import io.twinlog.core.lease.LeaseRules;
-import io.twinlog.core.call.ProtocolVersion;
-import io.twinlog.core.call.NoAnswer;
 import io.twinlog.core.call.Done;
+import io.twinlog.core.call.NoAnswer;
+import io.twinlog.core.call.ProtocolVersion;
+import io.twinlog.core.lease.LeaseRules;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.WitnessPin;
-import org.jspecify.annotations.Nullable;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A writer's upkeep of its {@link WitnessPin}. When both clusters have met another boot, it proposes that one, adopts it once
@@ -30,14 +30,21 @@ final class Pinning {
     /** Runs beside any other work of a writer. */
     void start(Job job) {
         job.retry(() -> job.until(() -> change(job).isPresent())
-                .thenCompose(due -> change(job).map(site::commit).orElseThrow(() -> new NoAnswer("the witness is silent"))));
+                .thenCompose(
+                        due -> change(job).map(site::commit).orElseThrow(() -> new NoAnswer("the witness is silent"))));
         WitnessPin pin = job.link.state().pin();
         if (pin.next() != null) {
             job.until(() -> standbyHas(job, pin))
-                    .thenCompose(agreed -> job.commit(Transitions.pin(job.link, new WitnessPin(pin.edition() + 1, pin.next(), null, false), "the standby agrees to the witness's new boot")));
+                    .thenCompose(agreed -> job.commit(Transitions.pin(
+                            job.link,
+                            new WitnessPin(pin.edition() + 1, pin.next(), null, false),
+                            "the standby agrees to the witness's new boot")));
         } else if (!pin.settled()) {
             brokersHaveLeft(job, pin)
-                    .thenCompose(left -> job.commit(Transitions.pin(job.link, new WitnessPin(pin.edition() + 1, pin.boot(), null, true), "no lease of the witness's earlier boot is left")));
+                    .thenCompose(left -> job.commit(Transitions.pin(
+                            job.link,
+                            new WitnessPin(pin.edition() + 1, pin.boot(), null, true),
+                            "no lease of the witness's earlier boot is left")));
         }
     }
 
@@ -52,11 +59,17 @@ final class Pinning {
         Link link = job.link;
         WitnessPin own = link.state().pin();
         UUID boot = job.contacts.witnessBoot();
-        if (boot == null || !job.contacts.witnessKnowsPeer(link) || job.contacts.witnessesDiffer() || job.site.cluster.protocolWith(link) < ProtocolVersion.FIFTH) {
+        if (boot == null
+                || !job.contacts.witnessKnowsPeer(link)
+                || job.contacts.witnessesDiffer()
+                || job.site.cluster.protocolWith(link) < ProtocolVersion.FIFTH) {
             return Optional.empty();
         }
         // A standby is ahead only of a writer that was restored.
-        WitnessPin theirs = job.contacts.peersPin(link).filter(pin -> pin.edition() >= own.edition()).orElse(own);
+        WitnessPin theirs = job.contacts
+                .peersPin(link)
+                .filter(pin -> pin.edition() >= own.edition())
+                .orElse(own);
         if (boot.equals(own.wanted()) && theirs.equals(own)) {
             return Optional.empty();
         }
@@ -69,7 +82,8 @@ final class Pinning {
 
     /** An unarmed standby needs the operator's word whatever its pin, and gets the pin with its arming. */
     private static boolean standbyHas(Job job, WitnessPin pin) {
-        return job.link.state().arming().grantsItself() || job.contacts.peersPin(job.link).filter(pin::equals).isPresent();
+        return job.link.state().arming().grantsItself()
+                || job.contacts.peersPin(job.link).filter(pin::equals).isPresent();
     }
 
     /** A silent broker is waited out. A failover counts only the new boot's grants, so that one must outlast the others. */

@@ -169,7 +169,8 @@ final class Promotion {
                 .applyToEither(whole, done -> done)
                 .thenCompose(over -> whole.isDone() ? outlast(0) : completedFuture(over));
         return job.timed("seal", () -> new WitnessSeal(job).make(order))
-                .thenCompose(leftMs -> job.timed("lease_wait", () -> outlast(leftMs).thenCompose(over -> standbys)));
+                .thenCompose(
+                        leftMs -> job.timed("lease_wait", () -> outlast(leftMs).thenCompose(over -> standbys)));
     }
 
     /** @param leftMs of a grantor's last lease; negative once it has ended */
@@ -180,7 +181,8 @@ final class Promotion {
 
     private String awaited(Order order) {
 
-        return order.vouched() || (job.contacts.witnessLine.answers() && !WitnessSeal.isOutOfReach(link, job.contacts)) ? "waiting out the old writer's lease"
+        return order.vouched() || (job.contacts.witnessLine.answers() && !WitnessSeal.isOutOfReach(link, job.contacts))
+                ? "waiting out the old writer's lease"
                 : "sealing at the witness; if it is gone too or has restarted, repeat the failover with --vouch-peer-dead";
     }
 

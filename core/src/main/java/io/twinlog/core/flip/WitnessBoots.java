@@ -1,11 +1,11 @@
 package io.twinlog.core.flip;
 
-import java.util.function.LongSupplier;
+import io.twinlog.core.lease.LeaseCalls.Seat;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.UUID;
-import java.time.Duration;
-import io.twinlog.core.lease.LeaseCalls.Seat;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Notices two witnesses behind one name: a boot that has ended never answers again. */

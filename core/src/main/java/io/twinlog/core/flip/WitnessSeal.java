@@ -1,11 +1,11 @@
 package io.twinlog.core.flip;
 
-import io.twinlog.core.report.FlipReport;
-import io.twinlog.core.lease.LeaseRules;
 import io.twinlog.core.call.NoAnswer;
-import io.twinlog.core.link.Phase;
-import io.twinlog.core.link.Order;
+import io.twinlog.core.lease.LeaseRules;
 import io.twinlog.core.link.Link;
+import io.twinlog.core.link.Order;
+import io.twinlog.core.link.Phase;
+import io.twinlog.core.report.FlipReport;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 
@@ -24,19 +24,21 @@ final class WitnessSeal {
      * end will do, since its brokers then drop their pin.
      */
     CompletableFuture<Long> make(Order order) {
-        CompletableFuture<Long> sealed = job.retry(() -> job.contacts.tellWitness(link).thenApply(witness -> {
-            if (link.state().pin().isSealedBy(witness.boot())) {
-                return witness.left();
-            }
-            if (!cameThroughHold(order)) {
-                throw new NoAnswer(Words.UNPINNED);
-            }
-            return LeaseRules.WAIT.toMillis();
-        }));
+        CompletableFuture<Long> sealed =
+                job.retry(() -> job.contacts.tellWitness(link).thenApply(witness -> {
+                    if (link.state().pin().isSealedBy(witness.boot())) {
+                        return witness.left();
+                    }
+                    if (!cameThroughHold(order)) {
+                        throw new NoAnswer(Words.UNPINNED);
+                    }
+                    return LeaseRules.WAIT.toMillis();
+                }));
         if (link.state().pin().boot() == null) {
             return sealed;
         }
-        CompletableFuture<Long> lapsed = job.until(() -> job.contacts.peerIs(old -> old.generation() > link.generation() || (old.phase() == Phase.DEPOSED && old.generation() == link.generation())))
+        CompletableFuture<Long> lapsed = job.until(() -> job.contacts.peerIs(old -> old.generation() > link.generation()
+                        || (old.phase() == Phase.DEPOSED && old.generation() == link.generation())))
                 .thenCompose(deposed -> job.sleep(LeaseRules.PIN_WAIT))
                 .thenApply(over -> 0L);
         return sealed.applyToEither(lapsed, leftMs -> leftMs);
@@ -57,6 +59,8 @@ final class WitnessSeal {
 
     /** A hold ends in a failover only once the pinned boot has sealed. */
     private static boolean cameThroughHold(Order order) {
-        return order.lossless() || AutoFailover.ordered(order) || order.orderedBy().equals(TakeBack.ORDERED_BY);
+        return order.lossless()
+                || AutoFailover.ordered(order)
+                || order.orderedBy().equals(TakeBack.ORDERED_BY);
     }
 }

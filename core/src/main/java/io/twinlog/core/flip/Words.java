@@ -7,9 +7,10 @@ import java.util.Locale;
 
 /** Phrases that several messages share. */
 final class Words {
-    static final String UNPINNED = "the witness has restarted or is another one, and the writer has not agreed to it yet";
+    static final String UNPINNED =
+            "the witness has restarted or is another one, and the writer has not agreed to it yet";
 
-private Words() {}
+    private Words() {}
 
     static String of(Enum<?> kind) {
         return kind.name().toLowerCase(Locale.ROOT);

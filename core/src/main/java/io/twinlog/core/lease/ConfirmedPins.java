@@ -1,17 +1,18 @@
 package io.twinlog.core.lease;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.twinlog.core.call.Store;
+import io.twinlog.core.link.Link;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.UUID;
-import java.util.Set;
-import java.util.Map;
-import java.time.Duration;
-import io.twinlog.core.link.Link;
-import io.twinlog.core.call.Store;
 import org.jspecify.annotations.Nullable;
-import static java.util.concurrent.CompletableFuture.completedFuture;
-import java.util.concurrent.CompletableFuture;
 
 /**
  * When a broker last knew that its link's pin still stood. One with old metadata would otherwise take leases for ever from a
@@ -41,7 +42,10 @@ final class ConfirmedPins {
         CompletableFuture<Boolean> read = controller.get().handle((stored, failure) -> {
             if (failure == null) {
                 stored.links().stream()
-                        .filter(own -> own.spec().id().equals(link.spec().id()) && LeaseRules.wantsLease(own.state()) && own.state().ticket().generation() == link.state().ticket().generation())
+                        .filter(own -> own.spec().id().equals(link.spec().id())
+                                && LeaseRules.wantsLease(own.state())
+                                && own.state().ticket().generation()
+                                        == link.state().ticket().generation())
                         .forEach(own -> confirm(link, own.state().pin().boot(), now));
             }
             return isYounger(link, now, LeaseRules.PIN_LIFE);
@@ -52,7 +56,10 @@ final class ConfirmedPins {
     /** @param boot as a linearizable read has shown it, on either cluster */
     void confirm(Link link, @Nullable UUID boot, long askedNanos) {
         if (boot != null) {
-            confirmed.merge(link.spec().id(), new Confirmed(boot, askedNanos), (old, next) -> next.askedNanos() - old.askedNanos() > 0 ? next : old);
+            confirmed.merge(
+                    link.spec().id(),
+                    new Confirmed(boot, askedNanos),
+                    (old, next) -> next.askedNanos() - old.askedNanos() > 0 ? next : old);
         }
     }
 

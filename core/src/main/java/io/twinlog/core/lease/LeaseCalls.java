@@ -1,10 +1,10 @@
 package io.twinlog.core.lease;
 
-import io.twinlog.core.link.WitnessPin;
 import io.twinlog.core.call.Call;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkState;
 import io.twinlog.core.link.Ticket;
+import io.twinlog.core.link.WitnessPin;
 import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
@@ -35,7 +35,8 @@ public interface LeaseCalls {
      * @param stamp the standby's {@linkplain io.twinlog.core.link.Stamps stamp}, if the grantor knows it; null before release 0.3.1
      * @param boot the witness's own, or the one that an armed standby relies on; null before release 0.5.0
      */
-    record Grant(boolean granted, @Nullable Long stamp, @Nullable UUID boot) {
+    record Grant(
+            boolean granted, @Nullable Long stamp, @Nullable UUID boot) {
         public Grant(boolean granted) {
             this(granted, null, null);
         }
@@ -87,7 +88,9 @@ public interface LeaseCalls {
             boolean mirrors,
             @Nullable Seal seal,
             @Nullable Long stamp,
-            @Nullable Ticket unbrokenSince, @Nullable WitnessPin pin) implements Call<Standing> {
+            @Nullable Ticket unbrokenSince,
+            @Nullable WitnessPin pin)
+            implements Call<Standing> {
         public TellWitness {
             Objects.requireNonNull(clusterId);
         }
@@ -116,7 +119,8 @@ public interface LeaseCalls {
                     state.phase().mirrors() && !state.takingBack(),
                     null,
                     null,
-                    state.unbrokenSince(), state.pin());
+                    state.unbrokenSince(),
+                    state.pin());
         }
     }
 
@@ -165,7 +169,8 @@ public interface LeaseCalls {
             @Nullable Long grants,
             @Nullable UUID sealedFor,
             @Nullable Ticket unbrokenSince,
-            long ageMs, @Nullable WitnessPin peersPin) {
+            long ageMs,
+            @Nullable WitnessPin peersPin) {
         public long left() {
             return LeaseRules.left(quietMs, leftMs);
         }

@@ -1,6 +1,5 @@
 package io.twinlog.core.lease;
 
-import io.twinlog.core.link.Arming;
 import io.twinlog.core.call.Address;
 import io.twinlog.core.call.LocalCluster;
 import io.twinlog.core.call.Loop;
@@ -10,6 +9,7 @@ import io.twinlog.core.lease.LeaseCalls.AskStandby;
 import io.twinlog.core.lease.LeaseCalls.AskWitness;
 import io.twinlog.core.lease.LeaseCalls.Grant;
 import io.twinlog.core.lease.LeaseCalls.Seat;
+import io.twinlog.core.link.Arming;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkSpec;
 import io.twinlog.core.link.LinkState;
@@ -63,7 +63,7 @@ public final class LeaseKeeper {
     private final Network network;
     private final Loop loop;
     private final LocalCluster cluster;
-private final ConfirmedPins pins;
+    private final ConfirmedPins pins;
     private final Map<UUID, Lease> leases = new ConcurrentHashMap<>();
     private final Map<UUID, Degraded> degraded = new ConcurrentHashMap<>();
     /** The links whose last request the witness has granted. */
@@ -81,7 +81,8 @@ private final ConfirmedPins pins;
         this.network = network;
         this.loop = loop;
         this.cluster = cluster;
-pins = new ConfirmedPins(loop::nanos, () -> network.call(Address.CONTROLLER, new Store.ReadLinks(), ASK_TIMEOUT));
+        pins = new ConfirmedPins(
+                loop::nanos, () -> network.call(Address.CONTROLLER, new Store.ReadLinks(), ASK_TIMEOUT));
     }
 
     /** Whether this broker may, at this instant, write the link's generation. For any thread; it takes no lock. */
@@ -161,9 +162,13 @@ pins = new ConfirmedPins(loop::nanos, () -> network.call(Address.CONTROLLER, new
                 .thenApply(read -> {
                     find(read, ask.link(), own -> LeaseRules.mustDegradeFirst(own, ask))
                             .ifPresent(onDegradedWriter);
-                    Optional<LinkState> granting = find(read, ask.link(), own -> LeaseRules.standbyGrants(own, ask)).map(Link::state);
-UUID relied = granting.filter(own -> own.arming() == Arming.ARMED && own.pin().next() == null).map(own -> own.pin().boot()).orElse(null);
-return new Grant(granting.isPresent(), stamp(ask), relied);
+                    Optional<LinkState> granting = find(read, ask.link(), own -> LeaseRules.standbyGrants(own, ask))
+                            .map(Link::state);
+                    UUID relied = granting.filter(own ->
+                                    own.arming() == Arming.ARMED && own.pin().next() == null)
+                            .map(own -> own.pin().boot())
+                            .orElse(null);
+                    return new Grant(granting.isPresent(), stamp(ask), relied);
                 });
     }
 
@@ -191,7 +196,7 @@ return new Grant(granting.isPresent(), stamp(ask), relied);
         }
         leases.keySet().retainAll(present);
         degraded.keySet().retainAll(present);
-pins.retain(present);
+        pins.retain(present);
         witnessGranted.retainAll(present);
         askedAtVersion.keySet().retainAll(present);
         alone.keySet().retainAll(present);
@@ -206,7 +211,7 @@ pins.retain(present);
         askedAtVersion.put(spec.id(), link.state().version());
         long leaseMs = spec.failover().leaseMs();
         long askedNanos = loop.nanos();
-Lease asked = new Lease(ticket.generation(), askedNanos + leaseMs * 1_000_000);
+        Lease asked = new Lease(ticket.generation(), askedNanos + leaseMs * 1_000_000);
         boolean holding = link.state().protection().holdingSince() != null;
         Consumer<Grant> keep = grant -> {
             if (grant.granted()) {
@@ -225,18 +230,20 @@ Lease asked = new Lease(ticket.generation(), askedNanos + leaseMs * 1_000_000);
         };
         boolean needed = !witnessGranted.remove(spec.id());
         if (needed) {
-            network.call(Address.peer(spec), new AskStandby(spec.id(), ticket, leaseMs, holding), ASK_TIMEOUT).thenAccept(keep.andThen(grant -> pins.confirm(link, grant.boot(), askedNanos)));
+            network.call(Address.peer(spec), new AskStandby(spec.id(), ticket, leaseMs, holding), ASK_TIMEOUT)
+                    .thenAccept(keep.andThen(grant -> pins.confirm(link, grant.boot(), askedNanos)));
         }
         if (link.state().arming().grantsItself() && (needed || ticks % TICKS_A_REMINDER == 0)) {
             askOwnController(spec.id(), ticket).thenAccept(keep);
         }
         AskWitness ask = new AskWitness(Seat.of(link), spec.peerClusterId(), ticket, leaseMs, holding);
-        network.call(new Address.Witness(spec.witness()), ask, ASK_TIMEOUT).thenAcceptBoth(pins.stands(link), (grant, pinned) -> {
-if (grant.granted() && pinned && link.state().pin().admits(grant.boot())) {
-keep.accept(grant);
-                witnessGranted.add(spec.id());
-}
-});
+        network.call(new Address.Witness(spec.witness()), ask, ASK_TIMEOUT)
+                .thenAcceptBoth(pins.stands(link), (grant, pinned) -> {
+                    if (grant.granted() && pinned && link.state().pin().admits(grant.boot())) {
+                        keep.accept(grant);
+                        witnessGranted.add(spec.id());
+                    }
+                });
     }
 
     private void keepDegraded(Link link, Degraded lease) {

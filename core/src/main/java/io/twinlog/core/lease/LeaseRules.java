@@ -20,7 +20,8 @@ public final class LeaseRules {
     /** For how long a broker goes by a pin that neither its controller nor the standby has confirmed. */
     static final Duration PIN_LIFE = Duration.ofSeconds(30);
     /** Outlasts every lease that a silent broker may take under a pin which both have given up. */
-    public static final Duration PIN_WAIT = PIN_LIFE.plus(PIN_LIFE.dividedBy(50)).plus(WAIT);
+    public static final Duration PIN_WAIT =
+            PIN_LIFE.plus(PIN_LIFE.dividedBy(50)).plus(WAIT);
 
     private LeaseRules() {}
 

@@ -1,12 +1,12 @@
 package io.twinlog.core.lease;
 
-import io.twinlog.core.link.WitnessPin;
 import io.twinlog.core.lease.LeaseCalls.AskWitness;
 import io.twinlog.core.lease.LeaseCalls.Grant;
 import io.twinlog.core.lease.LeaseCalls.Seat;
 import io.twinlog.core.lease.LeaseCalls.Standing;
 import io.twinlog.core.lease.LeaseCalls.TellWitness;
 import io.twinlog.core.link.Ticket;
+import io.twinlog.core.link.WitnessPin;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -34,7 +34,10 @@ public final class WitnessLedger {
 
     private record ToldPin(int generation, WitnessPin pin) {
         boolean follows(@Nullable ToldPin earlier) {
-            return earlier == null || (generation != earlier.generation ? generation > earlier.generation : pin.edition() > earlier.pin.edition());
+            return earlier == null
+                    || (generation != earlier.generation
+                            ? generation > earlier.generation
+                            : pin.edition() > earlier.pin.edition());
         }
     }
 
@@ -61,7 +64,7 @@ public final class WitnessLedger {
 
         final Map<String, ToldPin> pins = new HashMap<>();
 
-Ticket floor = Ticket.LOWEST;
+        Ticket floor = Ticket.LOWEST;
         Ticket aloneAt = Ticket.LOWEST;
 
         @Nullable
@@ -92,7 +95,8 @@ Ticket floor = Ticket.LOWEST;
             }
             ToldPin pin = new ToldPin(told.floor().generation(), told.pin());
             ToldPin earlier = pins.get(told.clusterId());
-            boolean repinned = earlier != null && pin.follows(earlier) && !pin.pin().equals(earlier.pin());
+            boolean repinned =
+                    earlier != null && pin.follows(earlier) && !pin.pin().equals(earlier.pin());
             if (boot.equals(told.boot()) || repinned) {
                 introducedUnbroken.merge(told.clusterId(), unbroken, Ticket::max);
             }
@@ -104,7 +108,8 @@ Ticket floor = Ticket.LOWEST;
         @Nullable
         WitnessPin peersPin(TellWitness told) {
             return pins.entrySet().stream()
-                    .filter(said -> !said.getKey().equals(told.clusterId()) && said.getValue().generation() == told.floor().generation())
+                    .filter(said -> !said.getKey().equals(told.clusterId())
+                            && said.getValue().generation() == told.floor().generation())
                     .map(said -> said.getValue().pin())
                     .findAny()
                     .orElse(null);
@@ -208,7 +213,8 @@ Ticket floor = Ticket.LOWEST;
                 last.count(),
                 seat.sealedFor,
                 seat.peerUnbrokenSince(told.clusterId()),
-                seat.ageMs(now), seat.peersPin(told));
+                seat.ageMs(now),
+                seat.peersPin(told));
     }
 
     private static boolean stands(LeaseCalls.Seal seal, Entry seat, String standby, LastGrant last, long now) {

@@ -32,10 +32,11 @@ public record LinkState(
         @Nullable UUID hold,
         @Nullable LinkSpec claim,
         Protection protection,
-        @Nullable Order awaited, WitnessPin pin) {
+        @Nullable Order awaited,
+        WitnessPin pin) {
     public LinkState {
         protection = Objects.requireNonNullElse(protection, Protection.NONE);
-pin = Objects.requireNonNullElse(pin, WitnessPin.NONE);
+        pin = Objects.requireNonNullElse(pin, WitnessPin.NONE);
     }
 
     public LinkState(
@@ -59,7 +60,9 @@ pin = Objects.requireNonNullElse(pin, WitnessPin.NONE);
                 false,
                 null,
                 null,
-                Protection.NONE, null, WitnessPin.NONE);
+                Protection.NONE,
+                null,
+                WitnessPin.NONE);
     }
 
     /** A link at rest. */

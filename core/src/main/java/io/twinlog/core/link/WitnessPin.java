@@ -12,14 +12,15 @@ import org.jspecify.annotations.Nullable;
  * @param next the boot that will take its place, once the standby has stopped relying on this one
  * @param settled whether no broker of the writer can still hold a lease from an earlier boot
  */
-public record WitnessPin(int edition, @Nullable UUID boot, @Nullable UUID next, boolean settled) {
+public record WitnessPin(
+        int edition, @Nullable UUID boot, @Nullable UUID next, boolean settled) {
     public static final WitnessPin NONE = new WitnessPin(0, null, null, true);
 
     /**
- * Whether a writer's broker goes by a grant.
- *
- * @param grantor null for a witness before release 0.5.0
- */
+     * Whether a writer's broker goes by a grant.
+     *
+     * @param grantor null for a witness before release 0.5.0
+     */
     public boolean admits(@Nullable UUID grantor) {
         return boot == null || grantor == null || boot.equals(grantor);
     }

@@ -354,7 +354,9 @@ class RacingChangesTest {
                             was.whole(),
                             was.hold(),
                             was.claim(),
-                            was.protection(), null, was.pin()));
+                            was.protection(),
+                            null,
+                            was.pin()));
             links.put(side, stored);
             if (was.inOffice()) {
                 news.add(stored);

@@ -128,7 +128,9 @@ class WitnessLedgerTest {
 
         assertThat(ledger.ask(new AskWitness(SEAT, "west", CURRENT)).stamp()).isEqualTo(7);
         millis += LeaseRules.WAIT.toMillis();
-        assertThat(ledger.ask(new AskWitness(SEAT, "west", new Ticket(4, 0)))).matches(LeaseCalls.Grant::granted).matches(grant -> grant.stamp() == null);
+        assertThat(ledger.ask(new AskWitness(SEAT, "west", new Ticket(4, 0))))
+                .matches(LeaseCalls.Grant::granted)
+                .matches(grant -> grant.stamp() == null);
     }
 
     private Standing introduce(Seat seat, String cluster) {

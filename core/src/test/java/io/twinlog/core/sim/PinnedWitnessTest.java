@@ -1,18 +1,19 @@
 package io.twinlog.core.sim;
 
-import io.twinlog.core.report.FlipReport.Kind;
-import io.twinlog.core.link.FailoverPolicy.SetFailoverPolicy;
-import io.twinlog.core.link.FailoverPolicy.Mode;
-import io.twinlog.core.link.Phase;
-import io.twinlog.core.link.LinkMode;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.twinlog.core.call.Steps;
+import io.twinlog.core.link.FailoverPolicy.Mode;
+import io.twinlog.core.link.FailoverPolicy.SetFailoverPolicy;
+import io.twinlog.core.link.LinkMode;
+import io.twinlog.core.link.Phase;
+import io.twinlog.core.report.FlipReport.Kind;
 import io.twinlog.core.report.Problem;
 import java.util.List;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Single stories of witnesses that restart, or share a name. East writes. */
 class PinnedWitnessTest extends Stories {

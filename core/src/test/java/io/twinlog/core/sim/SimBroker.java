@@ -49,8 +49,8 @@ final class SimBroker implements LocalCluster, Loop, Driver.Archive, Driver.Logs
     long strandedUntil;
     /** Until then it reaches only its own cluster. */
     long confinedUntil;
-/** Until then it does not reach the other cluster. */
-long peerlessUntil;
+    /** Until then it does not reach the other cluster. */
+    long peerlessUntil;
 
     /** Whether a copy that it leads is about to drop records. */
     boolean dropping;

@@ -1,6 +1,5 @@
 package io.twinlog.core.sim;
 
-import io.twinlog.core.call.Store;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.twinlog.core.Refusal;
@@ -11,6 +10,7 @@ import io.twinlog.core.call.Network;
 import io.twinlog.core.call.NoAnswer;
 import io.twinlog.core.call.Operator;
 import io.twinlog.core.call.Steps;
+import io.twinlog.core.call.Store;
 import io.twinlog.core.flip.DriverCalls;
 import java.time.Duration;
 import java.util.HashMap;
@@ -77,7 +77,8 @@ final class SimNetwork {
         if ((call instanceof Steps.ConfirmFence && world.weakened(Weakening.SILENCE_CONFIRMS_FENCE))
                 || (call instanceof DriverCalls.ConfirmView
                         && (world.weakened(Weakening.SILENCE_CONFIRMS_LINK)
-                                || world.weakened(Weakening.SILENCE_CONFIRMS_RETURN) || world.weakened(Weakening.SILENCE_CONFIRMS_PIN)))) {
+                                || world.weakened(Weakening.SILENCE_CONFIRMS_RETURN)
+                                || world.weakened(Weakening.SILENCE_CONFIRMS_PIN)))) {
             answer.complete(Done.DONE);
         }
         answer.completeExceptionally(SILENCE);
@@ -101,13 +102,18 @@ final class SimNetwork {
             return;
         }
         if (world.clock.millis() < caller.peerlessUntil && to instanceof Address.PeerVia) {
-return;
-}
-if (world.weakened(Weakening.PIN_NEVER_LAPSES) && new Store.ReadLinks().equals(call) && world.clock.millis() < caller.strandedUntil && !caller.isDriver()) {
-reply.accept(new Store.Links(caller.view.links()), null);
-}
-if (to instanceof Address.Witness address) {
-            SimWitness witness = own.strayWitness != null ? own.strayWitness : world.strays.reachedBy(caller, world.witnesses.get(address.url()));
+            return;
+        }
+        if (world.weakened(Weakening.PIN_NEVER_LAPSES)
+                && new Store.ReadLinks().equals(call)
+                && world.clock.millis() < caller.strandedUntil
+                && !caller.isDriver()) {
+            reply.accept(new Store.Links(caller.view.links()), null);
+        }
+        if (to instanceof Address.Witness address) {
+            SimWitness witness = own.strayWitness != null
+                    ? own.strayWitness
+                    : world.strays.reachedBy(caller, world.witnesses.get(address.url()));
             between(own.id, witness.url, () -> {
                 if (witness.freezesAt(call)) {
                     world.clock.after(witness.downUntil - world.clock.millis(), () -> witness.serve(call));

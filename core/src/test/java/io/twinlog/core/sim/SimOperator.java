@@ -1,6 +1,5 @@
 package io.twinlog.core.sim;
 
-import io.twinlog.core.link.Phase;
 import io.twinlog.core.Futures;
 import io.twinlog.core.call.Call;
 import io.twinlog.core.call.Operator;
@@ -12,6 +11,7 @@ import io.twinlog.core.link.FailoverPolicy.SetFailoverPolicy;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkMode;
 import io.twinlog.core.link.NameFilter;
+import io.twinlog.core.link.Phase;
 import io.twinlog.core.report.FlipReport.Kind;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -37,9 +37,9 @@ final class SimOperator {
         mix.addAll(Collections.nCopies(unattended ? 0 : world.pick(0, 6, 6), this::failover));
         mix.addAll(Collections.nCopies(8, this::repair));
         // Both would leave the link without a pin for a moment.
-boolean twins = world.theme == World.Theme.TWO_WITNESSES;
-mix.addAll(Collections.nCopies(twins ? 0 : world.pick(0, 0, 1), this::alter));
-mix.addAll(Collections.nCopies(twins ? 0 : world.pick(0, 0, 1), this::deleteSometimes));
+        boolean twins = world.theme == World.Theme.TWO_WITNESSES;
+        mix.addAll(Collections.nCopies(twins ? 0 : world.pick(0, 0, 1), this::alter));
+        mix.addAll(Collections.nCopies(twins ? 0 : world.pick(0, 0, 1), this::deleteSometimes));
         mix.addAll(Collections.nCopies(unattended ? 6 : world.pick(0, 0, 3), this::setPolicy));
         mix.add(cluster -> send(cluster, new Steps.DescribeProtocol(LINK)));
         mix.addAll(Collections.nCopies(world.synchronous ? 1 : 0, this::setMode));
@@ -82,7 +82,9 @@ mix.addAll(Collections.nCopies(twins ? 0 : world.pick(0, 0, 1), this::deleteSome
             create(cluster);
         } else if (mourned == cluster.peer()) {
             vouch(cluster);
-        } else if (peerForgot && link.phase() != Phase.PROMOTING && !link.spec().peerClusterId().equals(cluster.peer().clusterId)) {
+        } else if (peerForgot
+                && link.phase() != Phase.PROMOTING
+                && !link.spec().peerClusterId().equals(cluster.peer().clusterId)) {
             // The status can only say that another cluster answers. The runbook does the rest.
             follow(cluster, link.state().inOffice() ? "'twinlog link replace-standby'" : "'twinlog failover'");
         } else if (!peerForgot
@@ -106,8 +108,8 @@ mix.addAll(Collections.nCopies(twins ? 0 : world.pick(0, 0, 1), this::deleteSome
         } else if (advice.contains("'twinlog link replace-standby'")) {
             send(cluster, new Operator.ReplaceStandby(LINK, null, List.of("peer"), null, false));
         } else if (advice.contains("The witness has restarted")) {
-overcome(cluster, Stories.FAILOVER, "repeat with --vouch-peer-dead");
-} else if (advice.contains("'twinlog failover'")
+            overcome(cluster, Stories.FAILOVER, "repeat with --vouch-peer-dead");
+        } else if (advice.contains("'twinlog failover'")
                 && !cluster.peer().image.plainWriter()) {
             flip(cluster, Kind.FAILOVER, 0, false);
         }

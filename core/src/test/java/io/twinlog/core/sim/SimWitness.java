@@ -78,9 +78,9 @@ final class SimWitness {
                                 ask.seat(), ask.peerClusterId(), ask.ticket(), shortestSetting(), ask.holding())
                         : ask);
         hasGranted |= grant.granted();
-if (world.weakened(Weakening.ANY_WITNESS_GRANTS)) {
-return new Grant(grant.granted(), grant.stamp(), null);
-}
+        if (world.weakened(Weakening.ANY_WITNESS_GRANTS)) {
+            return new Grant(grant.granted(), grant.stamp(), null);
+        }
         return world.stamps.weaken(grant, Weakening.WITNESS_NAMES_NO_STAMP);
     }
 
@@ -116,7 +116,9 @@ return new Grant(grant.granted(), grant.stamp(), null);
                     told.boot(),
                     told.mirrors(),
                     told.seal(),
-                    told.stamp(), Ticket.LOWEST, told.pin()));
+                    told.stamp(),
+                    Ticket.LOWEST,
+                    told.pin()));
         }
         if (earlier) {
             Standing now = ledger.tell(told.sealing(null));
@@ -127,7 +129,11 @@ return new Grant(grant.granted(), grant.stamp(), null);
                     now.aloneAt(),
                     now.quietMs(),
                     now.leftMs(),
-                    null, null, null, 0, null);
+                    null,
+                    null,
+                    null,
+                    0,
+                    null);
         }
         return hidingGrants(told, ledger.tell(told));
     }
@@ -144,7 +150,8 @@ return new Grant(grant.granted(), grant.stamp(), null);
                     0L,
                     hold(told),
                     known.unbrokenSince(),
-                    known.ageMs(), known.peersPin());
+                    known.ageMs(),
+                    known.peersPin());
         }
         return world.weakened(Weakening.ONLY_STANDBY_WAITED_OUT)
                         || world.weakened(Weakening.RESUMES_BY_OWN_GRANTS)
@@ -159,7 +166,8 @@ return new Grant(grant.granted(), grant.stamp(), null);
                         0L,
                         hold(told),
                         known.unbrokenSince(),
-                        known.ageMs(), known.peersPin())
+                        known.ageMs(),
+                        known.peersPin())
                 : known;
     }
 
@@ -187,7 +195,8 @@ return new Grant(grant.granted(), grant.stamp(), null);
                 told.mirrors(),
                 told.seal(),
                 told.stamp(),
-                told.unbrokenSince(), told.pin());
+                told.unbrokenSince(),
+                told.pin());
     }
 
     /** For a witness that hides its grants, and so agrees to any seal. */

@@ -1,9 +1,9 @@
 package io.twinlog.core.sim;
 
-import java.util.stream.Stream;
-import java.util.List;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** A twin behind the witness's name, as with a load balancer or a record in DNS that some brokers still cache. */
 final class StrayWitnesses {
@@ -26,7 +26,11 @@ final class StrayWitnesses {
         }
         twin = twin == null ? new SimWitness(world, World.FIRST_WITNESS) : twin;
         boolean toTwin = misled.isEmpty() || world.random.nextBoolean();
-        for (SimCluster cluster : world.pick(List.of(world.east), List.of(world.west), List.of(world.east, world.west), List.of(world.east, world.west))) {
+        for (SimCluster cluster : world.pick(
+                List.of(world.east),
+                List.of(world.west),
+                List.of(world.east, world.west),
+                List.of(world.east, world.west))) {
             SimBroker left = world.random.nextBoolean() ? cluster.brokers.get(world.random.nextInt(3)) : null;
             cluster.brokers.stream().filter(broker -> broker != left).forEach(broker -> lead(broker, toTwin));
             if (left != null && world.random.nextBoolean()) {
@@ -56,6 +60,7 @@ final class StrayWitnesses {
     private static boolean isPinned(SimCluster... clusters) {
         return Stream.of(clusters)
                 .flatMap(cluster -> cluster.brokers.stream())
-                .allMatch(broker -> broker.view.link() != null && broker.view.link().state().pin().boot() != null);
+                .allMatch(broker -> broker.view.link() != null
+                        && broker.view.link().state().pin().boot() != null);
     }
 }

@@ -99,7 +99,7 @@ enum Weakening {
             case LOSS_ENDS_AT_LAST_GRANT, CUT_LINE_IS_SILENCE, HOLD_GRANTS, WITNESS_SEALS_ANYWAY ->
                 World.Theme.UNATTENDED;
             case ANY_WITNESS_GRANTS, SILENCE_CONFIRMS_PIN, PIN_NEVER_LAPSES -> World.Theme.TWO_WITNESSES;
-default -> World.Theme.FAULTS;
+            default -> World.Theme.FAULTS;
         };
     }
 

@@ -35,9 +35,9 @@ final class World {
         FORGETTING,
         /** Automatic failover is on, regions fall silent, and the operator orders no failover. */
         UNATTENDED,
-/** A second witness answers under the same name, to any broker at any time. */
-TWO_WITNESSES
-}
+        /** A second witness answers under the same name, to any broker at any time. */
+        TWO_WITNESSES
+    }
 
     final Theme theme;
     final Clock clock = new Clock();
@@ -51,7 +51,7 @@ TWO_WITNESSES
     final SimStamps stamps = new SimStamps(this);
     final SimReceipts receipts = new SimReceipts(this);
     final StrayWitnesses strays = new StrayWitnesses(this);
-final SimCluster east = new SimCluster(this, "east", true);
+    final SimCluster east = new SimCluster(this, "east", true);
     final SimCluster west = new SimCluster(this, "west", false);
     final Map<String, SimWitness> witnesses = new TreeMap<>();
     final Set<Ticket> sealedEarly = new HashSet<>();
@@ -156,7 +156,7 @@ final SimCluster east = new SimCluster(this, "east", true);
         note(() -> "the storm ends");
         calm = true;
         network.heal();
-strays.end();
+        strays.end();
         operator.mourned = null;
         faults.revive(east);
         faults.revive(west);
