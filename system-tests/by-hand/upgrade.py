@@ -3,7 +3,7 @@
 On the way it switches over and fails over with both releases in both clusters, and one node goes back. What the previous
 release stored is opened afterwards. It needs that release's folder, so the suite does not run it:
 
-    PREVIOUS=/path/to/0.3.0 system-tests/src/test/python/cases/run system-tests/by-hand/upgrade.py
+    PREVIOUS=/path/to/0.3.1 system-tests/src/test/python/cases/run system-tests/by-hand/upgrade.py
 
 PLAN names one of PLANS. A node's release is what the sandbox's agent jar, a symbolic link here, points to when it starts.
 """
@@ -12,6 +12,7 @@ import base64
 import collections
 import json
 import os
+import re
 import subprocess
 import threading
 import time
@@ -26,6 +27,9 @@ from secured import Keys
 OLD, NEW = os.path.abspath(os.environ["PREVIOUS"]), RELEASE
 TOPICS = {"plain": 3, "ta": 3, "tb": 3, "long": 2, "pipe-classic": 2, "pipe-consumer": 2, "doomed": 1}
 OTHER = {"east": "west", "west": "east"}
+
+# The previous release's brokers do not testify at a rejoin, so `lost` has no proof.
+UNPROVEN = re.compile("a rejoin notes from release 0.5.0|on an earlier release at its rejoin")
 
 # Each plan starts with east writing, and leaves a node of each cluster for the last roll.
 PLANS = {
@@ -273,7 +277,7 @@ class Upgrade:
             reasons, values = self.lost(failover["generation"])
             listed |= values
             self.expect(
-                ["a node of release 0.3.0" in reason for reason in reasons] == ([] if failover["upgraded"] else [True]),
+                [bool(UNPROVEN.search(reason)) for reason in reasons] == ([] if failover["upgraded"] else [True]),
                 f"lost gives {reasons} for generation {failover['generation']}",
             )
             self.none(failover["lost"][1] - values - plain - ta, "listed as lost at first, but no longer")
