@@ -21,6 +21,7 @@
     <module>dist</module>
     <module>system-tests/kafka-4.3</module>
     <module>system-tests/connect</module>
+    <module>system-tests/frameworks</module>
     <module>system-tests/runner</module>
     <module>system-tests</module>
   </modules>

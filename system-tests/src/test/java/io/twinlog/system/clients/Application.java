@@ -10,7 +10,10 @@ import java.util.List;
 
 /** A running application, and all that it has printed. */
 final class Application implements AutoCloseable {
+    /** Null for a framework. */
     final Client client;
+
+    private final String name;
     private final Process process;
     private final List<Line> lines = Collections.synchronizedList(new ArrayList<>());
 
@@ -26,11 +29,20 @@ final class Application implements AutoCloseable {
     }
 
     Application(Client client, String bootstrapServers, List<String> settings, Path logs) throws IOException {
+        this(client.application(), client, client.command(bootstrapServers, settings), logs);
+    }
+
+    Application(Framework framework, String bootstrapServers, Path folder) throws IOException {
+        this(framework.application(), null, framework.command(bootstrapServers, folder), folder);
+    }
+
+    private Application(String name, Client client, List<String> command, Path logs) throws IOException {
         this.client = client;
-        process = new ProcessBuilder(client.command(bootstrapServers, settings))
-                .redirectError(logs.resolve(client.application() + ".log").toFile())
+        this.name = name;
+        process = new ProcessBuilder(command)
+                .redirectError(logs.resolve(name + ".log").toFile())
                 .start();
-        Thread reader = new Thread(this::listen, client.application());
+        Thread reader = new Thread(this::listen, name);
         reader.setDaemon(true);
         reader.start();
     }
@@ -52,27 +64,28 @@ final class Application implements AutoCloseable {
 
     /** Whether it has, since then, committed, written to every partition, and read from every partition. */
     boolean hasWorkedSince(long timeMs) {
-        return lines("sent", "read", "committed").stream()
-                        .filter(line -> line.timeMs() > timeMs)
-                        .map(Line::activity)
-                        .distinct()
-                        .count()
-                == 1 + 3 * JavaApplication.PARTITIONS;
+        return activitiesSince(timeMs).size() == 1 + 3 * JavaApplication.PARTITIONS;
     }
 
-    void noteStuckSince(long timeMs) {
-        List<String> working = lines("sent", "read", "committed").stream()
+    List<String> activitiesSince(long timeMs) {
+        return lines("sent", "read", "committed").stream()
                 .filter(line -> line.timeMs() > timeMs)
                 .map(Line::activity)
                 .distinct()
                 .toList();
-        note(new Line(timeMs, "failed", List.of("stuck, but for", working.toString())));
+    }
+
+    void noteStuckSince(long timeMs) {
+        note(new Line(
+                timeMs,
+                "failed",
+                List.of("stuck, but for", activitiesSince(timeMs).toString())));
     }
 
     private void note(Line line) {
         lines.add(line);
-        if (List.of("failed", "aborted", "unknown").contains(line.event())) {
-            System.out.println(client + " " + line);
+        if (List.of("failed", "aborted", "unknown", "restarted").contains(line.event())) {
+            System.out.println(name + " " + line);
         }
     }
 

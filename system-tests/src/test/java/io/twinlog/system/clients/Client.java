@@ -98,7 +98,11 @@ enum Client {
     }
 
     private static List<String> java(String classPath) {
+        return java(classPath, JavaApplication.class.getName());
+    }
+
+    static List<String> java(String classPath, String mainClass) {
         Path java = Path.of(System.getProperty("java.home"), "bin", "java");
-        return List.of(java.toString(), "-Xmx256m", "-cp", classPath, JavaApplication.class.getName());
+        return List.of(java.toString(), "-Xmx256m", "-cp", classPath, mainClass);
     }
 }
