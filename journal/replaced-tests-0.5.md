@@ -21,3 +21,10 @@ A model that wrote none of these changes read the old and the new test, and the 
 | The protocol's simulation (7b15a0ae, unasked) | A lossless automatic failover is exempt from `--max-loss` | As strict: `LOSSLESS_TAKES_NOTHING_BACK` covers what is exempted |
 | `replay/backup_that_the_witness_forgot.py` | Moved into the suite; the backup is a cold one | Stricter: the disks now show nothing, and the demand is the same |
 | `replay/fates.py`, `replay/old_writers_logs.py`, `QuarantineIT` (63d6faad) | Their timestamps avoid whole seconds, which now make an equal record doubtful | As strict: no assertion changed |
+| `LastResortTest`'s second witness (0aa2712b) | Replaced by `PinnedWitnessTest` | Stricter: it expected two writers, and now no promise may break, also where both clusters have met both witnesses |
+| `ScenarioTest`'s witness that restarts as the writer dies (0aa2712b) | The failover now needs the operator's word, and has 9 s for 5 | As strict for the new rule, whose stated price this is. The word must be asked for, and must work |
+| `WitnessLedgerTest` (0aa2712b) | A grant is compared by its fields | As strict: the two fields that it had are both compared |
+| `Promises.opened` in the simulation (2e2dfb3b) | A lossless failover counts as a failover | As strict: the totals' thresholds are the same |
+| `links/results_in_an_added_topic.py` | No longer a known issue | Stricter: both topics must be closed and named |
+| `links/added_topics_are_not_torn.py` | An added topic without transactions now stays closed too | As strict for the new rule. That a closed copy keeps its records is shown for one topic |
+| `producers/shared_producer_id.py` | `link create` needs `--vouch-producers-restarted` | As strict on false duplicates, and new on the refusal. It no longer expects the failure of a producer for which the word was false, so the manual must keep that limit |

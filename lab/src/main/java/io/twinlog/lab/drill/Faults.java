@@ -74,6 +74,10 @@ final class Faults {
         return coming.element().losesData();
     }
 
+    boolean nextRestartsWitness() {
+        return coming.element() == FaultKind.WIPE_WITNESS;
+    }
+
     boolean needsDiskImages() {
         return coming.contains(FaultKind.OLD_DISK);
     }

@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
@@ -36,6 +37,9 @@ import java.util.function.BiConsumer;
 /** Gives the operator's commands, each in a process of its own, and keeps the timeline. */
 final class Operator {
     private static final Duration LIMIT = Duration.ofMinutes(2);
+
+    /** Well over a lease and a promotion. */
+    private static final Duration UNAIDED = Duration.ofSeconds(10);
 
     /** Runs the command line against one cluster, with {@code --json}. */
     interface Commands {
@@ -49,6 +53,7 @@ final class Operator {
     private final List<Rejoin> rejoins;
     private final List<Fault> faults;
     private final List<String> problems;
+    private final Set<Integer> vouchedFlips = ConcurrentHashMap.newKeySet();
 
     Operator(Layout layout, Workspace workspace, Commands commands) {
         this.layout = layout;
@@ -111,10 +116,19 @@ final class Operator {
                 aborted(whole),
                 suffixes(whole.path("suffixes")),
                 lossless,
-                refused.isPresent());
+                refused.isPresent() || vouchedFlips.contains(flips.size()));
         flips.add(flip);
         save(command, whole);
         return flip;
+    }
+
+    /** A failover whose witness has restarted since the writer was lost needs the operator's word. Runs beside it. */
+    void vouchUnlessWriting(Site to) {
+        int flip = flips.size();
+        if (!Await.within(UNAIDED, () -> writer() == to)) {
+            vouchedFlips.add(flip);
+            order(to, "failover", "--vouch-peer-dead", "--accept-loss");
+        }
     }
 
     Rejoin rejoin() {

@@ -187,6 +187,7 @@ final class Scenario {
         if (faults.nextLosesData()) {
             running.forEach(site -> Topics.awaitInSync(layout, addresses, site));
         }
+        boolean needsWord = step.losesRegion() && faults.nextRestartsWitness();
         Moment moment = faults.drawMoment(step);
         Faults.Plan drawn = faults.draw(running);
         boolean wakes = step == Step.FAILOVER_SILENT && disasters.drawEarlyWaking();
@@ -204,6 +205,9 @@ final class Scenario {
                         disasters.wake(from);
                     }
                     cause(new Faults.Plan(what, drawn.action()), running);
+                    if (needsWord) {
+                        operator.vouchUnlessWriting(from.other());
+                    }
                 },
                 task -> new Thread(task, "fault").start());
         try {
