@@ -50,6 +50,10 @@ One run, before the last three fixes: 2 x 3 brokers 60 ms apart, one librdkafka 
 | A writer's broker killed | 437 | 9,943, which is Kafka's session | No |
 | A standby's broker killed | 78 | 1,737 | For 11.7 s |
 
+A second run after them, at a load of about 110, restarted the same two brokers of the standby with no degrading and at most 1,245 ms. Its switchovers took 1,221 and 1,282 ms of a write.
+
+Each of three rules was taken out once: without the ISR's, `logs/follower_below_the_standby.py` fails; without that of `acks=1`, `logs/held_for_the_standby.py`; and without the test of a receipt's epoch, `ReceiptsIT`.
+
 Throughput, and each change's gain by itself, were not measured.
 
 ## What is left
@@ -61,4 +65,5 @@ Throughput, and each change's gain by itself, were not measured.
    and a producer without idempotence repeats it. `LeaderCalls.note` could wait for the watermark too, for up to a round trip of pause.
 4. A write with `acks=1` that was answered just before its link became synchronous may lie above the local mark. Levelling covers it only if it takes the log's end.
 5. A dead broker on the standby degrades the link until Kafka fences it. Replacing it after 0.5 s was not built.
-6. Receipts pass through Kafka's request queue and a worker. Nothing was run at full size, where that queue may be the larger part of a write's wait.
+6. A new leader's first receipt takes most of a second at 60 ms, which is most of a switchover's pause. Its steps (metadata, alignment, two new connections) were not timed.
+7. Receipts pass through Kafka's request queue and a worker. Nothing was run at full size, where that queue may be the larger part of a write's wait.

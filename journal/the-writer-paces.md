@@ -77,4 +77,5 @@ The stream was written for the shelved 0.4.0, and ported by feature. The figures
 - The writer trims each answer at the [local mark](bounded-watermark.md) that it took before the read. So no record lies beyond the end that an answer reports, and the repair of that end has gone.
   The standby still takes such a batch, from a writer of 0.3.1.
 - Kept from 0.3.1: the test for new gaps in a stale copy, and a connection's end at a superseded login.
+- The rolling upgrade from 0.3.1 was run once under load (`upgrade.py`, plan `mixed`), with both releases on both sides. It found no fault of mirroring.
 - Replaced tests: `PaceTest`, `ActivityTest` and two of `AwkwardTopicsIT`, [checked by another model](replaced-tests-0.5.md).
