@@ -1,8 +1,8 @@
 package io.twinlog.cli;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.twinlog.core.link.LinkStatus;
 import io.twinlog.core.link.Phase;
-import io.twinlog.core.report.LinkStatus;
 import io.twinlog.core.report.Problem;
 import io.twinlog.core.store.Json;
 import picocli.CommandLine.Command;

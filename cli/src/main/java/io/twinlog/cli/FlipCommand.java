@@ -1,8 +1,8 @@
 package io.twinlog.cli;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.twinlog.core.Call;
 import io.twinlog.core.Refusal;
-import io.twinlog.core.call.Call;
 import io.twinlog.core.call.Operator;
 import io.twinlog.core.call.Operator.FollowFlip;
 import io.twinlog.core.call.Operator.Progress;

@@ -1,7 +1,7 @@
 package io.twinlog.cli;
 
+import io.twinlog.core.Call;
 import io.twinlog.core.Refusal;
-import io.twinlog.core.call.Call;
 import io.twinlog.core.call.Operator;
 import io.twinlog.core.call.Operator.DescribeLink;
 import io.twinlog.core.call.Operator.ListLinks;

@@ -4,7 +4,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.twinlog.core.Futures;
 import io.twinlog.core.call.Operator;
 import io.twinlog.core.link.Link;
-import io.twinlog.core.report.LinkStatus;
+import io.twinlog.core.link.LinkStatus;
 import io.twinlog.core.report.Problem;
 import java.util.Comparator;
 import java.util.List;

@@ -1,7 +1,7 @@
 package io.twinlog.cli;
 
+import io.twinlog.core.NoAnswer;
 import io.twinlog.core.Refusal;
-import io.twinlog.core.call.NoAnswer;
 import io.twinlog.core.call.Operator;
 import io.twinlog.core.link.LinkSpec;
 import java.nio.file.Path;

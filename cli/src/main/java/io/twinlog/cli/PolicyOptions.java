@@ -2,9 +2,9 @@ package io.twinlog.cli;
 
 import io.twinlog.core.Refusal;
 import io.twinlog.core.call.Operator.LinkInfo;
+import io.twinlog.core.call.SetFailoverPolicy;
 import io.twinlog.core.link.FailoverPolicy;
 import io.twinlog.core.link.FailoverPolicy.Mode;
-import io.twinlog.core.link.FailoverPolicy.SetFailoverPolicy;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkMode;
 import java.time.Duration;
@@ -67,7 +67,7 @@ final class PolicyOptions {
 
     /** Refuses bad values before anything else is changed. */
     void check(FailoverPolicy now) {
-        now.with(change(null));
+        change(null).appliedTo(now);
     }
 
     /** Sets the flags that were given, and returns the link as it then is, or would be. */
@@ -76,7 +76,7 @@ final class PolicyOptions {
         SetFailoverPolicy change = change(link.name());
         if (dryRun || Stream.of(automatic, maxLoss, lease, mode, degradeAfterMs).allMatch(Objects::isNull)) {
             return new LinkInfo(
-                    new Link(link.spec().with(link.spec().failover().with(change)), link.state()), info.topics());
+                    new Link(link.spec().with(change.appliedTo(link.spec().failover())), link.state()), info.topics());
         }
         LinkInfo changed = cluster.order(change);
         // An earlier release skips the fields that it does not know.

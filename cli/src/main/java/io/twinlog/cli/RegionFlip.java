@@ -2,8 +2,8 @@ package io.twinlog.cli;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.twinlog.core.Futures;
+import io.twinlog.core.NoAnswer;
 import io.twinlog.core.Refusal;
-import io.twinlog.core.call.NoAnswer;
 import io.twinlog.core.call.Operator;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.report.FlipReport;

@@ -1,8 +1,8 @@
 package io.twinlog.cli;
 
 import io.twinlog.core.Futures;
+import io.twinlog.core.NoAnswer;
 import io.twinlog.core.Refusal;
-import io.twinlog.core.call.NoAnswer;
 import io.twinlog.core.store.Json;
 import java.time.Duration;
 import java.time.LocalTime;

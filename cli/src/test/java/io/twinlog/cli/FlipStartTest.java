@@ -3,8 +3,8 @@ package io.twinlog.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.twinlog.core.Call;
 import io.twinlog.core.Refusal;
-import io.twinlog.core.call.Call;
 import io.twinlog.core.call.Operator;
 import io.twinlog.core.call.Store;
 import io.twinlog.core.link.Link;

@@ -2,8 +2,8 @@ package io.twinlog.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinlog.core.link.LinkStatus;
 import io.twinlog.core.link.Phase;
-import io.twinlog.core.report.LinkStatus;
 import io.twinlog.core.report.PartitionLag;
 import io.twinlog.core.report.Problem;
 import io.twinlog.core.report.SyncHealth;

@@ -1,9 +1,9 @@
 package io.twinlog.client;
 
+import io.twinlog.core.Call;
+import io.twinlog.core.NoAnswer;
 import io.twinlog.core.Refusal;
-import io.twinlog.core.call.Call;
 import io.twinlog.core.call.Envelope;
-import io.twinlog.core.call.NoAnswer;
 import io.twinlog.core.call.Reply;
 import java.time.Duration;
 import java.util.ArrayList;

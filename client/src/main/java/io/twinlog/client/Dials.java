@@ -1,7 +1,7 @@
 package io.twinlog.client;
 
+import io.twinlog.core.NoAnswer;
 import io.twinlog.core.Refusal;
-import io.twinlog.core.call.NoAnswer;
 import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;

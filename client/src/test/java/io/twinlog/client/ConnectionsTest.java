@@ -3,9 +3,9 @@ package io.twinlog.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.twinlog.core.NoAnswer;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.call.ClusterNames;
-import io.twinlog.core.call.NoAnswer;
 import io.twinlog.core.call.Reply;
 import java.net.InetAddress;
 import java.nio.file.Files;

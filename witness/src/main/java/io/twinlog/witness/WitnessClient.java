@@ -1,11 +1,11 @@
 package io.twinlog.witness;
 
+import io.twinlog.core.Call;
 import io.twinlog.core.Futures;
+import io.twinlog.core.NoAnswer;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.call.Address;
-import io.twinlog.core.call.Call;
 import io.twinlog.core.call.Envelope;
-import io.twinlog.core.call.NoAnswer;
 import io.twinlog.core.call.Reply;
 import io.twinlog.core.store.Packet;
 import java.net.ConnectException;

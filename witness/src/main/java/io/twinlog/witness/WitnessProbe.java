@@ -1,8 +1,8 @@
 package io.twinlog.witness;
 
 import io.twinlog.core.Futures;
+import io.twinlog.core.NoAnswer;
 import io.twinlog.core.call.Envelope;
-import io.twinlog.core.call.NoAnswer;
 import io.twinlog.core.call.ProtocolVersion.AskVersion;
 import io.twinlog.core.call.Reply;
 import io.twinlog.core.store.Packet;

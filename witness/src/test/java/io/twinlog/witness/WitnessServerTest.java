@@ -4,13 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.twinlog.core.Futures;
+import io.twinlog.core.NoAnswer;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Envelope;
-import io.twinlog.core.call.NoAnswer;
-import io.twinlog.core.lease.LeaseCalls.Seat;
-import io.twinlog.core.lease.LeaseCalls.Standing;
-import io.twinlog.core.lease.LeaseCalls.TellWitness;
+import io.twinlog.core.call.LeaseCalls.Seat;
+import io.twinlog.core.call.LeaseCalls.Standing;
+import io.twinlog.core.call.LeaseCalls.TellWitness;
 import io.twinlog.core.lease.WitnessLedger;
 import io.twinlog.core.link.Ticket;
 import io.twinlog.core.store.Packet;

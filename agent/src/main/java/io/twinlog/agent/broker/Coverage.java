@@ -1,9 +1,9 @@
 package io.twinlog.agent.broker;
 
 import io.twinlog.core.link.Link;
+import io.twinlog.core.link.Mark;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Position;
-import io.twinlog.core.point.Mark;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
 import org.jspecify.annotations.Nullable;
 

@@ -1,7 +1,7 @@
 package io.twinlog.agent.broker;
 
 import io.twinlog.agent.call.Access;
-import io.twinlog.core.call.Call;
+import io.twinlog.core.Call;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.report.PartitionLag;
 import io.twinlog.core.report.Problem;

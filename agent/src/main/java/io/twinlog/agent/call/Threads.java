@@ -1,7 +1,7 @@
 package io.twinlog.agent.call;
 
+import io.twinlog.core.NoAnswer;
 import io.twinlog.core.call.Loop;
-import io.twinlog.core.call.NoAnswer;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;

@@ -1,7 +1,7 @@
 package io.twinlog.agent.call;
 
+import io.twinlog.core.Call;
 import io.twinlog.core.call.Address;
-import io.twinlog.core.call.Call;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 

@@ -1,6 +1,6 @@
 package io.twinlog.agent.controller;
 
-import io.twinlog.core.call.Call;
+import io.twinlog.core.Call;
 import io.twinlog.core.link.LinkVersion;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.permissions.Update;

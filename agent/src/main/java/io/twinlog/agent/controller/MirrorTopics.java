@@ -2,8 +2,8 @@ package io.twinlog.agent.controller;
 
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.core.Futures;
+import io.twinlog.core.NoAnswer;
 import io.twinlog.core.Refusal;
-import io.twinlog.core.call.NoAnswer;
 import io.twinlog.core.link.Internal;
 import io.twinlog.core.link.LinkSpec;
 import io.twinlog.core.sync.TopicSettings;

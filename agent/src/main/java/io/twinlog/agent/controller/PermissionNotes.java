@@ -1,10 +1,10 @@
 package io.twinlog.agent.controller;
 
+import io.twinlog.core.link.StateCodec;
 import io.twinlog.core.permissions.Departures;
 import io.twinlog.core.permissions.Permission;
 import io.twinlog.core.permissions.Stamp;
 import io.twinlog.core.store.Json;
-import io.twinlog.core.store.StateCodec;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;

@@ -2,8 +2,8 @@ package io.twinlog.agent.controller;
 
 import io.twinlog.agent.broker.AgentFeature;
 import io.twinlog.agent.broker.LinkView;
+import io.twinlog.core.link.StateCodec;
 import io.twinlog.core.store.Json;
-import io.twinlog.core.store.StateCodec;
 import io.twinlog.core.sync.OldProducerIds;
 import io.twinlog.core.sync.ProducerIdRanges;
 import java.util.Map;

@@ -1,6 +1,6 @@
 package io.twinlog.agent.follow;
 
-import io.twinlog.core.call.Call;
+import io.twinlog.core.Call;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;

@@ -5,7 +5,7 @@ import io.twinlog.agent.broker.Leases;
 import io.twinlog.agent.fence.Listeners;
 import io.twinlog.agent.follow.DescribeForClients.Host;
 import io.twinlog.agent.follow.DescribeForClients.Layout;
-import io.twinlog.core.call.NoAnswer;
+import io.twinlog.core.NoAnswer;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkSpec;
 import io.twinlog.core.store.Packet;

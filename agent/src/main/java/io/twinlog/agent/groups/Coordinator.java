@@ -3,7 +3,7 @@ package io.twinlog.agent.groups;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.core.Futures;
-import io.twinlog.core.call.NoAnswer;
+import io.twinlog.core.NoAnswer;
 import io.twinlog.core.groups.WriterGroup;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkSpec;

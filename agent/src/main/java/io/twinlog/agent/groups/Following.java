@@ -1,6 +1,6 @@
 package io.twinlog.agent.groups;
 
-import io.twinlog.core.call.NoAnswer;
+import io.twinlog.core.NoAnswer;
 import io.twinlog.core.groups.GroupAccess;
 import io.twinlog.core.groups.GroupLedger;
 import io.twinlog.core.groups.GroupMark;

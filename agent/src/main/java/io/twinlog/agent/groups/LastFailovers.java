@@ -2,8 +2,8 @@ package io.twinlog.agent.groups;
 
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.call.Access;
-import io.twinlog.core.call.Call;
-import io.twinlog.core.call.NoAnswer;
+import io.twinlog.core.Call;
+import io.twinlog.core.NoAnswer;
 import io.twinlog.core.groups.GroupMark;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.producers.Recent;

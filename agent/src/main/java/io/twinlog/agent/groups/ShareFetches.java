@@ -2,10 +2,10 @@ package io.twinlog.agent.groups;
 
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
+import io.twinlog.core.Call;
+import io.twinlog.core.NoAnswer;
 import io.twinlog.core.call.Address;
-import io.twinlog.core.call.Call;
 import io.twinlog.core.call.Done;
-import io.twinlog.core.call.NoAnswer;
 import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.producers.Recent;

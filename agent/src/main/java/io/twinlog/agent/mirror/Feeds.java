@@ -1,6 +1,6 @@
 package io.twinlog.agent.mirror;
 
-import io.twinlog.core.call.NoAnswer;
+import io.twinlog.core.NoAnswer;
 import io.twinlog.core.mirror.Throttle;
 import io.twinlog.core.mirror.Width;
 import java.util.HashMap;

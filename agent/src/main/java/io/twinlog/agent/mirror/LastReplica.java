@@ -4,7 +4,7 @@ import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Coverage;
 import io.twinlog.agent.log.Leader;
 import io.twinlog.agent.log.Logs;
-import io.twinlog.core.call.Call;
+import io.twinlog.core.Call;
 import io.twinlog.core.call.Done;
 import io.twinlog.core.link.EpochBands;
 import io.twinlog.core.link.Link;

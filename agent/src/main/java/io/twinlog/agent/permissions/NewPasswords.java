@@ -2,9 +2,9 @@ package io.twinlog.agent.permissions;
 
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.call.Access;
+import io.twinlog.core.Call;
 import io.twinlog.core.Futures;
 import io.twinlog.core.call.Address;
-import io.twinlog.core.call.Call;
 import io.twinlog.core.call.Done;
 import io.twinlog.core.link.Link;
 import java.time.Duration;

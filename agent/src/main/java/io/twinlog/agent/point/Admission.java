@@ -5,7 +5,7 @@ import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.broker.TransactionOwners;
 import io.twinlog.agent.call.Access;
 import io.twinlog.agent.fence.LeavingTopics;
-import io.twinlog.core.call.Call;
+import io.twinlog.core.Call;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkSpec;
 import io.twinlog.core.link.Phase;

@@ -2,8 +2,8 @@ package io.twinlog.agent.point;
 
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.log.LocalMarks;
-import io.twinlog.core.call.NoAnswer;
-import io.twinlog.core.point.Mark;
+import io.twinlog.core.NoAnswer;
+import io.twinlog.core.link.Mark;
 import io.twinlog.core.point.PointCalls.Led;
 import kafka.cluster.Partition;
 import org.apache.kafka.storage.internals.log.UnifiedLog;

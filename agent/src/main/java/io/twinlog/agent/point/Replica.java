@@ -1,10 +1,10 @@
 package io.twinlog.agent.point;
 
 import io.twinlog.agent.broker.LinkView;
+import io.twinlog.core.link.Mark;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.point.CommitTrail;
 import io.twinlog.core.point.CommitTrail.Kept;
-import io.twinlog.core.point.Mark;
 import io.twinlog.core.point.PointCalls.Led;
 import io.twinlog.core.point.Stretch;
 import io.twinlog.core.point.StretchReader;

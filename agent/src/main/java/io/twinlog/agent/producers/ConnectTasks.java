@@ -2,8 +2,8 @@ package io.twinlog.agent.producers;
 
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.call.Access;
+import io.twinlog.core.Call;
 import io.twinlog.core.call.Address;
-import io.twinlog.core.call.Call;
 import io.twinlog.core.call.Done;
 import java.time.Duration;
 import java.util.List;

@@ -1,7 +1,7 @@
 package io.twinlog.agent.producers;
 
 import io.twinlog.agent.broker.Broker;
-import io.twinlog.core.call.NoAnswer;
+import io.twinlog.core.NoAnswer;
 import io.twinlog.core.link.Link;
 import java.util.Optional;
 import org.apache.kafka.common.TopicPartition;

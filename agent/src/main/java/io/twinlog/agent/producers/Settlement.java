@@ -5,7 +5,7 @@ import io.twinlog.agent.broker.Coverage;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.producers.ShadowedIds.Logged;
 import io.twinlog.agent.records.ShadowEnds;
-import io.twinlog.core.call.NoAnswer;
+import io.twinlog.core.NoAnswer;
 import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.core.link.EpochBands;
 import io.twinlog.core.link.Link;

@@ -2,7 +2,7 @@ package io.twinlog.agent.producers;
 
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.call.Access;
-import io.twinlog.core.call.Call;
+import io.twinlog.core.Call;
 import io.twinlog.core.sync.ProducerIdRanges;
 import java.util.ArrayList;
 import java.util.List;

@@ -2,7 +2,7 @@ package io.twinlog.agent.producers;
 
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.fence.TransactionRequest;
-import io.twinlog.core.call.NoAnswer;
+import io.twinlog.core.NoAnswer;
 import io.twinlog.core.producers.RenewalMark;
 import java.util.List;
 import java.util.Objects;

@@ -1,6 +1,6 @@
 package io.twinlog.agent.records;
 
-import io.twinlog.core.call.NoAnswer;
+import io.twinlog.core.NoAnswer;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;

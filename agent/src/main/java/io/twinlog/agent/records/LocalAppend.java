@@ -1,7 +1,7 @@
 package io.twinlog.agent.records;
 
 import io.twinlog.agent.broker.Broker;
-import io.twinlog.core.call.NoAnswer;
+import io.twinlog.core.NoAnswer;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;

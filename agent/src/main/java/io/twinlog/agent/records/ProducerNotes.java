@@ -2,11 +2,11 @@ package io.twinlog.agent.records;
 
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.call.Access;
+import io.twinlog.core.Call;
 import io.twinlog.core.Futures;
+import io.twinlog.core.NoAnswer;
 import io.twinlog.core.call.Address;
-import io.twinlog.core.call.Call;
 import io.twinlog.core.call.Done;
-import io.twinlog.core.call.NoAnswer;
 import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.core.call.Quarantined.Producer;
 import io.twinlog.core.call.Quarantined.Producers;

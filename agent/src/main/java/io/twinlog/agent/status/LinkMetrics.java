@@ -3,7 +3,7 @@ package io.twinlog.agent.status;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.core.Futures;
 import io.twinlog.core.link.Link;
-import io.twinlog.core.report.LinkStatus;
+import io.twinlog.core.link.LinkStatus;
 import io.twinlog.core.status.Metric;
 import java.util.HashMap;
 import java.util.List;

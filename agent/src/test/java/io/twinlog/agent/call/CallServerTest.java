@@ -2,7 +2,7 @@ package io.twinlog.agent.call;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twinlog.core.call.Call;
+import io.twinlog.core.Call;
 import io.twinlog.core.call.Done;
 import io.twinlog.core.call.Envelope;
 import io.twinlog.core.call.Reply;

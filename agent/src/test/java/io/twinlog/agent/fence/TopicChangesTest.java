@@ -2,7 +2,7 @@ package io.twinlog.agent.fence;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twinlog.core.call.NoAnswer;
+import io.twinlog.core.NoAnswer;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkState;
 import io.twinlog.core.link.NameFilter;

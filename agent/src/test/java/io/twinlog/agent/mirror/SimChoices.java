@@ -3,8 +3,8 @@ package io.twinlog.agent.mirror;
 import static io.twinlog.agent.mirror.SimPromises.require;
 
 import io.twinlog.agent.mirror.SimLedger.Entry;
+import io.twinlog.core.NoAnswer;
 import io.twinlog.core.Refusal;
-import io.twinlog.core.call.NoAnswer;
 import io.twinlog.core.call.Operator;
 import io.twinlog.core.link.Phase;
 import java.util.ArrayList;

@@ -2,7 +2,7 @@ package io.twinlog.agent.records;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twinlog.core.call.NoAnswer;
+import io.twinlog.core.NoAnswer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

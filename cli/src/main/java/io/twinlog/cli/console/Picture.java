@@ -1,8 +1,8 @@
 package io.twinlog.cli.console;
 
+import io.twinlog.core.link.LinkStatus;
 import io.twinlog.core.report.Event;
 import io.twinlog.core.report.FlipReport;
-import io.twinlog.core.report.LinkStatus;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

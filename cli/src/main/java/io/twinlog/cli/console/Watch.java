@@ -9,7 +9,7 @@ import io.twinlog.core.Futures;
 import io.twinlog.core.call.Operator.ReadHistory;
 import io.twinlog.core.call.Operator.Status;
 import io.twinlog.core.link.LinkSpec;
-import io.twinlog.core.report.LinkStatus;
+import io.twinlog.core.link.LinkStatus;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;

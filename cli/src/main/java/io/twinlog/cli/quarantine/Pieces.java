@@ -2,8 +2,8 @@ package io.twinlog.cli.quarantine;
 
 import io.twinlog.cli.Remote;
 import io.twinlog.client.Endpoint;
+import io.twinlog.core.NoAnswer;
 import io.twinlog.core.Refusal;
-import io.twinlog.core.call.NoAnswer;
 import io.twinlog.core.call.Quarantined;
 import io.twinlog.core.call.Quarantined.ReadQuarantine;
 import io.twinlog.core.call.Quarantined.Saved;

@@ -4,7 +4,7 @@ import io.twinlog.cli.Remote;
 import io.twinlog.cli.verify.Side;
 import io.twinlog.client.Endpoint;
 import io.twinlog.core.Futures;
-import io.twinlog.core.call.NoAnswer;
+import io.twinlog.core.NoAnswer;
 import io.twinlog.core.call.Quarantined.Saved;
 import io.twinlog.core.link.EpochBands;
 import java.time.Duration;

@@ -2,7 +2,7 @@ package io.twinlog.cli.verify;
 
 import io.twinlog.client.Endpoint;
 import io.twinlog.core.Futures;
-import io.twinlog.core.call.NoAnswer;
+import io.twinlog.core.NoAnswer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -1,10 +1,10 @@
 package io.twinlog.core.beat;
 
 import io.twinlog.core.link.EpochBands;
+import io.twinlog.core.link.Mark;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Shadow;
 import io.twinlog.core.point.Layout;
-import io.twinlog.core.point.Mark;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;

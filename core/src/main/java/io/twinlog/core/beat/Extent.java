@@ -1,6 +1,6 @@
 package io.twinlog.core.beat;
 
-import io.twinlog.core.point.Mark;
+import io.twinlog.core.link.Mark;
 
 /**
  * How far one leader's log reaches. On the writer all three ends are the end of what was acknowledged.

@@ -1,6 +1,6 @@
 package io.twinlog.core.beat;
 
-import io.twinlog.core.call.Call;
+import io.twinlog.core.Call;
 import org.jspecify.annotations.Nullable;
 
 /**

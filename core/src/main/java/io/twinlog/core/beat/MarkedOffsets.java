@@ -1,8 +1,8 @@
 package io.twinlog.core.beat;
 
+import io.twinlog.core.link.Mark;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.point.Layout;
-import io.twinlog.core.point.Mark;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;

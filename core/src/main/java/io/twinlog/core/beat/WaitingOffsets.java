@@ -1,7 +1,7 @@
 package io.twinlog.core.beat;
 
+import io.twinlog.core.link.Mark;
 import io.twinlog.core.link.PartitionId;
-import io.twinlog.core.point.Mark;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;

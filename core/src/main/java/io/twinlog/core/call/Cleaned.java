@@ -1,5 +1,6 @@
 package io.twinlog.core.call;
 
+import io.twinlog.core.Call;
 import java.util.Set;
 
 /** The linked topics of which one broker has compacted a replica, whatever their policy is now. */

@@ -1,5 +1,6 @@
 package io.twinlog.core.call;
 
+import io.twinlog.core.Call;
 import io.twinlog.core.Refusal;
 import java.util.Map;
 import java.util.Objects;

@@ -1,7 +1,8 @@
 package io.twinlog.core.call;
 
+import io.twinlog.core.Call;
 import io.twinlog.core.link.Internal;
-import io.twinlog.core.point.Mark;
+import io.twinlog.core.link.Mark;
 import io.twinlog.core.report.Suffix;
 import java.util.List;
 import java.util.Map;

@@ -1,5 +1,6 @@
 package io.twinlog.core.call;
 
+import io.twinlog.core.Call;
 import io.twinlog.core.store.Packet;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;

@@ -1,5 +1,6 @@
 package io.twinlog.core.call;
 
+import io.twinlog.core.Call;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 

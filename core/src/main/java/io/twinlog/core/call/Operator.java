@@ -1,10 +1,11 @@
 package io.twinlog.core.call;
 
+import io.twinlog.core.Call;
 import io.twinlog.core.link.Link;
+import io.twinlog.core.link.LinkStatus;
 import io.twinlog.core.link.NameFilter;
 import io.twinlog.core.report.Event;
 import io.twinlog.core.report.FlipReport;
-import io.twinlog.core.report.LinkStatus;
 import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;

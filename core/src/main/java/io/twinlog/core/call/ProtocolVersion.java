@@ -1,5 +1,6 @@
 package io.twinlog.core.call;
 
+import io.twinlog.core.Call;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,5 +1,6 @@
 package io.twinlog.core.call;
 
+import io.twinlog.core.Call;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.Phase;
 import io.twinlog.core.report.Suffix;

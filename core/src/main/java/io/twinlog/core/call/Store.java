@@ -1,10 +1,11 @@
 package io.twinlog.core.call;
 
-import io.twinlog.core.lease.LeaseCalls;
+import io.twinlog.core.Call;
 import io.twinlog.core.link.DeletedLinks;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkVersion;
 import io.twinlog.core.link.PartitionId;
+import io.twinlog.core.link.StateCodec;
 import io.twinlog.core.link.Ticket;
 import java.util.List;
 import java.util.Map;
@@ -71,6 +72,11 @@ public interface Store {
 
         public CommitLink(LinkVersion expected, @Nullable Link next, Map<String, String> attachments) {
             this(expected, next, attachments, null, null);
+        }
+
+        /** What it changes in the stored settings. */
+        public Map<String, String> changes(Map<String, String> settings) {
+            return StateCodec.changes(settings, expected.name(), next, attachments);
         }
     }
 

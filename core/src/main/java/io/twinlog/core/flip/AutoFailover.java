@@ -4,7 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.twinlog.core.beat.KeptUntil;
 import io.twinlog.core.call.Address;
-import io.twinlog.core.lease.LeaseCalls.Standing;
+import io.twinlog.core.call.LeaseCalls.Standing;
 import io.twinlog.core.lease.LeaseRules;
 import io.twinlog.core.link.FailoverPolicy;
 import io.twinlog.core.link.Link;

@@ -2,8 +2,8 @@ package io.twinlog.core.flip;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.twinlog.core.NoAnswer;
 import io.twinlog.core.call.Done;
-import io.twinlog.core.call.NoAnswer;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.Order;
 import io.twinlog.core.link.Phase;

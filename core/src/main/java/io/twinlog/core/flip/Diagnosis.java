@@ -1,7 +1,7 @@
 package io.twinlog.core.flip;
 
+import io.twinlog.core.call.LeaseCalls.Standing;
 import io.twinlog.core.call.Steps;
-import io.twinlog.core.lease.LeaseCalls.Standing;
 import io.twinlog.core.link.Arming;
 import io.twinlog.core.link.FailoverPolicy;
 import io.twinlog.core.link.Link;

@@ -2,12 +2,12 @@ package io.twinlog.core.flip;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.twinlog.core.NoAnswer;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.call.Done;
-import io.twinlog.core.call.NoAnswer;
+import io.twinlog.core.call.LeaseCalls.Standing;
 import io.twinlog.core.call.Operator;
 import io.twinlog.core.call.Operator.Progress;
-import io.twinlog.core.lease.LeaseCalls.Standing;
 import io.twinlog.core.link.Arming;
 import io.twinlog.core.link.Change;
 import io.twinlog.core.link.Link;

@@ -2,9 +2,9 @@ package io.twinlog.core.flip;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.twinlog.core.NoAnswer;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.call.Done;
-import io.twinlog.core.call.NoAnswer;
 import io.twinlog.core.call.Operator.FollowFlip;
 import io.twinlog.core.call.Operator.Progress;
 import io.twinlog.core.link.Link;

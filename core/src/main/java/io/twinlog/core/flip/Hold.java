@@ -2,10 +2,10 @@ package io.twinlog.core.flip;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.twinlog.core.call.LeaseCalls.Seal;
+import io.twinlog.core.call.LeaseCalls.Standing;
+import io.twinlog.core.call.LeaseCalls.Unbroken;
 import io.twinlog.core.call.ProtocolVersion;
-import io.twinlog.core.lease.LeaseCalls.Seal;
-import io.twinlog.core.lease.LeaseCalls.Standing;
-import io.twinlog.core.lease.LeaseCalls.Unbroken;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.Order;
 import java.time.Duration;

@@ -2,14 +2,14 @@ package io.twinlog.core.flip;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.twinlog.core.Call;
 import io.twinlog.core.Futures;
+import io.twinlog.core.NoAnswer;
 import io.twinlog.core.call.Address;
-import io.twinlog.core.call.Call;
 import io.twinlog.core.call.Done;
-import io.twinlog.core.call.NoAnswer;
-import io.twinlog.core.lease.LeaseCalls.AskWitness;
-import io.twinlog.core.lease.LeaseCalls.Grant;
-import io.twinlog.core.lease.LeaseCalls.Seat;
+import io.twinlog.core.call.LeaseCalls.AskWitness;
+import io.twinlog.core.call.LeaseCalls.Grant;
+import io.twinlog.core.call.LeaseCalls.Seat;
 import io.twinlog.core.lease.LeaseRules;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkState;

@@ -1,7 +1,7 @@
 package io.twinlog.core.flip;
 
+import io.twinlog.core.NoAnswer;
 import io.twinlog.core.call.Done;
-import io.twinlog.core.call.NoAnswer;
 import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.core.lease.LeaseRules;
 import io.twinlog.core.link.Link;

@@ -7,8 +7,8 @@ import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Done;
 import io.twinlog.core.call.Operator;
 import io.twinlog.core.call.ProtocolVersion;
+import io.twinlog.core.call.SetFailoverPolicy;
 import io.twinlog.core.link.FailoverPolicy;
-import io.twinlog.core.link.FailoverPolicy.SetFailoverPolicy;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkMode;
 import io.twinlog.core.link.Phase;
@@ -42,7 +42,7 @@ final class PolicyChanges {
             throw Words.notWriting(link);
         }
         FailoverPolicy before = link.spec().failover();
-        FailoverPolicy next = before.with(call);
+        FailoverPolicy next = call.appliedTo(before);
         boolean standbyMustKnow = call.automatic() != null || call.maxLossMs() != null;
         String summary = "The failover policy was set to " + describe(next) + " by " + orderedBy + ".";
         CompletableFuture<Link> stored = next.equals(before)

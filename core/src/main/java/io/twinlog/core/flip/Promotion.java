@@ -2,12 +2,12 @@ package io.twinlog.core.flip;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.twinlog.core.Call;
+import io.twinlog.core.NoAnswer;
 import io.twinlog.core.call.Address;
-import io.twinlog.core.call.Call;
 import io.twinlog.core.call.Done;
-import io.twinlog.core.call.NoAnswer;
+import io.twinlog.core.call.LeaseCalls;
 import io.twinlog.core.call.Steps;
-import io.twinlog.core.lease.LeaseCalls;
 import io.twinlog.core.lease.LeaseRules;
 import io.twinlog.core.link.Cuts;
 import io.twinlog.core.link.Link;
@@ -163,7 +163,7 @@ final class Promotion {
                         Address.CONTROLLER,
                         new LeaseCalls.AskSinceGrant(link.spec().id()),
                         Site.QUICK)
-                .thenCompose(quiet -> outlast(quiet.left()));
+                .thenCompose(quiet -> outlast(LeaseRules.left(quiet)));
         CompletableFuture<Done> whole = job.sleep(LeaseRules.WAIT);
         CompletableFuture<Done> standbys = own.exceptionallyCompose(unknown -> whole)
                 .applyToEither(whole, done -> done)

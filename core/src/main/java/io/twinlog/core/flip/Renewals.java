@@ -4,8 +4,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.twinlog.core.Refusal;
 import io.twinlog.core.call.Done;
-import io.twinlog.core.lease.LeaseCalls.Quiet;
-import io.twinlog.core.lease.LeaseCalls.Standing;
+import io.twinlog.core.call.LeaseCalls.Quiet;
+import io.twinlog.core.call.LeaseCalls.Standing;
 import io.twinlog.core.lease.LeaseRules;
 import io.twinlog.core.link.Link;
 import java.time.Duration;
@@ -26,12 +26,13 @@ record Renewals(long quietMs, long leftMs) {
     static Renewals of(Quiet own, @Nullable Standing witness) {
         long quietMs = Objects.requireNonNullElse(own.renewedMs(), Long.MAX_VALUE);
         if (witness == null) {
-            return new Renewals(quietMs, own.left());
+            return new Renewals(quietMs, LeaseRules.left(own));
         }
         // Release 0.1.0 says 0 for ever, and a later witness only if it has just granted.
         boolean told = witness.leftMs() != null || witness.quietMs() > 0;
         return new Renewals(
-                told ? Math.min(quietMs, witness.quietMs()) : quietMs, Math.max(own.left(), witness.left()));
+                told ? Math.min(quietMs, witness.quietMs()) : quietMs,
+                Math.max(LeaseRules.left(own), LeaseRules.left(witness)));
     }
 
     /**

@@ -1,7 +1,7 @@
 package io.twinlog.core.flip;
 
+import io.twinlog.core.NoAnswer;
 import io.twinlog.core.call.Address;
-import io.twinlog.core.call.NoAnswer;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;

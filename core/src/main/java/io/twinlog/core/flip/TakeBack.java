@@ -2,9 +2,10 @@ package io.twinlog.core.flip;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.twinlog.core.NoAnswer;
 import io.twinlog.core.call.Done;
-import io.twinlog.core.call.NoAnswer;
-import io.twinlog.core.lease.LeaseCalls.Standing;
+import io.twinlog.core.call.LeaseCalls.Standing;
+import io.twinlog.core.lease.LeaseRules;
 import io.twinlog.core.link.Arming;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.Order;
@@ -68,7 +69,7 @@ final class TakeBack {
         return job.contacts
                 .sealWitnessAtOnce(link)
                 .thenApply(witness -> witness.boot().equals(seen.boot())
-                        && wasQuietAtHandover(new Renewals(witness.quietMs(), witness.left()), 0));
+                        && wasQuietAtHandover(new Renewals(witness.quietMs(), LeaseRules.left(witness)), 0));
     }
 
     /** Whether the handover could be taken back now, with nothing written under it. */

@@ -1,6 +1,6 @@
 package io.twinlog.core.flip;
 
-import io.twinlog.core.lease.LeaseCalls.Seat;
+import io.twinlog.core.call.LeaseCalls.Seat;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;

@@ -1,10 +1,10 @@
 package io.twinlog.core.flip;
 
+import io.twinlog.core.NoAnswer;
 import io.twinlog.core.call.Address;
-import io.twinlog.core.call.NoAnswer;
-import io.twinlog.core.lease.LeaseCalls.Seat;
-import io.twinlog.core.lease.LeaseCalls.Standing;
-import io.twinlog.core.lease.LeaseCalls.TellWitness;
+import io.twinlog.core.call.LeaseCalls.Seat;
+import io.twinlog.core.call.LeaseCalls.Standing;
+import io.twinlog.core.call.LeaseCalls.TellWitness;
 import io.twinlog.core.link.Link;
 import java.util.Objects;
 import java.util.TreeSet;

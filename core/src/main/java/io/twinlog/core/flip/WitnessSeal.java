@@ -1,6 +1,6 @@
 package io.twinlog.core.flip;
 
-import io.twinlog.core.call.NoAnswer;
+import io.twinlog.core.NoAnswer;
 import io.twinlog.core.lease.LeaseRules;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.Order;
@@ -27,7 +27,7 @@ final class WitnessSeal {
         CompletableFuture<Long> sealed =
                 job.retry(() -> job.contacts.tellWitness(link).thenApply(witness -> {
                     if (link.state().pin().isSealedBy(witness.boot())) {
-                        return witness.left();
+                        return LeaseRules.left(witness);
                     }
                     if (!cameThroughHold(order)) {
                         throw new NoAnswer(Words.UNPINNED);

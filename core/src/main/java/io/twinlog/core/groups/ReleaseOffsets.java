@@ -1,6 +1,6 @@
 package io.twinlog.core.groups;
 
-import io.twinlog.core.call.Call;
+import io.twinlog.core.Call;
 import io.twinlog.core.call.Steps;
 import io.twinlog.core.link.LinkVersion;
 import io.twinlog.core.link.Positions;

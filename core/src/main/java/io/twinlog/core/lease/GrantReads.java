@@ -1,7 +1,8 @@
 package io.twinlog.core.lease;
 
+import io.twinlog.core.call.LeaseCalls;
+import io.twinlog.core.call.LeaseCalls.AskStandby;
 import io.twinlog.core.call.Store;
-import io.twinlog.core.lease.LeaseCalls.AskStandby;
 import io.twinlog.core.link.Link;
 import java.util.HashMap;
 import java.util.List;

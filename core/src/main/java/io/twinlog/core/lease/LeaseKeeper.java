@@ -1,14 +1,15 @@
 package io.twinlog.core.lease;
 
 import io.twinlog.core.call.Address;
+import io.twinlog.core.call.LeaseCalls;
+import io.twinlog.core.call.LeaseCalls.AskStandby;
+import io.twinlog.core.call.LeaseCalls.AskWitness;
+import io.twinlog.core.call.LeaseCalls.Grant;
+import io.twinlog.core.call.LeaseCalls.Seat;
 import io.twinlog.core.call.LocalCluster;
 import io.twinlog.core.call.Loop;
 import io.twinlog.core.call.Network;
 import io.twinlog.core.call.Store;
-import io.twinlog.core.lease.LeaseCalls.AskStandby;
-import io.twinlog.core.lease.LeaseCalls.AskWitness;
-import io.twinlog.core.lease.LeaseCalls.Grant;
-import io.twinlog.core.lease.LeaseCalls.Seat;
 import io.twinlog.core.link.Arming;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkSpec;

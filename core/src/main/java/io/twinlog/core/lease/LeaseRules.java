@@ -1,5 +1,6 @@
 package io.twinlog.core.lease;
 
+import io.twinlog.core.call.LeaseCalls;
 import io.twinlog.core.link.Arming;
 import io.twinlog.core.link.FailoverPolicy;
 import io.twinlog.core.link.LinkSpec;
@@ -31,7 +32,15 @@ public final class LeaseRules {
     }
 
     /** How much longer a lease may last, by what its grantor said. */
-    static long left(long quietMs, @Nullable Long leftMs) {
+    public static long left(LeaseCalls.Quiet standby) {
+        return left(standby.ms(), standby.leftMs());
+    }
+
+    public static long left(LeaseCalls.Standing witness) {
+        return left(witness.quietMs(), witness.leftMs());
+    }
+
+    private static long left(long quietMs, @Nullable Long leftMs) {
         return leftMs != null ? leftMs : WAIT.toMillis() - quietMs;
     }
 

@@ -1,5 +1,6 @@
 package io.twinlog.core.lease;
 
+import io.twinlog.core.call.LeaseCalls;
 import io.twinlog.core.call.Store;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.Ticket;

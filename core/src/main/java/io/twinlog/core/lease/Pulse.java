@@ -1,7 +1,7 @@
 package io.twinlog.core.lease;
 
-import io.twinlog.core.call.Call;
-import io.twinlog.core.lease.LeaseCalls.Seat;
+import io.twinlog.core.Call;
+import io.twinlog.core.call.LeaseCalls.Seat;
 import java.util.Objects;
 
 /**

@@ -1,10 +1,11 @@
 package io.twinlog.core.lease;
 
-import io.twinlog.core.lease.LeaseCalls.AskWitness;
-import io.twinlog.core.lease.LeaseCalls.Grant;
-import io.twinlog.core.lease.LeaseCalls.Seat;
-import io.twinlog.core.lease.LeaseCalls.Standing;
-import io.twinlog.core.lease.LeaseCalls.TellWitness;
+import io.twinlog.core.call.LeaseCalls;
+import io.twinlog.core.call.LeaseCalls.AskWitness;
+import io.twinlog.core.call.LeaseCalls.Grant;
+import io.twinlog.core.call.LeaseCalls.Seat;
+import io.twinlog.core.call.LeaseCalls.Standing;
+import io.twinlog.core.call.LeaseCalls.TellWitness;
 import io.twinlog.core.link.Ticket;
 import io.twinlog.core.link.WitnessPin;
 import java.util.HashMap;

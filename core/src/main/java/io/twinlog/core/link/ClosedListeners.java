@@ -1,7 +1,6 @@
 package io.twinlog.core.link;
 
-import io.twinlog.core.call.Call;
-import io.twinlog.core.store.StateCodec;
+import io.twinlog.core.Call;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;

@@ -1,7 +1,7 @@
 package io.twinlog.core.link;
 
+import io.twinlog.core.NoAnswer;
 import io.twinlog.core.Refusal;
-import io.twinlog.core.call.NoAnswer;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.UUID;

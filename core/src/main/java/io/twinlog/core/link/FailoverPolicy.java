@@ -2,9 +2,6 @@ package io.twinlog.core.link;
 
 import static java.util.Objects.requireNonNullElse;
 
-import io.twinlog.core.Refusal;
-import io.twinlog.core.call.Call;
-import io.twinlog.core.call.Operator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,21 +40,6 @@ public record FailoverPolicy(
         OFF
     }
 
-    /** To either cluster. Each null leaves a setting as it is. */
-    public record SetFailoverPolicy(
-            @Nullable String link,
-            @Nullable Mode automatic,
-            @Nullable Long maxLossMs,
-            @Nullable Long leaseMs,
-            @Nullable LinkMode mode,
-            @Nullable Long degradeAfterMs)
-            implements Call<Operator.LinkInfo> {
-        public SetFailoverPolicy(
-                @Nullable String link, @Nullable Mode automatic, @Nullable Long maxLossMs, @Nullable Long leaseMs) {
-            this(link, automatic, maxLossMs, leaseMs, null, null);
-        }
-    }
-
     public boolean degrades() {
         return degradeAfterMs != NEVER;
     }
@@ -65,27 +47,5 @@ public record FailoverPolicy(
     /** Whether a release before 0.5.0, which drops the fields that it does not know, would change these settings. */
     public boolean needsFifthProtocol() {
         return mode != LinkMode.ASYNC || degradeAfterMs != SHORTEST_DEGRADE_AFTER_MS;
-    }
-
-    public FailoverPolicy with(SetFailoverPolicy change) {
-        long afterMs = requireNonNullElse(change.degradeAfterMs(), degradeAfterMs);
-        if (afterMs != NEVER && afterMs < SHORTEST_DEGRADE_AFTER_MS) {
-            throw new Refusal(
-                    "A writer cannot degrade after " + afterMs + " ms; give --degrade-after 1s or more, or 'never'.");
-        }
-        FailoverPolicy next = new FailoverPolicy(
-                requireNonNullElse(change.automatic(), automatic),
-                change.maxLossMs() != null ? change.maxLossMs() : maxLossMs,
-                requireNonNullElse(change.leaseMs(), leaseMs),
-                requireNonNullElse(change.mode(), mode),
-                afterMs);
-        if (next.leaseMs < SHORTEST_LEASE_MS || next.leaseMs > LONGEST_LEASE_MS) {
-            throw new Refusal("A lease cannot last " + next.leaseMs + " ms; give --lease from 2s to 4s.");
-        }
-        boolean needsBound = next.automatic != Mode.OFF && next.mode == LinkMode.ASYNC;
-        if (next.maxLossMs == null ? needsBound : next.maxLossMs < 0) {
-            throw new Refusal("Automatic failover needs a bound on what it may lose; give --max-loss, such as 10s.");
-        }
-        return next;
     }
 }

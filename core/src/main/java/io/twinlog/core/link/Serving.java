@@ -1,7 +1,6 @@
 package io.twinlog.core.link;
 
-import io.twinlog.core.call.Call;
-import io.twinlog.core.store.StateCodec;
+import io.twinlog.core.Call;
 import java.util.Collection;
 import java.util.Set;
 import java.util.TreeSet;

@@ -2,7 +2,7 @@ package io.twinlog.core.permissions;
 
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkSpec;
-import io.twinlog.core.store.StateCodec;
+import io.twinlog.core.link.StateCodec;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;

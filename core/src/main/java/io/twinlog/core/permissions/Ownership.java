@@ -1,6 +1,6 @@
 package io.twinlog.core.permissions;
 
-import io.twinlog.core.call.Call;
+import io.twinlog.core.Call;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.sync.AccessEntry;
 import java.util.List;

@@ -1,5 +1,6 @@
 package io.twinlog.core.point;
 
+import io.twinlog.core.link.Mark;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Position;
 import io.twinlog.core.point.PointCalls.Target;

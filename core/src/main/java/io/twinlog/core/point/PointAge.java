@@ -1,6 +1,7 @@
 package io.twinlog.core.point;
 
 import io.twinlog.core.link.Link;
+import io.twinlog.core.link.Mark;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.point.PointCalls.LogEnds;
 import io.twinlog.core.point.PointKeeper.Freshness;

@@ -1,7 +1,8 @@
 package io.twinlog.core.point;
 
-import io.twinlog.core.call.Call;
+import io.twinlog.core.Call;
 import io.twinlog.core.link.LinkVersion;
+import io.twinlog.core.link.Mark;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Position;
 import java.util.List;

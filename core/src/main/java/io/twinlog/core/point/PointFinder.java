@@ -4,6 +4,7 @@ import io.twinlog.core.Futures;
 import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Store;
 import io.twinlog.core.link.Link;
+import io.twinlog.core.link.Mark;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Shadow;
 import io.twinlog.core.point.PointCalls.Led;

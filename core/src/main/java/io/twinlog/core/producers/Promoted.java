@@ -1,6 +1,6 @@
 package io.twinlog.core.producers;
 
-import io.twinlog.core.store.StateCodec;
+import io.twinlog.core.link.StateCodec;
 
 /**
  * Stored for the cluster when a link is deleted that a flip had brought to it. Producers from before that flip may still

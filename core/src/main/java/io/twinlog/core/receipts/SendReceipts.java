@@ -1,6 +1,6 @@
 package io.twinlog.core.receipts;
 
-import io.twinlog.core.call.Call;
+import io.twinlog.core.Call;
 import io.twinlog.core.call.Done;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Rows;

@@ -1,6 +1,6 @@
 package io.twinlog.core.status;
 
-import io.twinlog.core.report.LinkStatus;
+import io.twinlog.core.link.LinkStatus;
 import io.twinlog.core.report.Problem;
 import io.twinlog.core.report.SyncHealth;
 import java.util.LinkedHashMap;

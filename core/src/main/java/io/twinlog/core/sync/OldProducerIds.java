@@ -1,6 +1,6 @@
 package io.twinlog.core.sync;
 
-import io.twinlog.core.store.StateCodec;
+import io.twinlog.core.link.StateCodec;
 import java.util.Set;
 import java.util.TreeSet;
 

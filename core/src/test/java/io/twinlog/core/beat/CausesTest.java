@@ -3,9 +3,9 @@ package io.twinlog.core.beat;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.core.link.EpochBands;
+import io.twinlog.core.link.Mark;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Shadow;
-import io.twinlog.core.point.Mark;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;

@@ -2,10 +2,11 @@ package io.twinlog.core.lease;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twinlog.core.lease.LeaseCalls.AskWitness;
-import io.twinlog.core.lease.LeaseCalls.Seat;
-import io.twinlog.core.lease.LeaseCalls.Standing;
-import io.twinlog.core.lease.LeaseCalls.TellWitness;
+import io.twinlog.core.call.LeaseCalls;
+import io.twinlog.core.call.LeaseCalls.AskWitness;
+import io.twinlog.core.call.LeaseCalls.Seat;
+import io.twinlog.core.call.LeaseCalls.Standing;
+import io.twinlog.core.call.LeaseCalls.TellWitness;
 import io.twinlog.core.link.Ticket;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;

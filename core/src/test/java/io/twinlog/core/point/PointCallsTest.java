@@ -2,6 +2,7 @@ package io.twinlog.core.point;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinlog.core.link.Mark;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Position;
 import io.twinlog.core.link.Positions;

@@ -1,8 +1,8 @@
 package io.twinlog.core.point;
 
 import io.twinlog.core.Futures;
+import io.twinlog.core.NoAnswer;
 import io.twinlog.core.call.Loop;
-import io.twinlog.core.call.NoAnswer;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;

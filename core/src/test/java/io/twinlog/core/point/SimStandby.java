@@ -1,7 +1,7 @@
 package io.twinlog.core.point;
 
+import io.twinlog.core.Call;
 import io.twinlog.core.call.Address;
-import io.twinlog.core.call.Call;
 import io.twinlog.core.call.Loop;
 import io.twinlog.core.call.Network;
 import io.twinlog.core.call.Store;

@@ -1,10 +1,11 @@
 package io.twinlog.core.point;
 
+import io.twinlog.core.Call;
+import io.twinlog.core.NoAnswer;
 import io.twinlog.core.call.Address;
-import io.twinlog.core.call.Call;
 import io.twinlog.core.call.Network;
-import io.twinlog.core.call.NoAnswer;
 import io.twinlog.core.link.LinkVersion;
+import io.twinlog.core.link.Mark;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Shadow;
 import io.twinlog.core.point.MarkerGate.Ending;

@@ -1,5 +1,6 @@
 package io.twinlog.core.point;
 
+import io.twinlog.core.link.Mark;
 import io.twinlog.core.point.CommitTrail.Kept;
 import io.twinlog.core.point.SimLog.Kind;
 import java.time.Duration;

@@ -3,7 +3,7 @@ package io.twinlog.core.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.twinlog.core.call.Call;
+import io.twinlog.core.Call;
 import io.twinlog.core.call.Done;
 import io.twinlog.core.call.Operator;
 import io.twinlog.core.call.Steps;

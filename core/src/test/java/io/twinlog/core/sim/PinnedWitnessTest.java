@@ -2,9 +2,9 @@ package io.twinlog.core.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinlog.core.call.SetFailoverPolicy;
 import io.twinlog.core.call.Steps;
 import io.twinlog.core.link.FailoverPolicy.Mode;
-import io.twinlog.core.link.FailoverPolicy.SetFailoverPolicy;
 import io.twinlog.core.link.LinkMode;
 import io.twinlog.core.link.Phase;
 import io.twinlog.core.report.FlipReport.Kind;

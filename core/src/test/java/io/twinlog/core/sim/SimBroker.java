@@ -2,9 +2,10 @@ package io.twinlog.core.sim;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.twinlog.core.Call;
 import io.twinlog.core.call.Address;
-import io.twinlog.core.call.Call;
 import io.twinlog.core.call.Done;
+import io.twinlog.core.call.LeaseCalls;
 import io.twinlog.core.call.LocalCluster;
 import io.twinlog.core.call.Loop;
 import io.twinlog.core.call.Network;
@@ -12,7 +13,6 @@ import io.twinlog.core.call.Store;
 import io.twinlog.core.flip.Driver;
 import io.twinlog.core.flip.DriverCalls;
 import io.twinlog.core.flip.PeerRoutes;
-import io.twinlog.core.lease.LeaseCalls;
 import io.twinlog.core.lease.LeaseKeeper;
 import io.twinlog.core.lease.NamedStamps;
 import io.twinlog.core.link.Link;

@@ -1,12 +1,12 @@
 package io.twinlog.core.sim;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.twinlog.core.Call;
 import io.twinlog.core.Refusal;
-import io.twinlog.core.call.Call;
 import io.twinlog.core.call.Done;
+import io.twinlog.core.call.LeaseCalls;
 import io.twinlog.core.call.Store;
 import io.twinlog.core.lease.GrantReads;
-import io.twinlog.core.lease.LeaseCalls;
 import io.twinlog.core.lease.OwnGrants;
 import io.twinlog.core.link.Arming;
 import io.twinlog.core.link.DeletedLinks;

@@ -1,13 +1,13 @@
 package io.twinlog.core.sim;
 
+import io.twinlog.core.Call;
 import io.twinlog.core.Futures;
-import io.twinlog.core.call.Call;
 import io.twinlog.core.call.Operator;
+import io.twinlog.core.call.SetFailoverPolicy;
 import io.twinlog.core.call.Steps;
 import io.twinlog.core.link.Change;
 import io.twinlog.core.link.FailoverPolicy;
 import io.twinlog.core.link.FailoverPolicy.Mode;
-import io.twinlog.core.link.FailoverPolicy.SetFailoverPolicy;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkMode;
 import io.twinlog.core.link.NameFilter;

@@ -1,7 +1,7 @@
 package io.twinlog.core.sim;
 
-import io.twinlog.core.lease.LeaseCalls.Grant;
-import io.twinlog.core.lease.LeaseCalls.TellWitness;
+import io.twinlog.core.call.LeaseCalls.Grant;
+import io.twinlog.core.call.LeaseCalls.TellWitness;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.Stamps;
 import java.util.HashMap;

@@ -1,11 +1,11 @@
 package io.twinlog.core.sim;
 
-import io.twinlog.core.call.Call;
-import io.twinlog.core.lease.LeaseCalls;
-import io.twinlog.core.lease.LeaseCalls.AskWitness;
-import io.twinlog.core.lease.LeaseCalls.Grant;
-import io.twinlog.core.lease.LeaseCalls.Standing;
-import io.twinlog.core.lease.LeaseCalls.TellWitness;
+import io.twinlog.core.Call;
+import io.twinlog.core.call.LeaseCalls;
+import io.twinlog.core.call.LeaseCalls.AskWitness;
+import io.twinlog.core.call.LeaseCalls.Grant;
+import io.twinlog.core.call.LeaseCalls.Standing;
+import io.twinlog.core.call.LeaseCalls.TellWitness;
 import io.twinlog.core.lease.WitnessLedger;
 import io.twinlog.core.link.Ticket;
 import java.util.ArrayList;

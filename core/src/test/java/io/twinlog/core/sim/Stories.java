@@ -2,13 +2,13 @@ package io.twinlog.core.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinlog.core.Call;
 import io.twinlog.core.Futures;
+import io.twinlog.core.NoAnswer;
 import io.twinlog.core.Refusal;
-import io.twinlog.core.call.Call;
-import io.twinlog.core.call.NoAnswer;
 import io.twinlog.core.call.Operator;
+import io.twinlog.core.call.SetFailoverPolicy;
 import io.twinlog.core.link.FailoverPolicy.Mode;
-import io.twinlog.core.link.FailoverPolicy.SetFailoverPolicy;
 import io.twinlog.core.link.NameFilter;
 import io.twinlog.core.report.FlipReport.Kind;
 import java.util.ArrayList;

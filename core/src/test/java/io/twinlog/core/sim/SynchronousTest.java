@@ -2,15 +2,15 @@ package io.twinlog.core.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinlog.core.Call;
 import io.twinlog.core.Futures;
 import io.twinlog.core.Refusal;
-import io.twinlog.core.call.Call;
 import io.twinlog.core.call.Operator;
 import io.twinlog.core.call.ProtocolVersion;
+import io.twinlog.core.call.SetFailoverPolicy;
 import io.twinlog.core.call.Steps;
 import io.twinlog.core.link.FailoverPolicy;
 import io.twinlog.core.link.FailoverPolicy.Mode;
-import io.twinlog.core.link.FailoverPolicy.SetFailoverPolicy;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkMode;
 import io.twinlog.core.link.Order;

@@ -10,6 +10,7 @@ import io.twinlog.core.link.Link;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Position;
 import io.twinlog.core.link.Positions;
+import io.twinlog.core.link.StateCodec;
 import io.twinlog.core.report.Event;
 import java.util.Arrays;
 import java.util.HashMap;

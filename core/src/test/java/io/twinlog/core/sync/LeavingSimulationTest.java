@@ -2,8 +2,8 @@ package io.twinlog.core.sync;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinlog.core.link.Mark;
 import io.twinlog.core.link.PartitionId;
-import io.twinlog.core.point.Mark;
 import io.twinlog.core.point.Marks;
 import io.twinlog.core.sync.Leaving.Stage;
 import java.time.Duration;

@@ -16,7 +16,7 @@ import io.twinlog.client.Carrier;
 import io.twinlog.client.Connections;
 import io.twinlog.client.Dialer;
 import io.twinlog.client.Endpoint;
-import io.twinlog.core.call.Call;
+import io.twinlog.core.Call;
 import io.twinlog.core.call.Envelope;
 import io.twinlog.core.call.Store;
 import io.twinlog.lab.sandbox.Certificates;

@@ -1,11 +1,11 @@
 package io.twinlog.lab.drill.check;
 
+import io.twinlog.core.link.Mark;
 import io.twinlog.core.link.PartitionId;
-import io.twinlog.core.point.Mark;
+import io.twinlog.core.link.StateCodec;
 import io.twinlog.core.point.Marks;
 import io.twinlog.core.point.StoredPoint;
 import io.twinlog.core.store.Json;
-import io.twinlog.core.store.StateCodec;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -1,4 +1,4 @@
-package io.twinlog.core.call;
+package io.twinlog.core;
 
 /** A call whose outcome is unknown, or that may work later. */
 public final class NoAnswer extends RuntimeException {

@@ -1,6 +1,8 @@
-package io.twinlog.core.report;
+package io.twinlog.core.link;
 
-import io.twinlog.core.link.Phase;
+import io.twinlog.core.report.PartitionLag;
+import io.twinlog.core.report.Problem;
+import io.twinlog.core.report.SyncHealth;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;

@@ -1,7 +1,7 @@
-package io.twinlog.core.store;
+package io.twinlog.core.link;
 
-import io.twinlog.core.call.Store;
-import io.twinlog.core.link.Link;
+import io.twinlog.core.store.Json;
+import io.twinlog.core.store.Malformed;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Lays links and their attachments out as the settings of a broker that does not exist.
@@ -89,10 +90,9 @@ public final class StateCodec {
     }
 
     /** The settings that a commit changes. An empty value removes a setting. */
-    public static Map<String, String> changes(Map<String, String> settings, Store.CommitLink commit) {
-        String link = commit.expected().name();
-        Link next = commit.next();
-        Map<String, String> values = new TreeMap<>(commit.attachments());
+    public static Map<String, String> changes(
+            Map<String, String> settings, String link, @Nullable Link next, Map<String, String> attachments) {
+        Map<String, String> values = new TreeMap<>(attachments);
         values.put("", next == null ? "" : Json.write(next));
         Map<String, String> inherited = new TreeMap<>();
         for (String name : next == null ? attachmentNames(settings, link) : Set.<String>of()) {

@@ -1,6 +1,5 @@
-package io.twinlog.core.point;
+package io.twinlog.core.link;
 
-import io.twinlog.core.link.Position;
 import java.util.Comparator;
 
 /**

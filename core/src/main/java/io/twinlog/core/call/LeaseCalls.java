@@ -1,6 +1,6 @@
-package io.twinlog.core.lease;
+package io.twinlog.core.call;
 
-import io.twinlog.core.call.Call;
+import io.twinlog.core.Call;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkState;
 import io.twinlog.core.link.Ticket;
@@ -42,7 +42,7 @@ public interface LeaseCalls {
         }
     }
 
-    /** A cluster's right to grant its own leases under one ticket. See {@link OwnGrants}. */
+    /** A cluster's right to grant its own leases under one ticket. See {@code OwnGrants}. */
     record Alone(UUID link, Ticket ticket) {}
 
     /** To a standby's controller: for how long has this cluster granted nothing? Linearizable. */
@@ -55,11 +55,7 @@ public interface LeaseCalls {
      * @param leftMs until its last lease has run out; negative once it has
      * @param renewedMs since it was last known to grant
      */
-    record Quiet(long ms, @Nullable Long leftMs, @Nullable Long renewedMs) {
-        public long left() {
-            return LeaseRules.left(ms, leftMs);
-        }
-    }
+    record Quiet(long ms, @Nullable Long leftMs, @Nullable Long renewedMs) {}
 
     /** A link at its witness. A change of witness makes a new seat, so no earlier introduction counts for it. */
     record Seat(UUID link, int witnessRevision) {
@@ -170,9 +166,5 @@ public interface LeaseCalls {
             @Nullable UUID sealedFor,
             @Nullable Ticket unbrokenSince,
             long ageMs,
-            @Nullable WitnessPin peersPin) {
-        public long left() {
-            return LeaseRules.left(quietMs, leftMs);
-        }
-    }
+            @Nullable WitnessPin peersPin) {}
 }

@@ -1,0 +1,48 @@
+package io.twinlog.core.call;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.twinlog.core.Call;
+import io.twinlog.core.Refusal;
+import io.twinlog.core.link.FailoverPolicy;
+import io.twinlog.core.link.FailoverPolicy.Mode;
+import io.twinlog.core.link.LinkMode;
+import org.jspecify.annotations.Nullable;
+
+/** To either cluster. Each null leaves a setting as it is. */
+public record SetFailoverPolicy(
+        @Nullable String link,
+        @Nullable Mode automatic,
+        @Nullable Long maxLossMs,
+        @Nullable Long leaseMs,
+        @Nullable LinkMode mode,
+        @Nullable Long degradeAfterMs)
+        implements Call<Operator.LinkInfo> {
+    public SetFailoverPolicy(
+            @Nullable String link, @Nullable Mode automatic, @Nullable Long maxLossMs, @Nullable Long leaseMs) {
+        this(link, automatic, maxLossMs, leaseMs, null, null);
+    }
+
+    public FailoverPolicy appliedTo(FailoverPolicy before) {
+        long afterMs = requireNonNullElse(degradeAfterMs, before.degradeAfterMs());
+        if (afterMs != FailoverPolicy.NEVER && afterMs < FailoverPolicy.SHORTEST_DEGRADE_AFTER_MS) {
+            throw new Refusal(
+                    "A writer cannot degrade after " + afterMs + " ms; give --degrade-after 1s or more, or 'never'.");
+        }
+        FailoverPolicy next = new FailoverPolicy(
+                requireNonNullElse(automatic, before.automatic()),
+                maxLossMs != null ? maxLossMs : before.maxLossMs(),
+                requireNonNullElse(leaseMs, before.leaseMs()),
+                requireNonNullElse(mode, before.mode()),
+                afterMs);
+        if (next.leaseMs() < FailoverPolicy.SHORTEST_LEASE_MS || next.leaseMs() > FailoverPolicy.LONGEST_LEASE_MS) {
+            throw new Refusal("A lease cannot last " + next.leaseMs() + " ms; give --lease from 2s to 4s.");
+        }
+        boolean needsBound = next.automatic() != Mode.OFF && next.mode() == LinkMode.ASYNC;
+        Long bound = next.maxLossMs();
+        if (bound == null ? needsBound : bound < 0) {
+            throw new Refusal("Automatic failover needs a bound on what it may lose; give --max-loss, such as 10s.");
+        }
+        return next;
+    }
+}
