@@ -1,0 +1,145 @@
+package io.twinlog.agent.start;
+
+import io.twinlog.agent.broker.Way;
+import java.util.List;
+import org.apache.kafka.common.protocol.ApiKeys;
+
+/**
+ * Every class that sees a request before Kafka does, holds its answer, gates it, or rewrites it, in that order. A broker does
+ * not start with one that is missing here. They are named in text, since most are private to their packages.
+ */
+final class RequestWays {
+    static final List<Way> ALL = List.of(
+            // Every request.
+            Way.of(ApiKeys.values()).before("ClosedCluster", "Following"),
+
+            // Records, and where to find them.
+            Way.of(ApiKeys.PRODUCE)
+                    .before("TransactionFence", "SequenceGaps", "SharedProducers")
+                    .after(
+                            "LateAnswers",
+                            "Acknowledgements",
+                            "SequenceGaps",
+                            "AbortableErrors",
+                            "EarlyAcks",
+                            "ConnectLeaders"),
+            Way.of(ApiKeys.FETCH)
+                    .before("RestingCopies", "Streams", "OldPositions", "Resets", "OldBuffers", "LateStarts")
+                    .after("LateAnswers", "SuffixAnswers", "StandbyReaders"),
+            Way.of(ApiKeys.LIST_OFFSETS)
+                    .before("Resets", "StaleDeletions")
+                    .after("LateAnswers", "ClosedReads", "Resets", "FirstFetches"),
+            Way.of(ApiKeys.FIND_COORDINATOR).before("ConnectTasks").after("Following"),
+            Way.of(ApiKeys.DELETE_RECORDS)
+                    .before("StaleDeletions")
+                    .gate("ChangeGate")
+                    .after("Acknowledgements"),
+            Way.of(ApiKeys.OFFSET_FOR_LEADER_EPOCH)
+                    .before("OldPositions", "LateStarts")
+                    .after("UncutPartitions", "StandbyReaders", "ClosedReads", "OldBuffers"),
+            Way.of(ApiKeys.METADATA).after("Following", "LateAnswers", "Scope", "Groups"),
+
+            // Groups.
+            Way.of(
+                            ApiKeys.OFFSET_COMMIT,
+                            ApiKeys.LEAVE_GROUP,
+                            ApiKeys.OFFSET_DELETE,
+                            ApiKeys.DESCRIBE_TRANSACTIONS,
+                            ApiKeys.STREAMS_GROUP_HEARTBEAT)
+                    .before("CoordinatorGate")
+                    .gate("CoordinatorGate"),
+            Way.of(ApiKeys.OFFSET_FETCH)
+                    .before("CoordinatorGate")
+                    .hold("Starts")
+                    .gate("CoordinatorGate")
+                    .after("Starts", "Committers"),
+            Way.of(ApiKeys.JOIN_GROUP, ApiKeys.CONSUMER_GROUP_HEARTBEAT)
+                    .before("CoordinatorGate", "AwayMembers")
+                    .gate("CoordinatorGate"),
+            Way.of(ApiKeys.HEARTBEAT)
+                    .before("CoordinatorGate")
+                    .gate("CoordinatorGate")
+                    .after("ConnectTasks"),
+            Way.of(ApiKeys.SYNC_GROUP)
+                    .before("CoordinatorGate")
+                    .gate("CoordinatorGate")
+                    .after("GroupGate"),
+            Way.of(ApiKeys.DESCRIBE_GROUPS, ApiKeys.CONSUMER_GROUP_DESCRIBE, ApiKeys.STREAMS_GROUP_DESCRIBE)
+                    .before("CoordinatorGate")
+                    .gate("CoordinatorGate")
+                    .after("Committers"),
+            Way.of(ApiKeys.DELETE_GROUPS)
+                    .before("CoordinatorGate", "ShareChanges")
+                    .hold("ShareChanges")
+                    .gate("CoordinatorGate"),
+            Way.of(ApiKeys.LIST_GROUPS).after("Scope"),
+
+            // Transactions.
+            Way.of(ApiKeys.INIT_PRODUCER_ID)
+                    .before("TransactionFence", "CoordinatorGate", "ReturningProducers")
+                    .gate("CoordinatorGate")
+                    .after("TransactionFence", "SharedProducers"),
+            Way.of(ApiKeys.ADD_PARTITIONS_TO_TXN)
+                    .before("TransactionFence", "CoordinatorGate", "ReturningProducers")
+                    .gate("CoordinatorGate")
+                    .after("TransactionFence"),
+            Way.of(ApiKeys.ADD_OFFSETS_TO_TXN)
+                    .before("TransactionFence", "CoordinatorGate", "ReturningProducers", "Owners")
+                    .gate("CoordinatorGate")
+                    .after("TransactionFence", "StalledOffsets"),
+            Way.of(ApiKeys.END_TXN)
+                    .before("TransactionFence", "CoordinatorGate", "ReturningProducers", "CommitAdmission")
+                    .gate("CoordinatorGate")
+                    .after("TransactionFence", "StalledOffsets", "ConnectLeaders"),
+            Way.of(ApiKeys.WRITE_TXN_MARKERS)
+                    .before("ClusterRequests", "CoordinatorGate", "MarkerFence")
+                    .gate("CoordinatorGate")
+                    .after("MarkerFence"),
+            Way.of(ApiKeys.TXN_OFFSET_COMMIT)
+                    .before("CoordinatorGate", "OffsetAdmission", "EndingOffsets")
+                    .gate("CoordinatorGate")
+                    .after("AbortableErrors"),
+
+            // Share groups.
+            Way.of(ApiKeys.SHARE_GROUP_HEARTBEAT)
+                    .before("ShareFence", "CoordinatorGate")
+                    .gate("CoordinatorGate")
+                    .after("ShareFence"),
+            Way.of(ApiKeys.SHARE_FETCH).before("ShareFence", "ShareFetches").after("LateAnswers", "ShareFence"),
+            Way.of(ApiKeys.SHARE_ACKNOWLEDGE).before("ShareFence").after("LateAnswers", "ShareFence"),
+            Way.of(ApiKeys.DESCRIBE_SHARE_GROUP_OFFSETS).before("ShareChanges"),
+            Way.of(ApiKeys.ALTER_SHARE_GROUP_OFFSETS, ApiKeys.DELETE_SHARE_GROUP_OFFSETS)
+                    .before("ShareFence", "CoordinatorGate", "ShareChanges")
+                    .hold("ShareChanges")
+                    .gate("CoordinatorGate")
+                    .after("ShareFence"),
+
+            // Administration.
+            Way.of(
+                            ApiKeys.CREATE_TOPICS,
+                            ApiKeys.ALTER_CONFIGS,
+                            ApiKeys.CREATE_PARTITIONS,
+                            ApiKeys.INCREMENTAL_ALTER_CONFIGS)
+                    .before("ClusterRequests", "TopicChanges")
+                    .hold("TopicChanges")
+                    .gate("ChangeGate"),
+            Way.of(ApiKeys.DELETE_TOPICS)
+                    .before("ClusterRequests", "TopicChanges", "Deletions")
+                    .hold("TopicChanges", "Deletions")
+                    .gate("ChangeGate"),
+            Way.of(ApiKeys.CREATE_ACLS, ApiKeys.DELETE_ACLS)
+                    .before("ClusterRequests")
+                    .gate("ChangeGate"),
+            Way.of(ApiKeys.ALTER_REPLICA_LOG_DIRS, ApiKeys.ELECT_LEADERS, ApiKeys.ALTER_PARTITION_REASSIGNMENTS)
+                    .before("ClusterRequests"),
+            Way.of(ApiKeys.ALTER_USER_SCRAM_CREDENTIALS).hold("NewPasswords").gate("ChangeGate"),
+            Way.of(ApiKeys.ALTER_CLIENT_QUOTAS).gate("ChangeGate"),
+            Way.of(
+                            ApiKeys.DESCRIBE_ACLS,
+                            ApiKeys.DESCRIBE_LOG_DIRS,
+                            ApiKeys.LIST_PARTITION_REASSIGNMENTS,
+                            ApiKeys.LIST_CONFIG_RESOURCES)
+                    .after("ClusterRequests"));
+
+    private RequestWays() {}
+}
