@@ -96,8 +96,8 @@ final class ChangeGate {
         } else if (response instanceof IncrementalAlterConfigsResponse altered) {
             return altered.data().responses().stream().map(of -> linkOf(view, of.resourceType(), of.resourceName()));
         }
-        // One permission can reach into any link.
-        return view.links().stream().map(link -> link);
+        // One permission can reach into any link. A deposed writer still takes revocations, which cross back.
+        return view.links().stream().filter(link -> link.state().inOffice()).map(link -> link);
     }
 
     private static @Nullable Link linkOf(LinkView view, byte type, String name) {
@@ -130,11 +130,11 @@ final class ChangeGate {
                 Errors.NOT_LEADER_OR_FOLLOWER);
     }
 
-    /** An asynchronous writer without a lease holds everything too, but takes a revocation all the same. */
+    /** Also on a deposed writer, whose answer may be for a change that it made just before. */
     private boolean holds(@Nullable Link link) {
         return link != null
                 && link.spec().synchronous()
-                && link.state().inOffice()
+                && link.phase().writerSide()
                 && protections.holding(link) == Holding.EVERYTHING;
     }
 
