@@ -36,6 +36,8 @@ A leader answers `acks=1` before any follower has the record. If a follower is e
 | Save to the quarantine from the truncation | It runs on a fetcher's thread at the cluster's start, and would wait for the replication that this thread does |
 | Keep the batches in a file, and save them at the rejoin | Chosen (`DroppedTails`). Only batches without a producer ID: the others were never acknowledged, and a transaction's would be replayed beside its retry |
 
+The first version saved a whole tail. After a region's power failure the elected replica is often the shorter one, and a drill exported 1,564 records that had crossed. The rejoin now keeps only what lies beyond the cut.
+
 Such a range is no suffix, so the rejoin's report leaves it out and the history has it as a `tail`. A broker that first starts while the rejoin is under way drops its tail with the suffix, and keeps nothing.
 
 ## After a lossless failover

@@ -3,6 +3,9 @@ package io.twinlog.agent.records;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.log.Batches;
 import io.twinlog.core.link.Link;
+import io.twinlog.core.link.PartitionId;
+import io.twinlog.core.link.Position;
+import io.twinlog.core.link.Positions;
 import io.twinlog.core.report.Suffix;
 import io.twinlog.core.store.Packet;
 import java.io.ByteArrayOutputStream;
@@ -13,11 +16,16 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.Arrays;
 import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
 import org.slf4j.LoggerFactory;
 
@@ -33,7 +41,29 @@ final class DroppedTails {
     /** With the link of each. */
     private final Map<Path, UUID> files = new ConcurrentHashMap<>();
 
-    record Tail(UUID topicId, Suffix range, long records, byte[] batches) {}
+    record Tail(UUID topicId, Suffix range, long records, byte[] batches) {
+        /** After a power failure the elected replica may lack records that had crossed, and those are not lost. */
+        Optional<Tail> beyond(Positions cuts) {
+            Position cut = cuts.get(new PartitionId(topicId, range.partition()));
+            long from = Math.max(range.suffixStart(), cut == null ? 0 : cut.offset());
+            int crossedBytes = 0;
+            long left = records;
+            for (RecordBatch batch :
+                    MemoryRecords.readableRecords(ByteBuffer.wrap(batches)).batches()) {
+                if (batch.nextOffset() <= from) {
+                    crossedBytes += batch.sizeInBytes();
+                    left -= Attempt.count(batch);
+                }
+            }
+            return crossedBytes == batches.length
+                    ? Optional.empty()
+                    : Optional.of(new Tail(
+                            topicId,
+                            new Suffix(range.topic(), range.partition(), from, range.suffixEnd()),
+                            left,
+                            Arrays.copyOfRange(batches, crossedBytes, batches.length)));
+        }
+    }
 
     DroppedTails(Iterable<Path> disks) {
         for (Path disk : disks) {
@@ -79,11 +109,12 @@ final class DroppedTails {
         }
     }
 
-    /** Each goes once the action has taken it. */
-    void drain(Link link, Consumer<Tail> action) {
+    /** Gives what each has beyond its cut. It goes once the action has taken that. */
+    void drain(Link link, Supplier<Positions> failoversCuts, Consumer<Tail> action) {
+        Positions cuts = files.containsValue(link.spec().id()) ? failoversCuts.get() : Positions.NONE;
         remove(link.spec().id()::equals, file -> {
             try {
-                action.accept(Packet.read(Files.readAllBytes(file), Tail.class));
+                Packet.read(Files.readAllBytes(file), Tail.class).beyond(cuts).ifPresent(action);
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }

@@ -104,7 +104,7 @@ final class Testimonies {
                             .formatted(broker.brokerId()),
                     ownReplicas(view, link));
         }
-        tails.drain(link, tail -> {
+        tails.drain(link, () -> verdicts.cuts(link), tail -> {
             String id = broker.service(QuarantineStore.class).save(link, tail);
             record(
                     link,

@@ -9,6 +9,7 @@ import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Unsupported;
 import io.twinlog.core.link.Cuts;
 import io.twinlog.core.link.Link;
+import io.twinlog.core.link.Positions;
 import io.twinlog.core.producers.Settled;
 import io.twinlog.core.report.Event;
 import io.twinlog.core.report.FlipReport;
@@ -44,20 +45,37 @@ final class Verdicts {
         }
     }
 
+    /** To any broker of the new writer. */
+    record AskCuts(String link, int generation) implements Call<Opened> {}
+
+    record Opened(Positions cuts) {}
+
     private record Known(int generation, Verdict verdict) {}
 
     Verdicts(Broker broker, Journal journal) {
         this.broker = broker;
         this.journal = journal;
         broker.calls().serve(AskVerdict.class, Access.NODE, (call, caller) -> answer(call));
+        broker.calls().serve(AskCuts.class, Access.NODE, (call, caller) -> {
+            LinkView view = broker.view();
+            return new Opened(view.cuts(opened(view, call.link(), call.generation()))
+                    .filter(cuts -> cuts.generation() == call.generation())
+                    .map(Cuts::positions)
+                    .orElse(Positions.NONE));
+        });
+    }
+
+    private static Link opened(LinkView view, String name, int generation) {
+        Link link = view.chosen(name);
+        if (link.generation() < generation) {
+            throw new NoAnswer("the other cluster has not opened generation " + generation);
+        }
+        return link;
     }
 
     private Verdict answer(AskVerdict call) {
         LinkView view = broker.view();
-        Link link = view.chosen(call.link());
-        if (link.generation() < call.generation()) {
-            throw new NoAnswer("the other cluster has not opened generation " + call.generation());
-        }
+        Link link = opened(view, call.link(), call.generation());
         return view.attachment(call.link(), FlipReport.KEY, FlipReport.class)
                 .filter(report -> report.generation() == call.generation() && report.lossless())
                 .map(report -> new Verdict(
@@ -94,6 +112,17 @@ final class Verdicts {
             known.put(link.spec().id(), last);
         }
         return last.verdict();
+    }
+
+    /** Blocks. Where the failover cut the logs, as far as the new writer says. */
+    Positions cuts(Link link) {
+        try {
+            return broker.network()
+                    .await(Address.peer(link.spec()), new AskCuts(link.name(), link.generation()), TIMEOUT)
+                    .cuts();
+        } catch (Unsupported earlierRelease) {
+            return Positions.NONE;
+        }
     }
 
     private Verdict ask(Link link) {
