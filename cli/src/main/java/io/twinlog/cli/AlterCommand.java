@@ -92,7 +92,8 @@ final class AlterCommand extends ClusterCommand {
         }
         if (dryRun) {
             ObjectNode json = Json.TEXT.valueToTree(preview);
-            output.result(json.put("dry_run", true), () -> text(now, preview));
+ WriteCost cost = cost(cluster, policy.apply(cluster, before, true));
+            output.result(cost.addTo(json.put("dry_run", true)), () -> cost.text() + text(now, preview));
             failIf(!preview.inUse().isEmpty() && !dropInUse);
             return;
         }
@@ -105,7 +106,12 @@ final class AlterCommand extends ClusterCommand {
         if (name != null || peerName != null) {
             cluster.name(naming);
         }
-        output.result(LinkText.json(info, cluster), () -> LinkText.of(info, cluster));
+        WriteCost cost = cost(cluster, info);
+        output.result(cost.addTo(LinkText.json(info, cluster)), () -> LinkText.of(info, cluster) + cost.text());
+    }
+
+    private WriteCost cost(Remote cluster, LinkInfo info) {
+        return policy.mode == null ? WriteCost.NONE : WriteCost.of(cluster, info.link().spec());
     }
 
     private AlterLink alteration(LinkSpec now) {

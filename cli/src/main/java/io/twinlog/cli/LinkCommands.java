@@ -134,7 +134,8 @@ final class LinkCommands {
             String last = dryRun
                     ? "Dry run: every check passed, and nothing was created."
                     : "Created. 'twinlog status' on the standby shows when it is promotable.";
-            output.result(LinkText.json(info, cluster).put("dry_run", dryRun), () -> LinkText.of(info, cluster) + last);
+            WriteCost cost = WriteCost.of(cluster, info.link().spec());
+ output.result(cost.addTo(LinkText.json(info, cluster).put("dry_run", dryRun)), () -> LinkText.of(info, cluster) + cost.text() + last);
         }
     }
 
