@@ -92,7 +92,7 @@ final class AlterCommand extends ClusterCommand {
         }
         if (dryRun) {
             ObjectNode json = Json.TEXT.valueToTree(preview);
- WriteCost cost = cost(cluster, policy.apply(cluster, before, true));
+            WriteCost cost = cost(cluster, policy.apply(cluster, before, true));
             output.result(cost.addTo(json.put("dry_run", true)), () -> cost.text() + text(now, preview));
             failIf(!preview.inUse().isEmpty() && !dropInUse);
             return;
@@ -111,7 +111,9 @@ final class AlterCommand extends ClusterCommand {
     }
 
     private WriteCost cost(Remote cluster, LinkInfo info) {
-        return policy.mode == null ? WriteCost.NONE : WriteCost.of(cluster, info.link().spec());
+        return policy.mode == null
+                ? WriteCost.NONE
+                : WriteCost.of(cluster, info.link().spec());
     }
 
     private AlterLink alteration(LinkSpec now) {

@@ -77,11 +77,7 @@ final class DrillCommand extends Narrated {
                 description = "Chooses the traffic and the faults (${DEFAULT-VALUE}).")
         long seed;
 
-        @Option(
-                names = "--mode",
-                hidden = true,
-                paramLabel = "sync|async",
-                description = "The link's mode. Default: the profile's.")
+        @Option(names = "--mode", paramLabel = "sync|async", description = "The link's mode. Default: the profile's.")
         @Nullable
         String mode;
 

@@ -164,7 +164,8 @@ abstract class FlipCommand extends ClusterCommand {
 
     @Command(
             name = "failover",
-            description = "Make this cluster the writer without the other one. What had not arrived is lost.",
+            description =
+                    "Make this cluster the writer without the other one. On an 'async' link, what had not arrived is lost.",
             footer = {
                 "  twinlog failover --bootstrap-server west-1:9092 --dry-run",
                 "  twinlog failover --bootstrap-server west-1:9092"
@@ -184,7 +185,6 @@ abstract class FlipCommand extends ClusterCommand {
 
         @Option(
                 names = "--accept-loss",
-                hidden = true,
                 description = "Fail a 'sync' link over although that may lose acknowledged writes.")
         boolean acceptLoss;
 

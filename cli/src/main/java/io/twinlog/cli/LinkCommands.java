@@ -135,7 +135,9 @@ final class LinkCommands {
                     ? "Dry run: every check passed, and nothing was created."
                     : "Created. 'twinlog status' on the standby shows when it is promotable.";
             WriteCost cost = WriteCost.of(cluster, info.link().spec());
- output.result(cost.addTo(LinkText.json(info, cluster).put("dry_run", dryRun)), () -> LinkText.of(info, cluster) + cost.text() + last);
+            output.result(
+                    cost.addTo(LinkText.json(info, cluster).put("dry_run", dryRun)),
+                    () -> LinkText.of(info, cluster) + cost.text() + last);
         }
     }
 

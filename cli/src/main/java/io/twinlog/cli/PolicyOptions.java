@@ -41,15 +41,14 @@ final class PolicyOptions {
 
     @Option(
             names = "--mode",
-            hidden = true,
             paramLabel = "sync|async",
-            description = "'sync' tells clients only what the standby holds, and 'async' answers them at once.")
+            description =
+                    "'sync' tells clients only what the standby holds, and 'async' answers them at once. A new link has 'async'.")
     @Nullable
     LinkMode mode;
 
     @Option(
             names = "--degrade-after",
-            hidden = true,
             paramLabel = "TIME|never",
             converter = Patience.class,
             description = "How long a 'sync' writer waits for a standby that makes no progress. A new link has 1s.")

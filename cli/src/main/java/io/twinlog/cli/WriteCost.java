@@ -1,8 +1,8 @@
 package io.twinlog.cli;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.twinlog.core.Refusal;
 import io.twinlog.core.NoAnswer;
+import io.twinlog.core.Refusal;
 import io.twinlog.core.call.RoundTrip.TimeRoundTrip;
 import io.twinlog.core.link.LinkSpec;
 import org.jspecify.annotations.Nullable;
