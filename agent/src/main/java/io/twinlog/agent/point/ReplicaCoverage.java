@@ -70,6 +70,10 @@ final class ReplicaCoverage implements Coverage {
 
     @Override
     public long keepBelow(Link link, UnifiedLog log) {
+        // No point has a joining topic. Only an operator opens one, and gets all that has arrived.
+        if (link.spec().isJoining(log.topicPartition().topic()) && !link.state().releasing()) {
+            return log.logEndOffset();
+        }
         // Whatever is appended meanwhile has not been judged, so the end is read first.
         long end = log.logEndOffset();
         if (keepsAll(link)) {
