@@ -75,6 +75,10 @@ final class FlipProgress {
                                 "This cluster has opened link '" + now.name() + "', but takes no writes until the "
                                         + "other cluster or the witness grants it a lease; see 'twinlog status'.");
                     }
+                    if (now.phase() == Phase.FENCED && now.generation() == call.generation()) {
+                        throw new NoAnswer(
+                                "Another switchover has already paused the writes of link '" + now.name() + "'.");
+                    }
                     return now;
                 });
     }

@@ -36,8 +36,8 @@ final class Faults {
             mix.addAll(Collections.nCopies(world.pick(0, 0, 1, 5), kind));
         }
         if (world.synchronous) {
-            for (Runnable kind :
-                    List.<Runnable>of(this::delayLog, this::dropRecords, this::losePower, this::dieByDegrees)) {
+            for (Runnable kind : List.<Runnable>of(
+                    this::delayLog, this::dropRecords, this::losePower, this::dieByDegrees, this::degradeUnseen)) {
                 mix.addAll(Collections.nCopies(world.pick(0, 1, 5), kind));
             }
         }
@@ -218,6 +218,19 @@ final class Faults {
                 long end = until(cluster.id + " is isolated");
                 cluster.brokers.forEach(broker -> broker.confinedUntil = end);
                 world.operator.act();
+            }
+        });
+    }
+
+    /** A region degrades behind a cut line and falls silent, and then the witness restarts. */
+    private void degradeUnseen() {
+        SimCluster cluster = world.anyCluster();
+        cutRegionsApart();
+        world.clock.after(1500 + world.random.nextInt(1000), () -> {
+            if (!world.calm) {
+                long end = until(cluster.id + " is isolated");
+                cluster.brokers.forEach(broker -> broker.confinedUntil = end);
+                restartWitness();
             }
         });
     }

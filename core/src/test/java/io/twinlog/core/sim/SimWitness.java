@@ -8,6 +8,7 @@ import io.twinlog.core.call.LeaseCalls.Standing;
 import io.twinlog.core.call.LeaseCalls.TellWitness;
 import io.twinlog.core.lease.WitnessLedger;
 import io.twinlog.core.link.Ticket;
+import io.twinlog.core.link.WitnessPin;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -16,6 +17,8 @@ import java.util.stream.Stream;
 
 /** A witness's process, with the real ledger in it. */
 final class SimWitness {
+    private static final UUID SAME_BOOT = new UUID(0, 0);
+
     final String url;
     long downUntil;
     long slowMillis;
@@ -36,7 +39,9 @@ final class SimWitness {
     }
 
     void restart(long downMillis) {
-        ledger = new WitnessLedger(world::randomId, new NodeClock(world)::nanos);
+        ledger = new WitnessLedger(
+                world.weakened(Weakening.WITNESS_FORGETS_DEGRADING) ? () -> SAME_BOOT : world::randomId,
+                new NodeClock(world)::nanos);
         downUntil = world.clock.millis() + downMillis;
         hasGranted = false;
         if (!introductions.isEmpty() && world.random.nextBoolean()) {
@@ -108,17 +113,18 @@ final class SimWitness {
                     new LeaseCalls.Seal(told.seal().hold(), now.boot(), now.grants(), Long.MAX_VALUE, null)));
         }
         if (world.weakened(Weakening.WITNESS_FORGETS_DEGRADING)) {
-            return ledger.tell(new TellWitness(
+            String peer = (told.clusterId().equals(world.east.clusterId) ? world.west : world.east).clusterId;
+            ledger.tell(new TellWitness(
                     told.seat(),
-                    told.clusterId(),
-                    told.floor(),
-                    told.alone(),
-                    told.boot(),
-                    told.mirrors(),
-                    told.seal(),
-                    told.stamp(),
+                    peer,
                     Ticket.LOWEST,
-                    told.pin()));
+                    false,
+                    SAME_BOOT,
+                    false,
+                    null,
+                    null,
+                    Ticket.LOWEST,
+                    WitnessPin.NONE));
         }
         if (earlier) {
             Standing now = ledger.tell(told.sealing(null));

@@ -68,7 +68,7 @@ enum Weakening {
     PIN_NEVER_LAPSES,
     /** A broker goes beyond its receipts once its metadata says DEGRADED, whatever its lease. */
     METADATA_LETS_PASS,
-    /** A restarted witness takes it that the writer had no degraded lease before its start. */
+    /** A restarted witness takes it that the writer had no degraded lease before its start, and keeps its pin. */
     WITNESS_FORGETS_DEGRADING,
     /** A standby grants a degraded lease while it calls itself level. */
     LEVEL_GRANTS_DEGRADED,
