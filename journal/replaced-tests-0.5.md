@@ -28,3 +28,5 @@ A model that wrote none of these changes read the old and the new test, and the 
 | `links/results_in_an_added_topic.py` | No longer a known issue | Stricter: both topics must be closed and named |
 | `links/added_topics_are_not_torn.py` | An added topic without transactions now stays closed too | As strict for the new rule. That a closed copy keeps its records is shown for one topic |
 | `producers/shared_producer_id.py` | `link create` needs `--vouch-producers-restarted` | As strict on false duplicates, and new on the refusal. It no longer expects the failure of a producer for which the word was false, so the manual must keep that limit |
+| The log simulation (ef62cb65, unasked) | Its earlier seeds now have unclean elections enabled; new seeds have them off | Stricter: the earlier seeds, weights and promises are the same, and three promises are new |
+| `by-hand/upgrade.py` (unasked) | Expects the new reason why `lost` has no proof | As strict: still exactly one reason before the upgrade, and none after |
