@@ -50,7 +50,7 @@ We expected the cases to poll as much, and planned a helper JVM for them. Seven 
 
 The lint builds a copy of the tree, since a linted build would replace the jars under running tests.
 
-`Schedule` gives out 80% of the cores by each job's stored mean, and 75% of the memory by its peak. While the CPU is over 85% busy it gives out only 30%. It keeps
+`Schedule` gives out 85% of the cores by each job's stored mean, and 75% of the memory by its peak. While the CPU is over 85% busy it gives out only 30%. It keeps
 sandboxes' starts apart, and never lets a short job pass a long one, which could then wait for ever. With plain longest-first the lint and the unit tests would come last,
 so they have a quarter to themselves. No class was split: the longest takes under half of the run.
 
@@ -59,6 +59,22 @@ and all classes in the runner's session would together get one node's share. So 
 
 `RunTest` plants a class that fails, fails to set up or tear down, crashes, exits with 0, hangs, is empty or is missing, and each end of a case. In a fresh clone, `.ci/run` with a planted
 null, unit failure, class failure, crash and case failure named all five and exited with 1.
+
+## The first whole run
+
+On 3c759ee4, with 80% of the cores given out and guessed costs for most jobs, 387 jobs took 24 minutes 51 s after the build. A few other tests ran beside it. 1,950 tests passed and 4 failed, in three jobs.
+
+| Jobs that passed | Number | Seconds | CPU s |
+|---|---|---|---|
+| The lint and the unit tests | 167 | 898 | 1,543 |
+| Classes | 65 | 5,798 | 15,735 |
+| Cases | 152 | 8,381 | 15,355 |
+
+The suite is now bound by the CPU: with the failed jobs that is 18 minutes of all 32 cores. The CPU was 86 to 93% busy for the first seven minutes, when costs were too low
+(`RunningClientsIT` takes 8 cores, and had 4), and 61 to 83% among the cases. So the measured costs were stored, and the share went to 85%. Further gains must come from less work.
+About a quarter of it is starting sandboxes, by their number and the figures above; new cases can use `--combined`.
+
+`--quick` took 8 minutes 24 s with its build, from a fresh clone at a load of 160 to 230. It was not timed on an idle or a small machine.
 
 ## Faults
 

@@ -42,7 +42,7 @@ class ScheduleTest {
     @Test
     void aBusyMachineGetsLessButNotNothing() {
         assertThat(fill(new Schedule(many(Kind.CASE, 40, 1), 32, PLENTY_MIB), 0.5))
-                .hasSize(25);
+                .hasSize(27);
         assertThat(fill(new Schedule(many(Kind.CASE, 40, 1), 32, PLENTY_MIB), 1))
                 .hasSize(9);
     }
