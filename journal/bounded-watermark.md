@@ -34,6 +34,8 @@ and still missed `acks=1` and a transaction's records. A spike showed that one h
   It is now refused when the lease ends. `logs/unacknowledged_suffix.py` failed on both counts before.
 - **A rolling restart of the standby degraded the link,** in two of two restarts, for about 3 s each. A restarted broker takes its partitions back cold, and needed over 1 s to align.
   The old leader now says that it has handed a copy over, which gives the next one 3 s.
+- **A switchover could refuse a write that had crossed,** if its receipt came after the handover. I first left that, since a receipt has the shorter way. With receipts held back on the line,
+  the producer got `POLICY_VIOLATION`, which is final (`flips/held_writes_at_a_switchover.py`). The final marks now wait for the watermark too. That may add up to a round trip to the pause, which was not measured.
 - A wrong guess: librdkafka with `retries=0` would report `NOT_LEADER`. It reported nothing in 25 s, so that case sends its write by hand.
 
 ## Figures
@@ -52,17 +54,18 @@ One run, before the last three fixes: 2 x 3 brokers 60 ms apart, one librdkafka 
 
 A second run after them, at a load of about 110, restarted the same two brokers of the standby with no degrading and at most 1,245 ms. Its switchovers took 1,221 and 1,282 ms of a write.
 
+A third, with a producer without idempotence, restarted all three brokers of each side in turn and switched over and back. Nothing degraded the link, and the switchovers lost and doubled nothing.
+The longest writes took 2,533 ms (the writer's restarts), 1,177 ms and 1,398 ms.
+
 Each of three rules was taken out once: without the ISR's, `logs/follower_below_the_standby.py` fails; without that of `acks=1`, `logs/held_for_the_standby.py`; and without the test of a receipt's epoch, `ReceiptsIT`.
 
 Throughput, and each change's gain by itself, were not measured.
 
 ## What is left
 
-1. **The first copy of an added topic degrades the link** once it is written to. Sparing it needs a stored list of joining topics that the ledger lets go, and a small return of its own
-   (every broker holds the topic, then the standby takes its ends) before the topic counts as joined. That is a change of protocol, for the simulation first.
+1. **Not shown on processes:** 1,000 new topics at once (50 were), and a line that hovers at its limit, which only `LatenessTest` has. An added topic is [outside the bound until it has joined](topics-enter-and-leave.md).
 2. **The log simulation has no receipts.** `MirroringHooks` does not weave the hooks of `receipts`, and `ReceiptLine` dials real sockets.
-3. **A switchover does not wait for held answers.** A receipt has a shorter way than the word that the final point was reached, so it usually comes first. If not, a write that crossed is refused,
-   and a producer without idempotence repeats it. `LeaderCalls.note` could wait for the watermark too, for up to a round trip of pause.
+3. The 3 s of a copy's new leader rest on one message from the old one, which is not repeated if its connection fails. The link then degrades, which is safe.
 4. A write with `acks=1` that was answered just before its link became synchronous may lie above the local mark. Levelling covers it only if it takes the log's end.
 5. A dead broker on the standby degrades the link until Kafka fences it. Replacing it after 0.5 s was not built.
 6. A new leader's first receipt takes most of a second at 60 ms, which is most of a switchover's pause. Its steps (metadata, alignment, two new connections) were not timed.

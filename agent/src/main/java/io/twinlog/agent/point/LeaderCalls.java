@@ -72,7 +72,9 @@ final class LeaderCalls {
         Poll.until(call.last() ? FINAL_REPLICATION_LIMIT : Duration.ZERO, () -> {
             logs.forEach((partition, log) -> {
                 Mark mark = log.markUpTo(limits.getOrDefault(partition, Long.MAX_VALUE));
-                if (mark != null && mark.offset() >= ends.getOrDefault(partition, 0L)) {
+                // A final mark also waits for the standby's receipt, or a write that had crossed would be refused.
+                if (mark != null
+                        && Math.min(mark.offset(), log.log().highWatermark()) >= ends.getOrDefault(partition, 0L)) {
                     marks.put(partition, mark);
                 }
             });
