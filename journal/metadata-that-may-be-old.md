@@ -9,7 +9,7 @@ A cluster that has restarted as a whole may be a backup. The aim: it serves no l
 | A writer that knows it is a backup | Serves nothing (`Restores`, `ClosedReads`, `CoordinatorGate`) |
 | A backup from before the link | The node setting `link.id` |
 | A standby's stored LEVEL | Does not outlive a whole restart (`Continuity`) |
-| A writer that cannot know yet | Open: its direct listeners give old ends and offsets until a grantor answers |
+| A writer that cannot know yet | Reasoned, not seen: its direct listeners may give old ends and offsets until a grantor answers |
 | [A restored standby's permissions](bugs/restored-permissions.md) | Open |
 
 ## The writer
@@ -17,6 +17,9 @@ A cluster that has restarted as a whole may be a backup. The aim: it serves no l
 No new confirmation is needed. The standby's and the witness's grants name the stamp, and the cluster's own grants end when it restarts as a whole. So a broker can
 treat the link's logs as in doubt from its start until its first lease. That asks nothing about controllers, and a lone writer, which has no stamp, opens on its lease alone.
 The price: a writer that restarts out of reach of both grantors cannot be read until `continue-alone`.
+
+That was written (`Unconfirmed`) and not merged. Its case, `restored_in_isolation.py`, passed once with it and **once without it**, so it shows nothing yet. My guess is that the sandbox's
+restore looks like an old disk, whose logs are [in doubt](last-replica.md) already. It needs a snapshot of a cleanly stopped cluster that the broker cannot tell from its own disk.
 
 ## The standby (reasoned, not built)
 
