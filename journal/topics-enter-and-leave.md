@@ -68,12 +68,14 @@ The first run of that case found the standby 10 s late with the new topic. Its s
 | `topics_around_a_rejoin.py` | Two kept copies | Also the old writer's own |
 | `results_in_an_added_topic.py` | An expected failure: no input without its result | The input and the results are closed, and named |
 | `added_topics_are_not_torn.py` | A plain added topic opens, and the loss has no bound | It stays closed, and the rest's loss has a bound |
+| `AwkwardTopicsIT`, the failover in a first copy | The added topic opens short | It is pending, `check` names the way on, and it then opens as before |
 
 ## What is left
 
 - A switchover during a first copy needs the topics taken out again, which disarms. It could leave them behind by itself, but following clients would then be locked out of them.
 - An addition of a topic that the standby already has, or one with other changes, takes the old way: it disarms, and degrades a synchronous link until the copy ends. Staging it needs the comparison of copies outside a rejoin.
 - A synchronous link is not level for a second or two at the join.
+- After a failover the rejoin waits for the closed topics, so the rest has no standby until they are opened or deleted. The old writer has their only whole copy meanwhile.
 - If the standby fails over before it has heard of an addition, the old writer's rejoin drops those topics from the link. It keeps them, but a transaction that was open there may hang. Not staged.
 - A transaction that stays open for 5 s into a deletion, and commits later, shows as aborted in both kept copies.
 - A deletion sent straight to a controller, or through a broker of 0.3.1, is not held.

@@ -232,10 +232,13 @@ class AwkwardTopicsIT {
         }
         sandbox.isolate("east");
 
-        west.twinlog("failover");
+        JsonNode report = west.twinlog("failover");
 
         assertThat(west.read(PAY)).hasSize(20_011).endsWith("last=1");
-        assertThat(west.offset(BIG, OffsetSpec.latest())).isBetween(1L, 59_999L).isEqualTo(committed(BIG));
+        assertThat(report.path("pending")).map(JsonNode::asText).containsExactly("big-0");
+        assertThat(sandbox.run("west", "check").stdout()).contains("big-0", "unclean.leader.election.enable");
+        west.configure("big", "unclean.leader.election.enable", "true");
+        eventually().untilAsserted(() -> assertThat(west.offset(BIG, OffsetSpec.latest())).isBetween(1L, 59_999L).isEqualTo(committed(BIG)));
     }
 
     @Test
