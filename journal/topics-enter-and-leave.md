@@ -72,7 +72,9 @@ The first run of that case found the standby 10 s late with the new topic. Its s
 
 ## What is left
 
-- A switchover during a first copy needs the topics taken out again, which disarms. It could leave them behind by itself, but following clients would then be locked out of them.
+- A switchover during a first copy needs the topics taken out again, which disarms. A switchover that does so by itself is built, and not in this release: the commit
+  "Let a switchover leave topics behind that are still in their first copy". It refuses if following clients use them, and has the standby delete its partial copies. Its case passed once; the simulations have not seen it.
+- `pending-cuts` advises starting brokers also for topics that were joining. `cut-stuck`, beside it, names the way on.
 - An addition of a topic that the standby already has, or one with other changes, takes the old way: it disarms, and degrades a synchronous link until the copy ends. Staging it needs the comparison of copies outside a rejoin.
 - A synchronous link is not level for a second or two at the join.
 - After a failover the rejoin waits for the closed topics, so the rest has no standby until they are opened or deleted. The old writer has their only whole copy meanwhile.

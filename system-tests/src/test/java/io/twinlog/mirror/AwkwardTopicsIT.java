@@ -238,7 +238,10 @@ class AwkwardTopicsIT {
         assertThat(report.path("pending")).map(JsonNode::asText).containsExactly("big-0");
         assertThat(sandbox.run("west", "check").stdout()).contains("big-0", "unclean.leader.election.enable");
         west.configure("big", "unclean.leader.election.enable", "true");
-        eventually().untilAsserted(() -> assertThat(west.offset(BIG, OffsetSpec.latest())).isBetween(1L, 59_999L).isEqualTo(committed(BIG)));
+        eventually()
+                .untilAsserted(() -> assertThat(west.offset(BIG, OffsetSpec.latest()))
+                        .isBetween(1L, 59_999L)
+                        .isEqualTo(committed(BIG)));
     }
 
     @Test

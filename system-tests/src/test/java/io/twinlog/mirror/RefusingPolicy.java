@@ -1,12 +1,12 @@
 package io.twinlog.mirror;
 
-import java.util.Set;
 import io.twinlog.lab.sandbox.Installation;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.Set;
 import java.util.jar.JarEntry;
 import java.util.jar.JarOutputStream;
 import java.util.stream.Stream;
