@@ -31,10 +31,11 @@ An open transaction is stored as `PREPARE_ABORT` with the mark of an interrupted
 |---|---|
 | 2 x 3 brokers 60 ms apart, 16 librdkafka producers whose transactions write six partitions, the writer isolated and killed; one run | Of 408 commits and 745 plain records none was lost, torn or doubled. Nine producers aborted once. The member stayed, and skipped and repeated nothing |
 | One broker a side, applications that go on for 15 s behind a cut line; one run | `assign()` consumers, a pipeline, Streams' stores, a global table, a fenced instance and a shown offset were right |
+| The first run with a standby broker killed as the promotion began; two runs | Of 1,071 and 1,434 commits none was lost, torn or doubled. But the report named no aborted transaction, where 8 and 7 were: the coordinators settled after the opening. Their notes now complete it (`Unjudged`) |
 | A drill with two such failovers | Kafka logged an error for offsets that met their transaction's abort marker, and failed their batch. `EndingOffsets` now refuses them first |
 
 ## Left
 
-- The report leaves out the open transactions of a coordinator that settles after the opening, since it cannot know their outcome. A dry run lists decided ones too, until their markers have crossed.
+- A dry run lists decided transactions as aborted too, until their markers have crossed.
 - Unheard members of streams groups keep their whole session.
-- A writer whose own coordinator has yet to settle from the flip before should not count as level: transactions that are only in its shadow would never end.
+- A degraded writer does not return while a coordinator has yet to settle, since transactions that are only in its shadow would never end. Once a switchover hands over without degrading, it needs the same rule.

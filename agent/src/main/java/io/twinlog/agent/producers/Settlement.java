@@ -1,5 +1,6 @@
 package io.twinlog.agent.producers;
 
+import java.util.stream.Collectors;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Coverage;
 import io.twinlog.agent.broker.LinkView;
@@ -68,7 +69,8 @@ final class Settlement {
         first = link.phase() == Phase.PROMOTING || Settled.isOwed(broker, link, shard.index);
     }
 
-    void run() {
+    /** Returns the producer IDs whose transactions a lossless failover aborts. */
+ Set<Long> run() {
         ShadowedIds.Contents theirs = readUpToPoint(link);
         // Partitions refuse markers from a coordinator epoch below the last that they saw for the producer ID. A
         // failover's shadow may lack the last elections.
@@ -106,6 +108,9 @@ final class Settlement {
             }
             return mayReplace(ours) ? carried(succession, ours, newest) : null;
         });
+ return theirs.ids().values().stream().map(Logged::entry)
+   .filter(entry -> terms.abortsOpen() && entry.unfinished() != null && entry.interrupted().isAborting())
+   .map(entry -> entry.id().producerId()).collect(Collectors.toSet());
     }
 
     /** The other links whose shadows copy the same log. */

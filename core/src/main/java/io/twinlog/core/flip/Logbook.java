@@ -1,5 +1,7 @@
 package io.twinlog.core.flip;
 
+import java.util.Set;
+import io.twinlog.core.report.AbortedTransaction;
 import io.twinlog.core.Futures;
 import io.twinlog.core.call.Done;
 import io.twinlog.core.link.Cuts;
@@ -101,6 +103,15 @@ final class Logbook {
         return this;
     }
 
+    /** Comes between the cuts and the report. */
+    Logbook unjudged(Cuts cuts, Set<AbortedTransaction> open) {
+        if (cuts.abortsOpen()) {
+            cutsFollow |= !open.isEmpty();
+            attachments.put(Unjudged.KEY, open.isEmpty() ? "" : Json.write(new Unjudged(cuts.generation(), open)));
+        }
+        return this;
+    }
+
     /** Only the opening says so, and not a late cut. */
     Logbook settled(boolean all, int generation) {
         if (generation > link.generation()) {
@@ -137,12 +148,12 @@ final class Logbook {
         return site.cluster.attachment(link.name(), REPORT, FlipReport.class);
     }
 
-    /** The cuts of this generation, if some partitions still wait for theirs. */
+    /** The cuts of this generation, if some partitions still wait for theirs, or the report for a coordinator. */
     static Optional<Cuts> unfinishedCuts(Site site, Link link) {
         return site.cluster
                 .attachment(link.name(), Cuts.KEY, Cuts.class)
                 .filter(cuts -> cuts.generation() == link.generation()
-                        && !cuts.pending().isEmpty());
+                        && (!cuts.pending().isEmpty() || Unjudged.of(site, link).isPresent()));
     }
 
     /** A stored report with all its lists. */

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.twinlog.core.Call;
 import io.twinlog.core.NoAnswer;
+import io.twinlog.core.producers.Settled;
 import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Done;
 import io.twinlog.core.call.LeaseCalls;
@@ -132,7 +133,7 @@ final class Promotion {
     }
 
     /**
-     * For a link in WRITING: cuts the partitions that stayed closed. Storing a cut raises the link's version, so no
+     * For a link in WRITING: cuts the partitions that stayed closed, and completes the report. Storing a cut raises the link's version, so no
      * other driver can have a partition cut again once it has opened.
      */
     CompletableFuture<Link> finish(Cuts earlier, FlipReport report) {
@@ -142,7 +143,8 @@ final class Promotion {
         Order late = new Order(
                 job.site.randomIds.get(), report.kind(), report.orderedBy(), report.vouched(), 0, report.phaseMs());
         Order order = report.lossless() || report.doubt() != null ? late.judged(report.doubt()) : late;
-        return job.retry(() -> cutPending(earlier))
+        Unjudged.of(job.site, link).ifPresent(stored -> found.aborted.addAll(stored.open()));
+ return (earlier.pending().isEmpty() ? awaitCoordinators(earlier) : job.retry(() -> cutPending(earlier)))
                 .thenCompose(cuts -> settleGroups(cuts)
                         .thenCompose(settled -> commit(
                                 Transitions.cutLate(link),
@@ -192,6 +194,17 @@ final class Promotion {
         return cut(only, partitions, Site.LONG);
     }
 
+    private CompletableFuture<Cuts> awaitCoordinators(Cuts earlier) {
+        return job.until(() -> !Settled.isOwed(job.site.cluster, link)).thenApply(all -> lateEnds(earlier, Set.of()));
+    }
+
+    private Cuts lateEnds(Cuts earlier, Set<PartitionId> pending) {
+        transactionsSettled = !Settled.isOwed(job.site.cluster, link);
+        aborting.addAll(earlier.abortedProducers());
+        aborting.addAll(Settled.abortedLate(job.site.cluster, link));
+        return found.toEnds(earlier.generation(), aborting, pending);
+    }
+
     /** Fails unless there is progress. A pending partition whose topic was deleted needs no cut. */
     private CompletableFuture<Cuts> cutPending(Cuts earlier) {
         stragglers = new Stragglers(job.site);
@@ -202,7 +215,7 @@ final class Promotion {
                     job.site.cluster.topics(link.name()),
                     earlier.starts().byPartition().keySet());
             Cuts cuts = earlier.abortsOpen()
-                    ? found.toEnds(earlier.generation(), earlier.abortedProducers(), pending)
+                    ? lateEnds(earlier, pending)
                     : found.toCuts(
                             earlier.generation(),
                             earlier.lossy(),
@@ -282,7 +295,7 @@ final class Promotion {
                 .thenCompose(slices -> timed.thenCompose(phases -> job.commit(
                         move,
                         () -> new Logbook(job.site, link)
-                                .cuts(cuts)
+                                .cuts(cuts).unjudged(cuts, transactionsSettled ? Set.of() : found.unjudged)
                                 .settled(transactionsSettled, cuts.generation())
                                 .unsettled(transactionsWait, cuts.generation())
                                 .report(report.withTimes(phases, cuts.lossy() ? found.lossWindow() : null), slices)

@@ -3,6 +3,7 @@ package io.twinlog.core.flip;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.twinlog.core.NoAnswer;
+import io.twinlog.core.producers.Settled;
 import io.twinlog.core.beat.KeptUntil;
 import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Done;
@@ -53,7 +54,9 @@ final class Returning {
     }
 
     private CompletableFuture<Done> standbyKeepsUp() {
-        Link standby = job.contacts.livePeer();
+        // Transactions that are only in this cluster's shadow would never end after a lossless failover.
+ require(!Settled.isOwed(job.site.cluster, link), "a transaction coordinator has yet to settle");
+ Link standby = job.contacts.livePeer();
         require(
                 standby != null
                         && standby.phase() == Phase.FOLLOWING

@@ -1,5 +1,8 @@
 package io.twinlog.core.producers;
 
+import java.util.Set;
+import java.util.Objects;
+import java.util.stream.Collectors;
 import io.twinlog.core.call.LocalCluster;
 import io.twinlog.core.link.Link;
 import java.util.Optional;
@@ -15,8 +18,19 @@ public record Settled(int generation, boolean all) {
     /** The name of the attachment. */
     public static final String KEY = "settled";
 
-    /** @param coordinators how many the cluster has */
-    public record Note(int generation, int coordinators) {
+    /**
+     * @param coordinators how many the cluster has
+     * @param aborted the producer IDs whose transactions it aborted for a lossless failover
+     */
+    public record Note(int generation, int coordinators, Set<Long> aborted) {
+        public Note {
+            aborted = Objects.requireNonNullElse(aborted, Set.of());
+        }
+
+        public Note(int generation, int coordinators) {
+            this(generation, coordinators, Set.of());
+        }
+
         public static String key(int partition) {
             return KEY + "." + partition;
         }
@@ -36,8 +50,19 @@ public record Settled(int generation, boolean all) {
 
     /** Whether any has, and so still needs the link and its shadow. */
     public static boolean isOwed(LocalCluster cluster, Link link) {
-        int coordinators = note(cluster, link, 0).map(Note::coordinators).orElse(1);
-        return IntStream.range(0, coordinators).anyMatch(partition -> isOwed(cluster, link, partition));
+        return partitions(cluster, link).anyMatch(partition -> isOwed(cluster, link, partition));
+    }
+
+    /** The producer IDs whose transactions were aborted by the coordinators that have left a note. */
+    public static Set<Long> abortedLate(LocalCluster cluster, Link link) {
+        return partitions(cluster, link).boxed()
+                .flatMap(partition -> note(cluster, link, partition).stream())
+                .flatMap(note -> note.aborted().stream())
+                .collect(Collectors.toSet());
+    }
+
+    private static IntStream partitions(LocalCluster cluster, Link link) {
+        return IntStream.range(0, note(cluster, link, 0).map(Note::coordinators).orElse(1));
     }
 
     private static Optional<Note> note(LocalCluster cluster, Link link, int partition) {

@@ -2,6 +2,7 @@ package io.twinlog.core.flip;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinlog.core.report.AbortedTransaction;
 import io.twinlog.core.call.LocalCluster;
 import io.twinlog.core.call.Steps;
 import io.twinlog.core.link.Cuts;
@@ -23,6 +24,18 @@ class FindingsTest {
     void aLateCutKeepsItsStartOnlyAfterAnEarlyDeletion() {
         assertThat(lateCut(true).starts()).isEqualTo(START);
         assertThat(lateCut(false).starts()).isEqualTo(Positions.NONE);
+    }
+
+    @Test
+    void aLosslessFailoverCallsAbortedOnlyWhatACoordinatorAborts() {
+        var aborted = new AbortedTransaction(1, 0, "t", 0, 10);
+        var unheard = new AbortedTransaction(2, 0, "t", 0, 11);
+        Findings found = new Findings();
+        found.add(new Steps.Cut(START, List.of(aborted, unheard), List.of()));
+
+        assertThat(found.toEnds(2, Set.of(1L), Set.of(CLOSED)).abortedProducers()).containsExactly(1L);
+        assertThat(found.aborted).containsExactly(aborted);
+        assertThat(found.unjudged).containsExactly(unheard);
     }
 
     /** As in a {@link Promotion}, only the stored cuts and the report's gaps reach the late cut. */
