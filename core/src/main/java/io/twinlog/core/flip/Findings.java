@@ -149,7 +149,9 @@ final class Findings {
 
     /** The same for a lossless failover. Its leaders name each open transaction, but some of those were decided. */
     Cuts toEnds(int generation, Set<Long> aborting, Set<PartitionId> partitions) {
-        aborted.stream().filter(open -> !aborting.contains(open.producerId())).forEach(unjudged::add);
+        aborted.addAll(unjudged);
+ unjudged.clear();
+ aborted.stream().filter(open -> !aborting.contains(open.producerId())).forEach(unjudged::add);
  aborted.removeAll(unjudged);
         return Cuts.atEnds(generation, new Positions(new HashMap<>(cuts)), uncut(partitions), Set.copyOf(aborting));
     }

@@ -36,6 +36,9 @@ class FindingsTest {
         assertThat(found.toEnds(2, Set.of(1L), Set.of(CLOSED)).abortedProducers()).containsExactly(1L);
         assertThat(found.aborted).containsExactly(aborted);
         assertThat(found.unjudged).containsExactly(unheard);
+
+ found.toEnds(2, Set.of(1L, 2L), Set.of(CLOSED));
+ assertThat(found.aborted).containsExactly(aborted, unheard);
     }
 
     /** As in a {@link Promotion}, only the stored cuts and the report's gaps reach the late cut. */
