@@ -61,7 +61,7 @@ final class CoordinatorGate {
         return refused;
     }
 
-    private CompletableFuture<AbstractResponse> pass(Request request, AbstractResponse response) {
+    CompletableFuture<AbstractResponse> pass(Request request, AbstractResponse response) {
         CompletableFuture<AbstractResponse> answer = CompletableFuture.completedFuture(response);
         for (Statement statement : statements.in(request, response)) {
             answer = answer.thenCombine(

@@ -75,11 +75,7 @@ class CoordinatorGateTest implements CoordinatorLogs {
         var spec = new LinkSpec(
                 "link", FencedWriter.LINK, "peer", List.of(), "", linked, linked, linked, List.of(), 0, false);
         writer.node.see(new Link(spec, new LinkState(1, Phase.WRITING, 0)), Map.of());
-        Class<?>[] groups = {GroupCoordinator.class};
-        TestBroker.set(
-                broker.server(),
-                "groupCoordinator",
-                Proxy.newProxyInstance(getClass().getClassLoader(), groups, (self, method, given) -> 0));
+        writer.coordinateGroups();
         broker.provide(TransactionOwners.class, (id, link) -> Optional.empty());
         var statements = new Statements(broker, new Listeners(broker), List::of);
         new CoordinatorGate(broker.requests(), statements, this, broker::links, loop).register();

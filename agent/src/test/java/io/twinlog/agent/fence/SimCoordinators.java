@@ -1,0 +1,294 @@
+package io.twinlog.agent.fence;
+
+import io.twinlog.core.link.Link;
+import io.twinlog.core.link.Shadow;
+import io.twinlog.core.point.MarkerGate;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A synchronous writer's transactions, in four logs that cross at their own pace. Kafka is a model; the gates of answers and
+ * of markers are the real ones. After every step it asks what a lossless failover would make of the standby's prefixes.
+ */
+final class SimCoordinators implements CoordinatorLogs {
+    private static final int STEPS = 600;
+    private static final int PRODUCERS = 3;
+
+    /** What a coordinator says. */
+    enum Answer {
+        START,
+        FENCED,
+        CLIENTS_ADDING,
+        LEADERS_ADDING,
+        OFFSETS,
+        DECISION,
+        OFFSETS_MARKER
+    }
+
+    enum Broken {
+        LEFT_OPEN,
+        TORN,
+        COMMIT_LOST,
+        EPOCH_LOST
+    }
+
+    /** Each takes one wait out. */
+    enum Weakening {
+        START_NOT_HELD(Answer.START, Broken.EPOCH_LOST),
+        ERROR_NOT_HELD(Answer.FENCED, Broken.EPOCH_LOST),
+        CLIENTS_ADDING_NOT_HELD(Answer.CLIENTS_ADDING, Broken.LEFT_OPEN),
+        LEADERS_ADDING_NOT_HELD(Answer.LEADERS_ADDING, Broken.LEFT_OPEN),
+        OFFSETS_NOT_HELD(Answer.OFFSETS, Broken.TORN),
+        DECISION_NOT_HELD(Answer.DECISION, Broken.COMMIT_LOST),
+        OFFSETS_MARKER_NOT_HELD(Answer.OFFSETS_MARKER, Broken.LEFT_OPEN),
+        MARKERS_NOT_HELD(null, Broken.TORN);
+
+        final @Nullable Answer unheld;
+        final Broken breaks;
+
+        Weakening(@Nullable Answer unheld, Broken breaks) {
+            this.unheld = unheld;
+            this.breaks = breaks;
+        }
+    }
+
+    private enum Kind {
+        STARTED,
+        OPEN,
+        COMMIT,
+        ABORT,
+        COMPLETE,
+        RECORD
+    }
+
+    /** A coordinator's record, or in the other logs a record or a marker. */
+    private record Entry(int producer, int epoch, Kind kind, @Nullable Transaction of, Set<Log> partitions) {}
+
+    private static final class Transaction {
+        final Set<Log> partitions = new HashSet<>();
+        boolean confirmed;
+        @Nullable
+        CompletableFuture<Void> decisionCrossed;
+    }
+
+    private static final class Log {
+        final List<Entry> entries = new ArrayList<>();
+        final Map<CompletableFuture<Void>, Integer> waits = new LinkedHashMap<>();
+        int crossed;
+        int receipt;
+
+        CompletableFuture<Void> atEnd() {
+            CompletableFuture<Void> wait = new CompletableFuture<>();
+            waits.put(wait, entries.size());
+            release();
+            return wait;
+        }
+
+        void release() {
+            List.copyOf(waits.keySet()).stream()
+                    .filter(wait -> waits.getOrDefault(wait, Integer.MAX_VALUE) <= receipt)
+                    .forEach(wait -> {
+                        waits.remove(wait);
+                        wait.complete(null);
+                    });
+        }
+
+        Stream<Entry> kept(int producer) {
+            return entries.subList(0, crossed).stream().filter(entry -> entry.producer() == producer);
+        }
+    }
+
+    private record Markers(Transaction of, Runnable send) {}
+
+    private final Random random;
+    private final @Nullable Weakening weakening;
+    private final Log transactions = new Log();
+    private final Log offsets = new Log();
+    private final List<Log> written = List.of(new Log(), new Log(), offsets);
+    private final List<Runnable> due = new ArrayList<>();
+    private final int[] toldEpochs = new int[PRODUCERS];
+    private final List<Transaction> all = new ArrayList<>();
+    private final MarkerGate<Markers> markers = new MarkerGate<>(
+            () -> 0, link -> MarkerGate.Passage.ALL, any -> true, this::isKept, (any, link) -> true);
+    private BiFunction<Answer, Errors, CompletableFuture<?>> gate = (answer, error) -> new CompletableFuture<>();
+
+    SimCoordinators(long seed, @Nullable Weakening weakening) {
+        random = new Random(seed);
+        this.weakening = weakening;
+    }
+
+    @Override
+    public boolean isInDoubt(Link link, Shadow log, int partition) {
+        return false;
+    }
+
+    @Override
+    public CompletableFuture<Void> crossed(Link link, Shadow log, int partition) {
+        return (log == Shadow.OFFSETS ? offsets : transactions).atEnd();
+    }
+
+    long confirmed() {
+        return all.stream().filter(transaction -> transaction.confirmed).count();
+    }
+
+    /** Returns all that a failover would have broken at some step. */
+    Set<Broken> run(BiFunction<Answer, Errors, CompletableFuture<?>> realGate) {
+        gate = realGate;
+        Set<Broken> broken = new HashSet<>();
+        for (int producer = 0; producer < PRODUCERS; producer++) {
+            start(producer, 1);
+        }
+        List<Log> logs = Stream.concat(written.stream(), Stream.of(transactions)).toList();
+        for (int step = 0; step < STEPS; step++) {
+            Log log = logs.get(random.nextInt(logs.size()));
+            if (!due.isEmpty() && random.nextBoolean()) {
+                due.remove(random.nextInt(due.size())).run();
+            } else if (random.nextBoolean()) {
+                log.crossed += random.nextInt(log.entries.size() - log.crossed + 1);
+            } else {
+                log.receipt = log.crossed;
+                log.release();
+            }
+            markers.admitWaiting().forEach(ending -> ending.markers().send().run());
+            failOver(broken::add);
+        }
+        return broken;
+    }
+
+    private CompletableFuture<?> say(Answer answer, Errors error) {
+        return weakening != null && weakening.unheld == answer
+                ? CompletableFuture.completedFuture(null)
+                : gate.apply(answer, error);
+    }
+
+    private void after(CompletableFuture<?> wait, Runnable next) {
+        wait.thenRun(() -> due.add(next));
+    }
+
+    private void note(int producer, int epoch, Kind kind, @Nullable Transaction of) {
+        transactions.entries.add(new Entry(producer, epoch, kind, of, of == null ? Set.of() : Set.copyOf(of.partitions)));
+    }
+
+    /** A new instance starts, and the one before it is told that it is fenced. */
+    private void start(int producer, int epoch) {
+        note(producer, epoch, Kind.STARTED, null);
+        Runnable told = () -> toldEpochs[producer] = Math.max(toldEpochs[producer], epoch);
+        after(say(Answer.FENCED, Errors.PRODUCER_FENCED), told);
+        after(say(Answer.START, Errors.NONE), () -> {
+            told.run();
+            begin(producer, epoch);
+        });
+    }
+
+    private void begin(int producer, int epoch) {
+        Transaction transaction = new Transaction();
+        all.add(transaction);
+        int first = random.nextInt(written.size());
+        write(producer, epoch, transaction, written.subList(first, first + 1 + random.nextInt(written.size() - first)));
+    }
+
+    private void write(int producer, int epoch, Transaction transaction, List<Log> left) {
+        if (left.isEmpty()) {
+            end(producer, epoch, transaction, random.nextInt(4) == 0 ? Kind.ABORT : Kind.COMMIT);
+            return;
+        }
+        Log log = left.get(0);
+        transaction.partitions.add(log);
+        note(producer, epoch, Kind.OPEN, transaction);
+        after(say(producer % 2 == 0 ? Answer.LEADERS_ADDING : Answer.CLIENTS_ADDING, Errors.NONE), () -> {
+            log.entries.add(new Entry(producer, epoch, Kind.RECORD, transaction, Set.of()));
+            after(
+                    log == offsets ? say(Answer.OFFSETS, Errors.NONE) : log.atEnd(),
+                    () -> write(producer, epoch, transaction, left.subList(1, left.size())));
+        });
+    }
+
+    private void end(int producer, int epoch, Transaction transaction, Kind outcome) {
+        note(producer, epoch, outcome, transaction);
+        CompletableFuture<?> told =
+                say(Answer.DECISION, Errors.NONE).thenRun(() -> transaction.confirmed = outcome == Kind.COMMIT);
+        transaction.decisionCrossed = transactions.atEnd();
+        Runnable send = () -> after(mark(producer, epoch, transaction, outcome), () -> {
+            note(producer, epoch, Kind.COMPLETE, null);
+            after(told, random.nextInt(4) == 0 ? () -> start(producer, epoch + 1) : () -> begin(producer, epoch));
+        });
+        var ending = new MarkerGate.Ending<>(
+                String.valueOf(producer), Set.of(), outcome == Kind.COMMIT, false, new Markers(transaction, send));
+        if (markers.admit(ending)) {
+            send.run();
+        }
+    }
+
+    private boolean isKept(Markers waiting) {
+        return weakening == Weakening.MARKERS_NOT_HELD
+                || Optional.ofNullable(waiting.of().decisionCrossed)
+                        .filter(CompletableFuture::isDone)
+                        .isPresent();
+    }
+
+    private CompletableFuture<?> mark(int producer, int epoch, Transaction transaction, Kind outcome) {
+        return CompletableFuture.allOf(written.stream()
+                .filter(transaction.partitions::contains)
+                .map(log -> {
+                    CompletableFuture<Void> landed = new CompletableFuture<>();
+                    due.add(() -> {
+                        log.entries.add(new Entry(producer, epoch, outcome, null, Set.of()));
+                        after(
+                                log == offsets ? say(Answer.OFFSETS_MARKER, Errors.NONE) : log.atEnd(),
+                                () -> landed.complete(null));
+                    });
+                    return landed;
+                })
+                .toArray(CompletableFuture[]::new));
+    }
+
+    /** Leaders write no marker, and each coordinator ends what its shadow shows. */
+    private void failOver(Consumer<Broken> broken) {
+        Map<Transaction, Integer> committed = new HashMap<>();
+        for (int producer = 0; producer < PRODUCERS; producer++) {
+            Entry last = transactions.kept(producer).reduce((one, next) -> next).orElse(null);
+            if ((last == null ? 0 : last.epoch()) < toldEpochs[producer]) {
+                broken.accept(Broken.EPOCH_LOST);
+            }
+            for (Log log : written) {
+                List<Entry> open = new ArrayList<>();
+                Entry marker = last != null && last.partitions().contains(log) ? last : null;
+                for (Entry entry : Stream.concat(log.kept(producer), Stream.ofNullable(marker))
+                        .toList()) {
+                    if (entry.kind() == Kind.RECORD) {
+                        open.add(entry);
+                        continue;
+                    }
+                    if (entry.kind() == Kind.COMMIT) {
+                        open.forEach(record -> committed.merge(record.of(), 1, Integer::sum));
+                    }
+                    open.clear();
+                }
+                if (!open.isEmpty()) {
+                    broken.accept(Broken.LEFT_OPEN);
+                }
+            }
+        }
+        for (Transaction transaction : all) {
+            int kept = committed.getOrDefault(transaction, 0);
+            if (kept > 0 && kept < transaction.partitions.size()) {
+                broken.accept(Broken.TORN);
+            } else if (kept == 0 && transaction.confirmed) {
+                broken.accept(Broken.COMMIT_LOST);
+            }
+        }
+    }
+}
