@@ -32,4 +32,4 @@ So records cross before their decision, the decision before its markers, and the
 - On a link of some topics, a bystander whose transaction was open while its group's coordinator moved counts as the link's until that transaction ends.
 - With `--degrade-after never`, a receipt that always takes over 5 s, or over 1 s on a link of some topics, lets no transaction begin.
 - While a log is in doubt, Kafka's timers still expel members and decide aborts in it. No answer or marker rests on that.
-- The order of records is shown by cases on real processes and by unit tests. No simulation has coordinators yet, and the faster form must wait for one.
+- `CoordinatorSimulationTest` has the order of records, and fails without any one of eight waits; without the one for a leader's adding, a transaction is left open. It has no elections, loads or degrading, and its promotion is a model. The faster form needs those first.

@@ -37,5 +37,6 @@ An open transaction is stored as `PREPARE_ABORT` with the mark of an interrupted
 ## Left
 
 - A dry run lists decided transactions as aborted too, until their markers have crossed.
+- A Java producer of transaction version 1 that first hears of the abort from a partition aborts twice: it takes no new identity after that error. Giving it its old one back, as other libraries get, is untried.
 - Unheard members of streams groups keep their whole session.
 - A degraded writer does not return while a coordinator has yet to settle, since transactions that are only in its shadow would never end. Once a switchover hands over without degrading, it needs the same rule.

@@ -30,8 +30,12 @@ def commit(p, name, offset):
     return lambda: client.poll(0.1) or None in errors
 
 
-def begin(p, name):
-    producer = Producer({"bootstrap.servers": p.east, "transactional.id": name, **QUIET})
+def instance(p, name):
+    return Producer({"bootstrap.servers": p.east, "transactional.id": name, "transaction.timeout.ms": 600_000, **QUIET})
+
+
+def begin(p, name, transactional_id=None):
+    producer = instance(p, transactional_id or name)
     producer.init_transactions(60)
     producer.begin_transaction()
     producer.produce(name, "paid")
