@@ -1,6 +1,5 @@
 package io.twinlog.agent.producers;
 
-import java.util.stream.Collectors;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Coverage;
 import io.twinlog.agent.broker.LinkView;
@@ -30,6 +29,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.apache.kafka.coordinator.transaction.TransactionStateManagerConfig;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -70,7 +70,7 @@ final class Settlement {
     }
 
     /** Returns the producer IDs whose transactions a lossless failover aborts. */
- Set<Long> run() {
+    Set<Long> run() {
         ShadowedIds.Contents theirs = readUpToPoint(link);
         // Partitions refuse markers from a coordinator epoch below the last that they saw for the producer ID. A
         // failover's shadow may lack the last elections.
@@ -108,9 +108,13 @@ final class Settlement {
             }
             return mayReplace(ours) ? carried(succession, ours, newest) : null;
         });
- return theirs.ids().values().stream().map(Logged::entry)
-   .filter(entry -> terms.abortsOpen() && entry.unfinished() != null && entry.interrupted().isAborting())
-   .map(entry -> entry.id().producerId()).collect(Collectors.toSet());
+        return theirs.ids().values().stream()
+                .map(Logged::entry)
+                .filter(entry -> terms.abortsOpen()
+                        && entry.unfinished() != null
+                        && entry.interrupted().isAborting())
+                .map(entry -> entry.id().producerId())
+                .collect(Collectors.toSet());
     }
 
     /** The other links whose shadows copy the same log. */

@@ -11,7 +11,6 @@ import io.twinlog.agent.fence.SimCoordinators.Weakening;
 import io.twinlog.core.link.NameFilter;
 import io.twinlog.core.link.Shadow;
 import java.io.IOException;
-import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -27,7 +26,6 @@ import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.message.InitProducerIdResponseData;
 import org.apache.kafka.common.message.TxnOffsetCommitRequestData;
 import org.apache.kafka.common.message.WriteTxnMarkersRequestData;
-import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.AbstractResponse;
@@ -41,7 +39,6 @@ import org.apache.kafka.common.requests.TxnOffsetCommitRequest;
 import org.apache.kafka.common.requests.TxnOffsetCommitResponse;
 import org.apache.kafka.common.requests.WriteTxnMarkersRequest;
 import org.apache.kafka.common.requests.WriteTxnMarkersResponse;
-import org.apache.kafka.coordinator.group.GroupCoordinator;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -83,7 +80,8 @@ class CoordinatorSimulationTest {
     @EnumSource
     void eachWaitIsNeeded(Weakening weakening) {
         assertThat(LongStream.range(0, SEEDS)
-                        .anyMatch(seed -> run(new SimCoordinators(seed, weakening)).contains(weakening.breaks)))
+                        .anyMatch(seed ->
+                                run(new SimCoordinators(seed, weakening)).contains(weakening.breaks)))
                 .isTrue();
     }
 

@@ -75,11 +75,13 @@ final class SimCoordinators implements CoordinatorLogs {
     }
 
     /** A coordinator's record, or in the other logs a record or a marker. */
-    private record Entry(int producer, int epoch, Kind kind, @Nullable Transaction of, Set<Log> partitions) {}
+    private record Entry(
+            int producer, int epoch, Kind kind, @Nullable Transaction of, Set<Log> partitions) {}
 
     private static final class Transaction {
         final Set<Log> partitions = new HashSet<>();
         boolean confirmed;
+
         @Nullable
         CompletableFuture<Void> decisionCrossed;
     }
@@ -121,8 +123,8 @@ final class SimCoordinators implements CoordinatorLogs {
     private final List<Runnable> due = new ArrayList<>();
     private final int[] toldEpochs = new int[PRODUCERS];
     private final List<Transaction> all = new ArrayList<>();
-    private final MarkerGate<Markers> markers = new MarkerGate<>(
-            () -> 0, link -> MarkerGate.Passage.ALL, any -> true, this::isKept, (any, link) -> true);
+    private final MarkerGate<Markers> markers =
+            new MarkerGate<>(() -> 0, link -> MarkerGate.Passage.ALL, any -> true, this::isKept, (any, link) -> true);
     private BiFunction<Answer, Errors, CompletableFuture<?>> gate = (answer, error) -> new CompletableFuture<>();
 
     SimCoordinators(long seed, @Nullable Weakening weakening) {
@@ -151,7 +153,8 @@ final class SimCoordinators implements CoordinatorLogs {
         for (int producer = 0; producer < PRODUCERS; producer++) {
             start(producer, 1);
         }
-        List<Log> logs = Stream.concat(written.stream(), Stream.of(transactions)).toList();
+        List<Log> logs =
+                Stream.concat(written.stream(), Stream.of(transactions)).toList();
         for (int step = 0; step < STEPS; step++) {
             Log log = logs.get(random.nextInt(logs.size()));
             if (!due.isEmpty() && random.nextBoolean()) {
@@ -179,7 +182,8 @@ final class SimCoordinators implements CoordinatorLogs {
     }
 
     private void note(int producer, int epoch, Kind kind, @Nullable Transaction of) {
-        transactions.entries.add(new Entry(producer, epoch, kind, of, of == null ? Set.of() : Set.copyOf(of.partitions)));
+        transactions.entries.add(
+                new Entry(producer, epoch, kind, of, of == null ? Set.of() : Set.copyOf(of.partitions)));
     }
 
     /** A new instance starts, and the one before it is told that it is fenced. */

@@ -32,8 +32,8 @@ final class Findings {
     final Map<PartitionId, Position> cuts = new HashMap<>();
     final Set<Suffix> suffixes = new LinkedHashSet<>();
     final Set<AbortedTransaction> aborted = new LinkedHashSet<>();
- /** In a lossless failover, the open transactions that no coordinator has said it aborts. */
- final Set<AbortedTransaction> unjudged = new LinkedHashSet<>();
+    /** In a lossless failover, the open transactions that no coordinator has said it aborts. */
+    final Set<AbortedTransaction> unjudged = new LinkedHashSet<>();
 
     final Set<String> rewoundGroups = new TreeSet<>();
     final Set<Attention> attention = new TreeSet<>();
@@ -150,9 +150,9 @@ final class Findings {
     /** The same for a lossless failover. Its leaders name each open transaction, but some of those were decided. */
     Cuts toEnds(int generation, Set<Long> aborting, Set<PartitionId> partitions) {
         aborted.addAll(unjudged);
- unjudged.clear();
- aborted.stream().filter(open -> !aborting.contains(open.producerId())).forEach(unjudged::add);
- aborted.removeAll(unjudged);
+        unjudged.clear();
+        aborted.stream().filter(open -> !aborting.contains(open.producerId())).forEach(unjudged::add);
+        aborted.removeAll(unjudged);
         return Cuts.atEnds(generation, new Positions(new HashMap<>(cuts)), uncut(partitions), Set.copyOf(aborting));
     }
 }

@@ -1,7 +1,5 @@
 package io.twinlog.core.flip;
 
-import java.util.Set;
-import io.twinlog.core.report.AbortedTransaction;
 import io.twinlog.core.Futures;
 import io.twinlog.core.call.Done;
 import io.twinlog.core.link.Cuts;
@@ -9,6 +7,7 @@ import io.twinlog.core.link.Link;
 import io.twinlog.core.link.Uncompared;
 import io.twinlog.core.producers.Settled;
 import io.twinlog.core.producers.Unsettled;
+import io.twinlog.core.report.AbortedTransaction;
 import io.twinlog.core.report.Event;
 import io.twinlog.core.report.FlipReport;
 import io.twinlog.core.store.Json;
@@ -17,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /**

@@ -4,7 +4,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.twinlog.core.Call;
 import io.twinlog.core.NoAnswer;
-import io.twinlog.core.producers.Settled;
 import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Done;
 import io.twinlog.core.call.LeaseCalls;
@@ -16,6 +15,7 @@ import io.twinlog.core.link.Order;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Position;
 import io.twinlog.core.link.Positions;
+import io.twinlog.core.producers.Settled;
 import io.twinlog.core.report.Attention;
 import io.twinlog.core.report.FlipReport;
 import java.time.Duration;
@@ -144,7 +144,7 @@ final class Promotion {
                 job.site.randomIds.get(), report.kind(), report.orderedBy(), report.vouched(), 0, report.phaseMs());
         Order order = report.lossless() || report.doubt() != null ? late.judged(report.doubt()) : late;
         Unjudged.of(job.site, link).ifPresent(stored -> found.aborted.addAll(stored.open()));
- return (earlier.pending().isEmpty() ? awaitCoordinators(earlier) : job.retry(() -> cutPending(earlier)))
+        return (earlier.pending().isEmpty() ? awaitCoordinators(earlier) : job.retry(() -> cutPending(earlier)))
                 .thenCompose(cuts -> settleGroups(cuts)
                         .thenCompose(settled -> commit(
                                 Transitions.cutLate(link),
@@ -295,7 +295,8 @@ final class Promotion {
                 .thenCompose(slices -> timed.thenCompose(phases -> job.commit(
                         move,
                         () -> new Logbook(job.site, link)
-                                .cuts(cuts).unjudged(cuts, transactionsSettled ? Set.of() : found.unjudged)
+                                .cuts(cuts)
+                                .unjudged(cuts, transactionsSettled ? Set.of() : found.unjudged)
                                 .settled(transactionsSettled, cuts.generation())
                                 .unsettled(transactionsWait, cuts.generation())
                                 .report(report.withTimes(phases, cuts.lossy() ? found.lossWindow() : null), slices)

@@ -3,7 +3,6 @@ package io.twinlog.core.flip;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.twinlog.core.NoAnswer;
-import io.twinlog.core.producers.Settled;
 import io.twinlog.core.beat.KeptUntil;
 import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Done;
@@ -12,6 +11,7 @@ import io.twinlog.core.lease.LeaseRules;
 import io.twinlog.core.link.Arming;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.Phase;
+import io.twinlog.core.producers.Settled;
 import java.util.concurrent.CompletableFuture;
 
 /** The writer's half of ending a degraded period: every broker holds its answers again. {@link Levelling} follows. */
@@ -55,8 +55,8 @@ final class Returning {
 
     private CompletableFuture<Done> standbyKeepsUp() {
         // Transactions that are only in this cluster's shadow would never end after a lossless failover.
- require(!Settled.isOwed(job.site.cluster, link), "a transaction coordinator has yet to settle");
- Link standby = job.contacts.livePeer();
+        require(!Settled.isOwed(job.site.cluster, link), "a transaction coordinator has yet to settle");
+        Link standby = job.contacts.livePeer();
         require(
                 standby != null
                         && standby.phase() == Phase.FOLLOWING

@@ -1,11 +1,11 @@
 package io.twinlog.core.producers;
 
-import java.util.Set;
-import java.util.Objects;
-import java.util.stream.Collectors;
 import io.twinlog.core.call.LocalCluster;
 import io.twinlog.core.link.Link;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -55,7 +55,8 @@ public record Settled(int generation, boolean all) {
 
     /** The producer IDs whose transactions were aborted by the coordinators that have left a note. */
     public static Set<Long> abortedLate(LocalCluster cluster, Link link) {
-        return partitions(cluster, link).boxed()
+        return partitions(cluster, link)
+                .boxed()
                 .flatMap(partition -> note(cluster, link, partition).stream())
                 .flatMap(note -> note.aborted().stream())
                 .collect(Collectors.toSet());

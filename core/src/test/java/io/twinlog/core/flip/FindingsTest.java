@@ -2,13 +2,13 @@ package io.twinlog.core.flip;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twinlog.core.report.AbortedTransaction;
 import io.twinlog.core.call.LocalCluster;
 import io.twinlog.core.call.Steps;
 import io.twinlog.core.link.Cuts;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Position;
 import io.twinlog.core.link.Positions;
+import io.twinlog.core.report.AbortedTransaction;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -33,12 +33,13 @@ class FindingsTest {
         Findings found = new Findings();
         found.add(new Steps.Cut(START, List.of(aborted, unheard), List.of()));
 
-        assertThat(found.toEnds(2, Set.of(1L), Set.of(CLOSED)).abortedProducers()).containsExactly(1L);
+        assertThat(found.toEnds(2, Set.of(1L), Set.of(CLOSED)).abortedProducers())
+                .containsExactly(1L);
         assertThat(found.aborted).containsExactly(aborted);
         assertThat(found.unjudged).containsExactly(unheard);
 
- found.toEnds(2, Set.of(1L, 2L), Set.of(CLOSED));
- assertThat(found.aborted).containsExactly(aborted, unheard);
+        found.toEnds(2, Set.of(1L, 2L), Set.of(CLOSED));
+        assertThat(found.aborted).containsExactly(aborted, unheard);
     }
 
     /** As in a {@link Promotion}, only the stored cuts and the report's gaps reach the late cut. */
