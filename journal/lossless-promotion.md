@@ -31,7 +31,7 @@ An open transaction is stored as `PREPARE_ABORT` with the mark of an interrupted
 |---|---|
 | 2 x 3 brokers 60 ms apart, 16 librdkafka producers whose transactions write six partitions, the writer isolated and killed; one run | Of 408 commits and 745 plain records none was lost, torn or doubled. Nine producers aborted once. The member stayed, and skipped and repeated nothing |
 | One broker a side, applications that go on for 15 s behind a cut line; one run | `assign()` consumers, a pipeline, Streams' stores, a global table, a fenced instance and a shown offset were right |
-| The first run with a standby broker killed as the promotion began; two runs | Of 1,071 and 1,434 commits none was lost, torn or doubled. But the report named no aborted transaction, where 8 and 7 were: the coordinators settled after the opening. Their notes now complete it (`Unjudged`) |
+| The first run with a standby broker killed as the promotion began; two runs | Of 1,071 and 1,434 commits none was lost, torn or doubled. But the report named no aborted transaction, where 8 and 7 were: the coordinators settled after the opening. Their notes now complete it (`Unjudged`); the case `lossless_without_a_coordinator` fails without that |
 | A drill with two such failovers | Kafka logged an error for offsets that met their transaction's abort marker, and failed their batch. `EndingOffsets` now refuses them first |
 
 ## Left
