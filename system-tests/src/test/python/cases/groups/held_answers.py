@@ -11,7 +11,6 @@ from polling import Polling
 from settling import links
 from synchronous import make_synchronous
 
-
 CONTROL_BATCH = 32
 
 
