@@ -64,7 +64,18 @@ Asking the new writer's coordinators afterwards would not do, since a lossy fail
 `backup_that_the_witness_forgot` and `backup_behind_a_cut_line`. The backups' two cases were changed: one no longer waits ten seconds after its backup, and the other now takes its backup after a clean stop, since
 a copy of a running broker's files shows by itself and would not reach the witness's part.
 
+`cases/groups/applications_through_a_lossless_failover.py` and `causes_through_a_lossless_failover.py` take the applications of a lossy failover's known issues through a lossless one, and fail with `CONTROL=1`, which leaves
+the link asynchronous. They do not stage Sarama, members from before the link, two failovers in a row, a seek after a dismissal, or a fenced instance whose successor had another producer ID.
+
 ## Cost
 
 Each broker of a writer writes one small file to each disk and makes one call to the witness, once a second for each link. `lost` is incomplete after any rejoin by 0.3.1, and whenever the witness restarted while the old writer was down.
 In the second case no version 1 transaction is replayed.
+
+## What is left
+
+1. `UndoneCommits` should go by the new writer's outcome, so that the history, a rejoin's dry run and a lossy rejoin's report name no transaction that survived.
+2. A broker that first starts during the rejoin testifies, although it drops its `acks=1` tail unseen.
+3. Two replicas that were both longer than the elected one each save a tail, so by reading an export can have a record twice. `lost` and a replay count it once.
+4. A dry run names no application. It would have to read the shadows as a settlement does.
+5. Nobody has measured the pulses' calls to the witness on a large pair.

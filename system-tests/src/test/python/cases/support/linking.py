@@ -17,7 +17,7 @@ def link(p, name, *more):
     east, west = (p.layout["clusters"][cluster] for cluster in ("east", "west"))
     addresses = ["--writer", east["peer"], "--standby", west["peer"]]
     witness = ["--witness", east["witness_url"], "--standby-witness", west["witness_url"]]
-    p.command("link create", p.east, "--link", name, *addresses, *witness, *more)
+    return p.command("link create", p.east, "--link", name, *addresses, *witness, *more)
 
 
 def await_ready(standby, *names):

@@ -1,5 +1,7 @@
 """For cases on a synchronous link."""
 
+import threading
+from contextlib import suppress
 from pathlib import Path
 
 from confluent_kafka import Producer, TopicPartition
@@ -43,3 +45,20 @@ class Write:
     def is_acknowledged(self, seconds):
         self.producer.flush(seconds)
         return self.errors == [None]
+
+
+class Attempt(threading.Thread):
+    """A call whose answer need not come."""
+
+    def __init__(self, call):
+        super().__init__(daemon=True)
+        self.call, self.returned = call, False
+        self.start()
+
+    def run(self):
+        with suppress(Exception):
+            self.call()
+            self.returned = True
+
+    def succeeded(self):
+        return self.returned
