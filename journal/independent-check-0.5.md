@@ -22,6 +22,12 @@ parses every replica's segments. For this round it got `acks=1` writers, P7, and
 | 9cb88bc6 | Random load: 6 lossless failovers (isolated twice, automatic, by degrees, power, live writer), 13 faults | sync | 5003 | **Failed**: find 4. Nothing acknowledged or read was lost. The checker also named 203 records, wrongly: it took an automatic failover to begin with the order that fetched its report. With that corrected, the same record names none |
 | 66baebc4 | `chaos-small`: 2 lossless failovers, 1 lossy | sync | 5202 | **Failed**: finds 3 to 5, 8 and 9. The drill itself hung before the last rejoin (find 10). Nothing acknowledged was lost |
 | ccabaf25 | `power-loss`, 2 rounds | async | 5401 | **Failed**: find 11 |
+| c7618df8 | `power-loss`, 2 rounds, again after find 11 was mended | async | 5401 | Passed |
+| c7618df8 | `main-job` with librdkafka; `chaos-small` | sync | 5301; 5203 | **Both failed** `steps-done` before their first step: at a load of 370 the link stayed degraded for two minutes. I ended them before their checks |
+| c7618df8 | `main-job` with librdkafka: 3 switchovers, 1 lossless failover | sync | 5302 | Passed, at a load of about 100 |
+| e1c66f7b | `power-loss`: 5 failovers, all lossless at their first order | sync | 5402 | **Failed**: find 8, twice. Nothing acknowledged was lost |
+| e1c66f7b | `chaos-small`: 2 lossless failovers, 1 refused and then lossy | sync | 5204 | **Failed**: find 8, eight times, and find 5. The lossless ones lost nothing acknowledged |
+| 4a8440a9 | Random load: the writer's region crashes and opens by itself; it loses power, returns short, and is failed over | sync | 5004 | Find 14. My script lacked `--depose-live-writer`, so I gave that order by hand 83 s late and ended the run. The checker's one complaint, that `lost` is incomplete, comes from that delay: it is the right answer after a loss of power |
 
 ## Single stories
 
@@ -43,6 +49,7 @@ If it says lossless, every answer must stand.
 | No witness, and a slow line | efa1f1ab | Refused |
 | The writer returns from a loss of power; with an empty disk; from a backup, behind a cut line | 1be0c27e, ccabaf25 | Each lossless, all kept. After the rejoin `lost` says 0 and complete |
 | The writer degrades behind a cut line and loses power | 1be0c27e | Refused |
+| Two brokers a side and one replica. Only the standby's broker with the copy is emptied, or restored from a cold or a hot backup | c7618df8, e1c66f7b | Each refused |
 
 Three more scripts:
 
@@ -60,12 +67,23 @@ Three more scripts:
 | 2 | An isolated writer kept held writes for their 30 s, so clients took 31 s to move, against 9 s on an asynchronous link | Mended in fdb01e03 |
 | 3 | The deposed writer served its unacknowledged suffix as its rejoin began | Mended in fdb01e03 |
 | 4 | `lost` named that suffix, and the replay wrote it | Mended in 21585ad8 |
-| 5 | The export called transactions aborted that the new writer had committed | Mended in a4a74668 |
+| 5 | The export called transactions aborted that the new writer had committed | [Partly mended](bugs/export-names-finished-commits.md) |
 | 6 | A promotion logged an error for offsets in a transaction that it was ending | Mended in e50dd150 |
 | 7 | A false word voids the verdict | A stated limit. Since 656e8424 `lost` believes the verdict only if the old writer agrees |
-| 8 | After a lossless failover with pending partitions, a version 1 producer had to abort twice | FIND8 |
-| 9 | The same failover's report left out a transaction that it aborted | FIND9 |
+| 8 | After a lossless failover with pending partitions, a version 1 producer had to abort twice | [Open](bugs/version-1-aborts-twice.md). It needs no pending partition |
+| 9 | The same failover's report left out a transaction that it aborted | Mended in 5d00b298; not seen since |
 | 10 | The drill asked a returned writer for its log ends, which it now rightly withholds | Mended in the drill |
-| 11 | After a region's loss of power, the export printed 1,564 records that both clusters still held | FIND11 |
+| 11 | After a region's loss of power, the export printed 1,564 records that both clusters still held | Mended in af3073d9 |
 | 12 | Metadata, settings and a log's start show a change that has not been answered, and a lossless failover can undo it | A stated limit |
 | 13 | By reading: a change whose answer came after its broker was deposed passed as done | Mended; not staged |
+| 14 | A region that returns short degrades its link, so the failover that mends it needs `--accept-loss` | [Open](bugs/short-writer-degrades.md) |
+
+## What this does not show
+
+No finished run found an acknowledged record, commit or offset missing after a lossless failover on 66baebc4 or later, where the operator's word was true.
+But the synchronous mode has not met its bar: of `chaos-small`, `power-loss` and `main-job`, only the last has passed.
+
+Not run: a secured drill, Kafka 4.3, an asynchronous `chaos-small` after 08ebf3b3, a witness's wipe in a failover (so the drill's new `--vouch-peer-dead` step has never run),
+topics that join or are deleted under load, two links, and the guards on permissions. Commits after 4a8440a9 were not run at all.
+
+Next: mend finds 5, 8 and 14, give each a case, and then run six fresh seeds of `chaos-small` on a quiet machine. Watch the one commit of 5.16 s in the asynchronous runs.

@@ -30,3 +30,5 @@ A model that wrote none of these changes read the old and the new test, and the 
 | `producers/shared_producer_id.py` | `link create` needs `--vouch-producers-restarted` | As strict on false duplicates, and new on the refusal. It no longer expects the failure of a producer for which the word was false, so the manual must keep that limit |
 | The log simulation (ef62cb65, unasked) | Its earlier seeds now have unclean elections enabled; new seeds have them off | Stricter: the earlier seeds, weights and promises are the same, and three promises are new |
 | `by-hand/upgrade.py` (unasked) | Expects the new reason why `lost` has no proof | As strict: still exactly one reason before the upgrade, and none after |
+| `AwkwardTopicsIT`, the failover in a first copy | The added topic stays closed until it is opened | As strict: the old assertion follows the opening |
+| The weakening `WITNESS_FORGETS_DEGRADING` (unasked) | It now also keeps the witness's pin | Fair, since the pin alone now stops that story. So it shows that the two rules are needed together, and not that the witness's memory is needed by itself |
