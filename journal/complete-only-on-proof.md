@@ -79,3 +79,4 @@ In the second case no version 1 transaction is replayed.
 3. Two replicas that were both longer than the elected one each save a tail, so by reading an export can have a record twice. `lost` and a replay count it once.
 4. A dry run names no application. It would have to read the shadows as a settlement does.
 5. Nobody has measured the pulses' calls to the witness on a large pair.
+6. If a coordinator settles late in a lossless failover, the export can list as `before_cut` the records of a transaction that the new writer committed. A drill with faults had 87. The likely cause is that `Verdict.aborted` is then unknown; a late coordinator would have to store what it aborts. It is a wrong answer, so do it first.
