@@ -83,3 +83,10 @@ undo a flip, a wiped or full disk, or a changed setting, so tests that build on 
 the classes that want that have `InOrder`.
 
 `Sandbox.link` repeated `link create` once if the refusal had certain words. It now repeats it once whatever they are, and a lasting cause refuses again.
+
+## What is left
+
+- Costs go stale as tests are added. After a whole run on a quiet machine, use `./run-tests --store-costs`. Under load the seconds are too long, so the cores come out too few.
+- Less CPU: the agent's own classes in an archive; the cases' Java programs compiled once, since each start compiles one; fewer threads for the drill and `RunningClientsIT`, which take 7 to 8 cores each.
+- `ProtocolSimulationTest` took 547 s on the four cores that a unit test sees. Split it before it sets the end.
+- A whole run on two cores was not tried. There the limits of 10 and 25 minutes for a job are as before, and a unit test has 45.
