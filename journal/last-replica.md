@@ -57,10 +57,12 @@ Tests that were replaced, since the behaviour changed:
 A closed log never counts as late, so the link stays level, and a lossless failover mends it. `IntactCopies` ends the standby's claim before any copy is truncated, and when a suspect replica begins to lead a copy.
 It also withholds the claim while a copy is partial or short of the recovery point. The simulation's `shrunk-is-not-level` and `cases/logs/level_standby_loses_a_disk.py` check that.
 
+A short writer still renews its lease, so an automatic failover would never begin. The standby's driver asks it once a second whether a log is short (`ShortWriters`), and if the verdict is lossless
+takes the operator's path through the hold. Letting the writer give up its lease was the other way. It cannot know whether the failover would be taken, and would stop its sound partitions for nothing.
+
 ## What is left
 
-- An automatic failover does not start for a short writer, which still renews its lease. Only the short logs are closed, and `check` names the two commands. To build it, let the writer's answer to
-  `RaiseStamp` say that a log is short, and have `AutoFailover` take the operator's path through `Hold.decide` when the verdict is lossless. It deposes a live writer, so it belongs in the protocol's simulation first.
+- On an asynchronous link no automatic failover starts for a short writer. It would lose the other partitions' last writes to mend one, and the age of the recovery point, which `--max-loss` goes by, grows while a log is closed.
 - The log simulation has no shadows. Only cases cover the coordinators' logs.
 - A deposed leader of the standby that wakes with a shorter copy could vouch for a log. The real leader then closes it again, but the writer may have forked by then.
 - `accept-restore` takes the logs that are closed when it runs. A broker that comes back later needs the word again.

@@ -5,6 +5,7 @@ import io.twinlog.core.link.Link;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /** On the standby of a synchronous link: what ends its claim to hold all that the writer has acknowledged. */
 public interface Levels {
@@ -21,4 +22,7 @@ public interface Levels {
      * the standby does not become level and no failover is lossless. It must be quick, and completes "since ...".
      */
     void doubtCopies(Function<Link, Optional<String>> doubt);
+
+    /** Sets how the driver learns that the writer has closed a log which lacks records that are here. It must be quick. */
+    void findShortWriter(Predicate<Link> isShort);
 }

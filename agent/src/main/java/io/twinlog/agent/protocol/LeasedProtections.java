@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** Joins a synchronous link's data path to this broker's leases and its driver. */
@@ -63,5 +64,10 @@ final class LeasedProtections implements Protections, Levels {
     @Override
     public void doubtCopies(Function<Link, Optional<String>> doubt) {
         logs.add(doubt);
+    }
+
+    @Override
+    public void findShortWriter(Predicate<Link> isShort) {
+        logs.findShortWriter(isShort);
     }
 }

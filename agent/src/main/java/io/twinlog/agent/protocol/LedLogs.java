@@ -12,6 +12,7 @@ import java.util.function.Predicate;
 final class LedLogs implements Driver.Logs {
     private final Predicate<Link> lagging;
     private final List<Function<Link, Optional<String>>> doubts = new CopyOnWriteArrayList<>();
+    private volatile Predicate<Link> shortWriter = link -> false;
 
     LedLogs(Predicate<Link> lagging) {
         this.lagging = lagging;
@@ -19,6 +20,15 @@ final class LedLogs implements Driver.Logs {
 
     void add(Function<Link, Optional<String>> doubt) {
         doubts.add(doubt);
+    }
+
+    void findShortWriter(Predicate<Link> isShort) {
+        shortWriter = isShort;
+    }
+
+    @Override
+    public boolean writerIsShort(Link link) {
+        return shortWriter.test(link);
     }
 
     @Override

@@ -22,11 +22,17 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The job of a standby that may fail over by itself. It does so only once both grantors say that the writer's last
- * lease has run out, so the writer has already stopped. It never vouches, and it cannot flap, since only an operator's
- * rejoin makes the old writer promotable.
+ * lease has run out, so the writer has already stopped, or if the writer has lost records and the failover would lose none.
+ * It never vouches, and it cannot flap, since only an operator's rejoin makes the old writer promotable.
  */
 final class AutoFailover {
     static final String ORDERED_BY = "automatic failover";
+
+    /** Its writer lives, so it is decided as an operator's lossless failover is. */
+    private static final String REPAIR_ORDERED_BY = "automatic failover from a writer that lost records";
+
+    private static final String SILENT = "stopped renewing its lease";
+    private static final String SHORT = "lost records that this cluster holds";
 
     private static final Duration RECHECK = Duration.ofMillis(500);
 
@@ -95,14 +101,31 @@ final class AutoFailover {
                 && able
                 && last.quietMs() >= LeaseRules.silence(link.spec()).toMillis()) {
             pause = look().thenCompose(this::decide);
+        } else if (drives && able && link.spec().synchronous() && job.site.logs.writerIsShort(link)) {
+            pause = job.contacts.tellWitness(link).thenCompose(this::repair);
         } else if (drives && !able && job.contacts.peerIsGone(policy.leaseMs())) {
-            pause = withhold(inability());
+            pause = withhold(SILENT, inability());
         } else {
             job.withheld = null;
             recorded &= last == null && !job.contacts.peerLine.answers();
             pause = completedFuture(RECHECK.dividedBy(4));
         }
         pause.exceptionally(failure -> RECHECK).thenCompose(job::sleep).thenRun(this::watch);
+    }
+
+    /** Only a lossless failover is worth deposing a writer whose other partitions are well. */
+    private CompletableFuture<Duration> repair(Standing witness) {
+        return Lossless.doubtAtOnce(job.site, link, witness).thenCompose(doubt -> {
+            Optional<String> objection = doubt.or(() -> failover.objection(witness));
+            if (objection.isPresent()) {
+                return withhold(SHORT, objection.get());
+            }
+            if (policy.automatic() == FailoverPolicy.Mode.OBSERVE) {
+                return record(SHORT, "failover-observed", "only observing, and would have failed over, losing nothing");
+            }
+            return Hold.begin(job.site, link, order(REPAIR_ORDERED_BY).judged(null))
+                    .thenApply(next -> RECHECK);
+        });
     }
 
     private String inability() {
@@ -145,10 +168,11 @@ final class AutoFailover {
         }
         Optional<String> objection = objection(sight);
         if (objection.isPresent()) {
-            return withhold(objection.get());
+            return withhold(SILENT, objection.get());
         }
         if (policy.automatic() == FailoverPolicy.Mode.OBSERVE) {
             return record(
+                    SILENT,
                     "failover-observed",
                     "only observing, and would have failed over, losing "
                             + (sight.order().lossless() ? "nothing" : "at most " + sight.lossMs() + " ms of writes"));
@@ -160,7 +184,11 @@ final class AutoFailover {
     }
 
     private Order order() {
-        return new Order(job.site.randomIds.get(), Kind.FAILOVER, ORDERED_BY, false, 0, Map.of());
+        return order(ORDERED_BY);
+    }
+
+    private Order order(String orderedBy) {
+        return new Order(job.site.randomIds.get(), Kind.FAILOVER, orderedBy, false, 0, Map.of());
     }
 
     private Optional<String> objection(Sight sight) {
@@ -172,8 +200,8 @@ final class AutoFailover {
         return loss(sight).or(() -> failover.objection(sight.witness()));
     }
 
-    private CompletableFuture<Duration> withhold(String reason) {
-        return record("failover-withheld", "not failing over by itself, since " + reason);
+    private CompletableFuture<Duration> withhold(String writer, String reason) {
+        return record(writer, "failover-withheld", "not failing over by itself, since " + reason);
     }
 
     private Optional<String> loss(Sight sight) {
@@ -205,13 +233,13 @@ final class AutoFailover {
                 : Optional.empty();
     }
 
-    /** Once for each silence. */
-    private CompletableFuture<Duration> record(String kind, String what) {
+    /** Once for each silence or loss. */
+    private CompletableFuture<Duration> record(String writer, String kind, String what) {
         job.withheld = what;
         if (recorded) {
             return completedFuture(RECHECK);
         }
-        String summary = "The writer stopped renewing its lease. This cluster was " + what + ".";
+        String summary = "The writer " + writer + ". This cluster was " + what + ".";
         return job.site
                 .onLoop(archive.record(Logbook.occurrence(job.site, link, kind, summary)))
                 .thenApply(done -> {

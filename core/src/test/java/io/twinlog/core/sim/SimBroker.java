@@ -174,6 +174,11 @@ final class SimBroker implements LocalCluster, Loop, Driver.Archive, Driver.Logs
     }
 
     @Override
+    public boolean writerIsShort(Link link) {
+        return world.receipts.shortGeneration == link.generation();
+    }
+
+    @Override
     public boolean lagBehind(Link link) {
         return link.spec().failover().degrades() && world.receipts.isLate(this);
     }

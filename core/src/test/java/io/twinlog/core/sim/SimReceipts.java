@@ -33,6 +33,8 @@ final class SimReceipts {
     int degradings;
     /** Until then some log of the writer is late, whatever the line does. */
     long lateUntil;
+    /** The one whose writer has closed a log that lacks what the standby holds. */
+    int shortGeneration = -1;
 
     private final World world;
     private final Map<Era, Long> passedAt = new HashMap<>();

@@ -237,6 +237,27 @@ class SynchronousTest extends Stories {
     }
 
     @Test
+    void aWriterThatLostRecordsGivesWayOnlyToAnAutomaticFailoverThatLosesNone() {
+        protect(1000);
+        world.receipts.shortGeneration = world.west.link().generation();
+        world.clock.runFor(5000);
+        ask(world.east, new SetFailoverPolicy(null, Mode.OBSERVE, null, null));
+        world.clock.runFor(5000);
+        assertThat(view(world.west).activity()).contains("would have failed over");
+
+        world.receipts.lateUntil = world.clock.millis() + 20_000;
+        runUntil(() -> stage(world.west) == Stage.DEGRADED);
+        ask(world.east, new SetFailoverPolicy(null, Mode.ON, 60_000L, null));
+        world.clock.runFor(10_000);
+        assertThat(view(world.west).activity()).contains("not failing over by itself");
+        assertThat(world.east.brokers).allMatch(SimBroker::acceptsWrites);
+
+        runUntil(() -> world.west.link().phase() == Phase.PROMOTING);
+        assertThat(world.west.link().state().order().lossless()).isTrue();
+        runUntil(() -> world.west.brokers.stream().allMatch(SimBroker::acceptsWrites));
+    }
+
+    @Test
     void aSwitchoverHasNoDegradedPeriod() {
         protect(1000);
         order(world.west, Kind.SWITCHOVER, 30_000);
