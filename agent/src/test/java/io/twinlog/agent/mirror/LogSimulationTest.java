@@ -64,6 +64,22 @@ class LogSimulationTest {
                 .isEmpty();
     }
 
+    @Test
+    void everyPromiseHoldsOnASynchronousLink() throws Exception {
+        assertThat(search(SimWeakening.NONE, SimSchedule.SYNCHRONOUS + FIRST_SEED)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"WATERMARK_IGNORES_THE_STANDBY, BURST LINE ROUND ROUND ROUND", "SHRUNK_COPY_STAYS_LEVEL, LOSE_A_RECEIPTED_TAIL"})
+    void aLosslessFailoverTakesNothingBackOnlyWithEachPart(SimWeakening weakening, String fault) throws Exception {
+        String steps = "ROUND ROUND ROUND " + fault + " FAIL_OVER";
+
+        assertThat(failures(SimWeakening.NONE, SimSchedule.SYNCHRONOUS, steps)).isEmpty();
+        assertThat(failures(weakening, SimSchedule.SYNCHRONOUS, steps))
+                .isNotEmpty()
+                .allMatch(failure -> failure.startsWith("lossless-takes-nothing-back"));
+    }
+
     @ParameterizedTest
     @CsvSource({
         "STANDBY_FOLLOWS_ANY_LOSS, last-replica-keeps, BURST ROUND ROUND ROUND ROUND LOSE_REGIONS_POWER",

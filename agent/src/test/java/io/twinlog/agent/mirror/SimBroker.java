@@ -3,6 +3,16 @@ package io.twinlog.agent.mirror;
 import static io.twinlog.agent.broker.TestBroker.PARTITION;
 import static io.twinlog.agent.broker.TestBroker.TOPIC_ID;
 
+import io.twinlog.client.Endpoint;
+import io.twinlog.core.call.Loop;
+import java.lang.reflect.Field;
+import java.util.HashMap;
+import java.util.function.Function;
+import io.twinlog.agent.log.LocalMarks;
+import io.twinlog.agent.receipts.ReceiptHooks;
+import io.twinlog.agent.receipts.ReceiptKeeper;
+import io.twinlog.agent.broker.Protections;
+import io.twinlog.core.receipts.Receipt;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Coverage;
 import io.twinlog.agent.broker.Effects;
@@ -40,6 +50,12 @@ import scala.Option;
 
 /** One broker: the real {@link Mirror} on a {@link SimKafka}. Whatever it does runs inside {@link #run}. */
 final class SimBroker {
+    @SuppressWarnings("unchecked")
+    private static final Map<Object, Object> LOCAL_MARKS =
+            Private.get(Private.field(LocalMarks.class, "MARKS"), LocalMarks.class, Map.class);
+
+    private static final Field WATERMARKS = Private.field(ReceiptHooks.class, "watermarks");
+
     final int id;
     final SimCluster cluster;
     final SimKafka kafka;
@@ -58,6 +74,10 @@ final class SimBroker {
     Mirror mirror;
     private Broker broker;
     private SimFetcher fetcher;
+    private Object copiesDoubt;
+    private Object watermarks;
+    /** Its share of a static field, see {@link #enter}. */
+    private final Map<Object, Object> localMarks = new HashMap<>();
 
     SimBroker(int id, SimCluster cluster, SimKafka kafka) {
         this.id = id;
@@ -92,6 +112,16 @@ final class SimBroker {
     }
 
     private static void enter(SimBroker broker) {
+        if (SimEdges.running != null) {
+            SimEdges.running.localMarks.clear();
+            SimEdges.running.localMarks.putAll(LOCAL_MARKS);
+        }
+        LOCAL_MARKS.clear();
+        LOCAL_MARKS.putAll(broker == null ? Map.of() : broker.localMarks);
+        Private.run(() -> {
+            WATERMARKS.set(null, broker == null ? null : broker.watermarks);
+            return null;
+        });
         SimEdges.running = broker;
         MirrorHooks.mirror = broker == null ? null : broker.mirror;
     }
@@ -101,17 +131,49 @@ final class SimBroker {
     }
 
     void start(MetadataImage image) {
+        localMarks.clear();
         run(() -> {
             chores.clear();
             broker = TestBroker.around(kafka.config, kafka.replicas);
             provideTheRest();
             mirror = new Mirror(broker);
             broker.provide(Mirror.class, mirror);
+            watermarks = cluster.world.synchronous ? boundWatermarks() : null;
             TestBroker.apply(broker, image);
             mirror.start();
             partition = kafka.open(cluster.world.topic);
             up = true;
         });
+    }
+
+    /** Its clocks never run, since the link never degrades by itself. */
+    private Object boundWatermarks() {
+        ReceiptKeeper keeper = new ReceiptKeeper(
+                broker,
+                SimKafka.proxy(Protections.class, (method, all) -> cluster.world.lossless.holding(cluster)),
+                broker.service(Leases.class),
+                mirror,
+                mirror.doubts,
+                SimKafka.proxy(Loop.class, (method, all) -> method.equals("nanos") ? 0L : null));
+        return Private.get(Private.field(ReceiptKeeper.class, "watermarks"), keeper, Object.class);
+    }
+
+    /** Null if its copy has none to give. */
+    Receipt receipt(Tap tap) {
+        Object receipts = Private.get(
+                Private.field(LinkMirror.class, "receipts"), linkMirror().orElseThrow(), Object.class);
+        return (Receipt) call(() -> Private.method(CopyReceipts.class, "receipt", Copy.class, Endpoint.class)
+                .invoke(receipts, tap.copy(), tap.route().endpoint()));
+    }
+
+    @SuppressWarnings("unchecked")
+    boolean doubtsCopies() {
+        return call(() -> ((Function<Link, Optional<String>>) copiesDoubt).apply(cluster.link()))
+                .isPresent();
+    }
+
+    long localMark() {
+        return call(() -> LocalMarks.of(log()));
     }
 
     /** A failover keeps every record that has arrived, also beyond the recovery point. */
@@ -122,7 +184,12 @@ final class SimBroker {
             return inDoubt;
         }));
         broker.provide(Levels.class, SimKafka.proxy(Levels.class, (method, all) -> {
-            levelsEnded++;
+            if (method.equals("doubtCopies")) {
+                copiesDoubt = all[0];
+            } else if (method.equals("endLevel") && cluster == cluster.world.standby) {
+                levelsEnded++;
+                cluster.world.lossless.endLevel();
+            }
             return method.equals("endLevel") ? CompletableFuture.completedFuture(Done.DONE) : null;
         }));
         broker.provide(LostTails.class, new LostTails(broker));

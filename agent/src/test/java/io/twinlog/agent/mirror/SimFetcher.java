@@ -126,7 +126,18 @@ final class SimFetcher {
     static FetchResponseData.PartitionData readForMirror(SimBroker source, UnifiedLog copy, int sourceEpoch) {
         var wanted = new FetchRequest.PartitionData(
                 TOPIC_ID, copy.logEndOffset(), -1, 0, Optional.of(sourceEpoch), copy.latestEpoch());
-        return read(source, -1, FetchIsolation.HIGH_WATERMARK, wanted);
+        if (!source.cluster.world.synchronous) {
+            return read(source, -1, FetchIsolation.HIGH_WATERMARK, wanted);
+        }
+        // As the writer's stream does, it reads up to the local mark.
+        long mark = source.localMark();
+        var answer = read(source, -1, FetchIsolation.LOG_END, wanted);
+        MemoryRecords records = (MemoryRecords) answer.records();
+        int bytes = 0;
+        for (var batch : records.batches()) {
+            bytes += batch.nextOffset() <= mark ? batch.sizeInBytes() : 0;
+        }
+        return answer.setRecords(records.slice(0, bytes)).setHighWatermark(mark);
     }
 
     private static FetchResponseData.PartitionData read(

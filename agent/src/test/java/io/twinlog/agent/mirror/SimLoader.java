@@ -40,6 +40,7 @@ final class SimLoader extends ClassLoader {
     private static final Set<String> EMPTIED = Set.of(
             "LinkMirror.start",
             "Feed.start",
+            "CopyReceipts.tend",
             "Feeds.steer",
             "Homecoming.claim",
             "SentPages.detach",

@@ -32,6 +32,8 @@ public final class SimSchedule implements BiFunction<Long, BitSet, List<String>>
     static final int STEPS = 128;
     /** Seeds from here on have unclean elections turned off, and more losses of power. */
     static final long UNCLEAN_OFF = 1_000_000_000;
+    /** And from here on a synchronous link too, whose writer is never restored. */
+    static final long SYNCHRONOUS = 2_000_000_000;
 
     private final List<SimKafka> kafkas = new ArrayList<>();
     /** Brokers that only {@link SimStep#RETURN} starts. */
@@ -61,7 +63,7 @@ public final class SimSchedule implements BiFunction<Long, BitSet, List<String>>
         SplittableRandom random = new SplittableRandom(seed);
         standbyCompacts = random.nextBoolean();
         world = new SimWorld(
-                kafkas, random.nextInt(3) > 0, standbyCompacts, random.nextBoolean() ? "256" : "1", seed < UNCLEAN_OFF);
+                kafkas, random.nextInt(3) > 0, standbyCompacts, random.nextBoolean() ? "256" : "1", seed);
         world.transactional = List.of(3, 3, 8).get(random.nextInt(3));
         world.tombstones = List.of(2, 2, 5).get(random.nextInt(3));
         backup = null;
@@ -71,6 +73,10 @@ public final class SimSchedule implements BiFunction<Long, BitSet, List<String>>
         if (!world.uncleanEnabled) {
             bag.addAll(List.of(SimStep.LOSE_REGIONS_POWER, SimStep.LOSE_REGIONS_POWER, SimStep.HAND_A_DOUBT_ON));
             bag.addAll(Collections.nCopies(4, SimStep.GIVE_WORD));
+        }
+        if (world.synchronous) {
+            bag.replaceAll(step -> step == SimStep.BACK_UP || step == SimStep.RESTORE ? SimStep.FAIL_OVER : step);
+            bag.addAll(Collections.nCopies(6, SimStep.RECEIPT));
         }
         List<String> story = new ArrayList<>();
         try {
@@ -145,6 +151,11 @@ public final class SimSchedule implements BiFunction<Long, BitSet, List<String>>
             case DRIVE -> world.drive();
             case ACCEPT_RESTORE -> world.acceptRestore();
             case LOSE_REGIONS_POWER -> world.choices.losePower(random);
+            case RECEIPT -> {
+                world.lossless.send();
+                world.lossless.deliverOne(random);
+            }
+            case LOSE_A_RECEIPTED_TAIL -> world.lossless.loseAReceiptedTail(random);
             case GIVE_WORD -> world.choices.giveWord();
             case HAND_A_DOUBT_ON -> world.choices.handADoubtOn(random);
             case ACCEPT_RESTORE_AND_UPGRADE -> acceptRestoreAndUpgrade();
@@ -173,6 +184,7 @@ public final class SimSchedule implements BiFunction<Long, BitSet, List<String>>
                 }
             }
         }
+        world.lossless.noteTold();
         if (tellsStory) {
             story.add(world.describe());
         }

@@ -44,6 +44,8 @@ enum SimStep {
     // Only with unclean elections off, and in scenes.
     LOSE_REGIONS_POWER(0),
     GIVE_WORD(0),
+    RECEIPT(0),
+    LOSE_A_RECEIPTED_TAIL(0),
     HAND_A_DOUBT_ON(0),
     // Only for scenes.
     ACCEPT_RESTORE_AND_UPGRADE(0),

@@ -52,6 +52,9 @@ enum SimWeakening {
     NO_LEADER_IS_DOUBTED("SuspectReplicas.contains"),
     FOLLOWER_OUTRUNS_THE_DOUBT("ClosedReads.wouldLoseDoubt"),
     LOSS_BELOW_THE_CUT_IS_FOLLOWED("SourceLogs$SourceLog.lacksItsCut"),
+    // The first is an asynchronous link whose failover is called lossless.
+    WATERMARK_IGNORES_THE_STANDBY("BOUND_WATERMARK"),
+    SHRUNK_COPY_STAYS_LEVEL("IntactCopies.mayHaveShrunk"),
     // These take out no fix, but the waiver for one of Kafka's own faults.
     KEPT_TAIL_COUNTS("SimPromises.noteReturn"),
     KEPT_TAIL_COUNTS_WITHOUT_HOOKS("SimPromises.noteReturn", MirroringHooks.ALL),
