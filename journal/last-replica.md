@@ -52,6 +52,8 @@ Tests that were replaced, since the behaviour changed:
 | `producers/lost_batches.py`, `replay/retry_lost_again.py` | Wait for `writer-short` and give the word; then as before |
 | `logs/restored_writer_lacks.py`, `WritersDiskIT` | Wait for `writer-in-doubt` and give the word before the backup writes; then as before |
 
+A model that did not write the change found each as strict or stricter; see [the list](replaced-tests-0.5.md).
+
 ## On a synchronous link
 
 A closed log never counts as late, so the link stays level, and a lossless failover mends it. `IntactCopies` ends the standby's claim before any copy is truncated, and when a suspect replica begins to lead a copy.
@@ -63,6 +65,8 @@ takes the operator's path through the hold. Letting the writer give up its lease
 ## What is left
 
 - On an asynchronous link no automatic failover starts for a short writer. It would lose the other partitions' last writes to mend one, and the age of the recovery point, which `--max-loss` goes by, grows while a log is closed.
+- `level_standby_loses_a_disk.py` and `flips/short_writer_gives_way.py` were never run without their fixes. The simulation's scene fails without the first.
+- The drill's `power-loss` and `chaos` profiles were not run for this change by its author.
 - The log simulation has no shadows. Only cases cover the coordinators' logs.
 - A deposed leader of the standby that wakes with a shorter copy could vouch for a log. The real leader then closes it again, but the writer may have forked by then.
 - `accept-restore` takes the logs that are closed when it runs. A broker that comes back later needs the word again.
