@@ -66,11 +66,15 @@ class LogSimulationTest {
 
     @Test
     void everyPromiseHoldsOnASynchronousLink() throws Exception {
-        assertThat(search(SimWeakening.NONE, SimSchedule.SYNCHRONOUS + FIRST_SEED)).isEmpty();
+        assertThat(search(SimWeakening.NONE, SimSchedule.SYNCHRONOUS + FIRST_SEED))
+                .isEmpty();
     }
 
     @ParameterizedTest
-    @CsvSource({"WATERMARK_IGNORES_THE_STANDBY, BURST LINE ROUND ROUND ROUND", "SHRUNK_COPY_STAYS_LEVEL, LOSE_A_RECEIPTED_TAIL"})
+    @CsvSource({
+        "WATERMARK_IGNORES_THE_STANDBY, BURST LINE ROUND ROUND ROUND",
+        "SHRUNK_COPY_STAYS_LEVEL, LOSE_A_RECEIPTED_TAIL"
+    })
     void aLosslessFailoverTakesNothingBackOnlyWithEachPart(SimWeakening weakening, String fault) throws Exception {
         String steps = "ROUND ROUND ROUND " + fault + " FAIL_OVER";
 

@@ -39,7 +39,8 @@ final class SimLossless {
 
     /** A writer that is alone after a failover is degraded until its standby follows. */
     Holding holding(SimCluster cluster) {
-        boolean alone = cluster == world.writer && world.standby.link().generation() < cluster.link().generation();
+        boolean alone = cluster == world.writer
+                && world.standby.link().generation() < cluster.link().generation();
         return cluster.link().phase().writerSide() && !alone ? Holding.EVERYTHING : Holding.NOTHING;
     }
 

@@ -62,8 +62,7 @@ public final class SimSchedule implements BiFunction<Long, BitSet, List<String>>
         SimFile.unmapAll();
         SplittableRandom random = new SplittableRandom(seed);
         standbyCompacts = random.nextBoolean();
-        world = new SimWorld(
-                kafkas, random.nextInt(3) > 0, standbyCompacts, random.nextBoolean() ? "256" : "1", seed);
+        world = new SimWorld(kafkas, random.nextInt(3) > 0, standbyCompacts, random.nextBoolean() ? "256" : "1", seed);
         world.transactional = List.of(3, 3, 8).get(random.nextInt(3));
         world.tombstones = List.of(2, 2, 5).get(random.nextInt(3));
         backup = null;
