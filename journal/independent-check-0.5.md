@@ -5,7 +5,7 @@ while nodes failed, and checked the record against each. It did write the drill'
 The tests that were replaced are in [their own list](replaced-tests-0.5.md).
 
 The code changed throughout, so each run names its commit. Eight developers shared 32 cores, at a load of 20 to 300, so no time here is a measurement.
-Seeds were taken in order from ranges chosen beforehand: 5001 for the random load, 5201 for `chaos-small`, 5301 for `main-job`, 5401 for `power-loss`, 5501 for
+Seeds were taken in order from ranges chosen beforehand: 5001 for the random load, 5101 for `chaos-short`, 5201 for `chaos-small`, 5301 for `main-job`, 5401 for `power-loss`, 5501 for
 small profiles. Every run is listed. Left out are five scripts that never started, because their ports were in use.
 
 ## Under load
@@ -27,7 +27,10 @@ parses every replica's segments. For this round it got `acks=1` writers, P7, and
 | c7618df8 | `main-job` with librdkafka: 3 switchovers, 1 lossless failover | sync | 5302 | Passed, at a load of about 100 |
 | e1c66f7b | `power-loss`: 5 failovers, all lossless at their first order | sync | 5402 | **Failed**: find 8, twice. Nothing acknowledged was lost |
 | e1c66f7b | `chaos-small`: 2 lossless failovers, 1 refused and then lossy | sync | 5204 | **Failed**: find 8, eight times, and find 5. The lossless ones lost nothing acknowledged |
-| 4a8440a9 | Random load: the writer's region crashes and opens by itself; it loses power, returns short, and is failed over | sync | 5004 | Find 14. My script lacked `--depose-live-writer`, so I gave that order by hand 83 s late and ended the run. The checker's one complaint, that `lost` is incomplete, comes from that delay: it is the right answer after a loss of power |
+| 4a8440a9 | Random load: the writer's region crashes and opens by itself; it loses power, returns short, and is failed over | sync | 5004 | Find 14. My script lacked `--depose-live-writer`, so I gave that order by hand 83 s late and ended the run. The checker's one complaint, that `lost` is incomplete, comes from that delay: it is the right answer after a loss of power. No acknowledged record of a topic that keeps all was gone |
+| 0b221eeb | `chaos-short` | async | 5101 | Passed |
+| 0b221eeb | Small secured drill: 1 lossless failover | sync | 5503 | Passed |
+| 0b221eeb | Small drill whose witness is wiped in the failover and in the rejoin | sync | 5502 | The failover needed the operator's word, was reported as lossy, and lost 5 acknowledged records. So the run **failed** `failover-lossless`, as it must, and nothing else |
 
 ## Single stories
 
@@ -71,7 +74,7 @@ Three more scripts:
 | 6 | A promotion logged an error for offsets in a transaction that it was ending | Mended in e50dd150 |
 | 7 | A false word voids the verdict | A stated limit. Since 656e8424 `lost` believes the verdict only if the old writer agrees |
 | 8 | After a lossless failover with pending partitions, a version 1 producer had to abort twice | [Open](bugs/version-1-aborts-twice.md). It needs no pending partition |
-| 9 | The same failover's report left out a transaction that it aborted | Mended in 5d00b298; not seen since |
+| 9 | The same failover's report left out a transaction that it aborted | Mended in 5d00b298; not staged again here |
 | 10 | The drill asked a returned writer for its log ends, which it now rightly withholds | Mended in the drill |
 | 11 | After a region's loss of power, the export printed 1,564 records that both clusters still held | Mended in af3073d9 |
 | 12 | Metadata, settings and a log's start show a change that has not been answered, and a lossless failover can undo it | A stated limit |
@@ -83,7 +86,7 @@ Three more scripts:
 No finished run found an acknowledged record, commit or offset missing after a lossless failover on 66baebc4 or later, where the operator's word was true.
 But the synchronous mode has not met its bar: of `chaos-small`, `power-loss` and `main-job`, only the last has passed.
 
-Not run: a secured drill, Kafka 4.3, an asynchronous `chaos-small` after 08ebf3b3, a witness's wipe in a failover (so the drill's new `--vouch-peer-dead` step has never run),
-topics that join or are deleted under load, two links, and the guards on permissions. Commits after 4a8440a9 were not run at all.
+Not run: a secured `chaos-small`, Kafka 4.3, an asynchronous `chaos-small` after 08ebf3b3,
+topics that join or are deleted under load, two links, and the guards on permissions. Commits after 0b221eeb were not run at all.
 
 Next: mend finds 5, 8 and 14, give each a case, and then run six fresh seeds of `chaos-small` on a quiet machine. Watch the one commit of 5.16 s in the asynchronous runs.

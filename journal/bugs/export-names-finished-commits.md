@@ -12,6 +12,7 @@ Someone who sends them again from the export pays twice. `lost` named none of th
 ## Cause
 
 Not traced. By reading: `Verdicts.Verdict` has no set of aborted producers unless every coordinator has settled, and then only a marker on the old writer counts as finished.
+The run did not have 5d00b298, which completes the report when a coordinator settles late.
 
 ## Fix
 
