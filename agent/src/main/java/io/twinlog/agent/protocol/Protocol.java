@@ -100,7 +100,10 @@ public final class Protocol implements Component {
     /** Kafka can take seconds over the leaders, and the protocol need not wait for that. */
     @Override
     public void beforeMetadata(LinkView previous, LinkView view) {
-        leases.metadataChanged();
+        if (broker.isCurrent(view)) {
+broker.service(Restores.class).see(view);
+}
+leases.metadataChanged();
         driver.metadataChanged();
     }
 
