@@ -43,7 +43,7 @@ An addition is stored as `LinkSpec.earlier`, the selections before it. A topic t
 | Recovery points and beats (`ImageLayout`) | Leave it out, so the loss of the rest has a bound |
 | Transactions | May not span it and the rest |
 | A failover | Keeps it closed. So the standby need not be disarmed while brokers learn of it |
-| A switchover | Is refused |
+| A switchover | Takes it out of the link first (`cli.JoiningTopics`), unless following clients use it. The driver refuses one that does not |
 
 `core.flip.Joining` announces the topics, waits until the standby reaches their ends within a second, and stores the join. A writer that holds answers then begins a new term, so the standby levels again.
 The standby notes the topics as `unjoined` in the commit that takes the join, and keeps them closed until its point has them all.
@@ -72,8 +72,7 @@ The first run of that case found the standby 10 s late with the new topic. Its s
 
 ## What is left
 
-- A switchover during a first copy needs the topics taken out again, which disarms. A switchover that does so by itself is built, and not in this release: the commit
-  "Let a switchover leave topics behind that are still in their first copy". It refuses if following clients use them, and has the standby delete its partial copies. Its case passed once; the simulations have not seen it.
+- A switchover during a first copy takes the topics out by an ordinary change, which disarms for a few seconds and wastes the copy.
 - `pending-cuts` advises starting brokers also for topics that were joining. `cut-stuck`, beside it, names the way on.
 - An addition of a topic that the standby already has, or one with other changes, takes the old way: it disarms, and degrades a synchronous link until the copy ends. Staging it needs the comparison of copies outside a rejoin.
 - A synchronous link is not level for a second or two at the join.

@@ -1,5 +1,6 @@
 package io.twinlog.cli;
 
+import java.util.concurrent.CopyOnWriteArrayList;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.twinlog.core.Call;
 import io.twinlog.core.Refusal;
@@ -39,7 +40,9 @@ abstract class FlipCommand extends ClusterCommand {
                     "For scripts: start and connect now, and give the order when the line 'yes' comes on standard input.")
     boolean awaitYes;
 
-    abstract StartFlip order(@Nullable String link);
+    private final List<String> leftBehind = new CopyOnWriteArrayList<>();
+
+ abstract StartFlip order(@Nullable String link);
 
     /** @param cluster its name */
     abstract String question(String cluster);
@@ -78,7 +81,11 @@ abstract class FlipCommand extends ClusterCommand {
     }
 
     /** A switchover's dry run also names the changes that this standby refuses only until it is the writer. */
-    private void print(Remote cluster, ObjectNode json, Supplier<String> text) {
+    private void print(Remote cluster, ObjectNode json, Supplier<String> flips) {
+        if (!leftBehind.isEmpty()) {
+            json.set("left_behind", Json.TEXT.valueToTree(leftBehind));
+        }
+        Supplier<String> text = () -> flips.get() + JoiningTopics.text(leftBehind);
         if (!dryRun || order(null).kind() != Kind.SWITCHOVER) {
             output.result(json, text);
             return;
@@ -117,6 +124,9 @@ abstract class FlipCommand extends ClusterCommand {
                 return cluster.insist(call, tell);
             }
         };
+        if (order.kind() == Kind.SWITCHOVER) {
+            leftBehind.addAll(JoiningTopics.withdraw(cluster, order.link(), dryRun, tell));
+        }
         Progress progress = new FlipStart(patient).order(order);
         String told = "";
         FlipReport done;

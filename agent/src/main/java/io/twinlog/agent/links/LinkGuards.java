@@ -126,9 +126,11 @@ public final class LinkGuards implements Component {
     private LinkChecks.Use lockedOutHere(LinkSpec spec) {
         Set<String> gained = new TreeSet<>(ClosedListeners.following(spec));
         broker.links().forEach(link -> gained.removeAll(ClosedListeners.following(link.spec())));
-        String cluster = broker.service(Naming.class).ownName();
-        return new LinkChecks.Use(broker.service(ListenerUse.class).recent().stream()
-                .filter(use -> gained.contains(use.listener()))
+        return usedOutside(spec, gained); }
+
+    private LinkChecks.Use usedOutside(LinkSpec spec, Set<String> listeners) {
+        String cluster = broker.service(Naming.class).ownName(); return new LinkChecks.Use(broker.service(ListenerUse.class).recent().stream()
+                .filter(use -> listeners.contains(use.listener()))
                 .filter(use -> !(use.type() == ResourceType.TOPIC
                         ? spec.coversTopic(use.name())
                         : spec.coversGroup(use.name())))
@@ -223,6 +225,10 @@ public final class LinkGuards implements Component {
     }
 
     private LinkChecks.Use findUse(LinkSpec now, LinkSpec next) {
+        // Direct clients then go on as they did before the addition, and the standby keeps no copy that they could write.
+        if (now.isWithdrawnBy(next.topics(), next.groups())) {
+            return usedOutside(next, ClosedListeners.following(now));
+        }
         Predicate<String> dropped = topic -> now.coversTopic(topic) && !next.coversTopic(topic);
         Set<String> reasons = new TreeSet<>();
         for (TopicImage topic : broker.view().image().topics().topicsByName().values()) {

@@ -10,7 +10,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** The calls that find out whether a link, or a change of it, would do harm. None changes anything. */
+/** The calls by which a link, or a change of it, is kept from doing harm. */
 public interface LinkChecks {
     /** In the details of a standby's inspection: its records that the writer lacks, and that linking would truncate. */
     String DISCARDED = "discarded";
@@ -78,4 +78,7 @@ public interface LinkChecks {
 
     /** To the writer's driver: fails unless the standby soon has all that the joining topics hold now. */
     record AwaitJoiningTopics(LinkVersion link) implements Call<Done> {}
+
+    /** To the standby's driver: deletes its copies of the joining topics that are leaving the link again. */
+    record DropJoiningTopics(LinkVersion link) implements Call<Done> {}
 }

@@ -81,8 +81,7 @@ final class AlterPreview {
             return (drops ? findUse(link, next) : completedFuture(List.<String>of())).thenApply(used -> {
                 List<String> inUse = new ArrayList<>(used);
                 fit.ifPresent(both -> inUse.addAll(both.lockedOut()));
-                if (!dropped.isEmpty()) {
-                    inUse.addAll(0, hazards(link, next, dropped.size() == now.size() && added.isEmpty()));
+                if (!dropped.isEmpty() && !link.spec().isWithdrawnBy(next.topics(), next.groups())) { inUse.addAll(0, hazards(link, next, dropped.size() == now.size() && added.isEmpty()));
                 }
                 return new Preview(
                         List.of(),

@@ -50,7 +50,7 @@ final class Joining {
                 || !fit.standby().topics().stream().allMatch(topic -> now.coversTopic(topic.name()))) {
             return change;
         }
-        return new Change(change.kind(), next.withEarlier(earlierAfter(now)), change.peerWitness(), change.orderedBy());
+        return new Change(change.kind(), next.withEarlier(earlierAfter(now), now.hasJoining() ? now.earlierGroups() : now.groups()), change.peerWitness(), change.orderedBy());
     }
 
     /** Whether the one follows from the other by such a change. */

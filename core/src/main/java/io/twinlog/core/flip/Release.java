@@ -1,5 +1,6 @@
 package io.twinlog.core.flip;
 
+import io.twinlog.core.call.LinkChecks;
 import io.twinlog.core.Futures;
 import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Done;
@@ -40,7 +41,7 @@ final class Release {
     }
 
     CompletableFuture<?> run(Change change) {
-        return Rejoin.endOwnGeneration(job)
+        return dropJoining(change).thenCompose(dropped -> Rejoin.endOwnGeneration(job))
                 .thenCompose(ended -> job.phase("release", "cutting the copies that leave the link", this::cutRest))
                 .thenCompose(cut ->
                         job.phase("release_offsets", "lowering the groups' offsets to the cuts", this::releaseOffsets))
@@ -49,6 +50,13 @@ final class Release {
                                 job.site, link, archive, "The link was deleted by " + change.orderedBy() + "."))
                         : job.commit(Transitions.released(link, change), this::uncompared)
                                 .thenApply(stored -> Done.DONE));
+    }
+
+    /** Part of a first copy is of no use while the writer has the whole, and clients could take it for the topic. */
+    private CompletableFuture<Done> dropJoining(Change change) {
+        return change.kind() == Change.Kind.ALTER && link.spec().hasJoining() && link.state().whole()
+                ? job.retry(() -> job.call(Address.DRIVER, new LinkChecks.DropJoiningTopics(link.at()), Site.LONG))
+                : CompletableFuture.completedFuture(Done.DONE);
     }
 
     private Map<String, String> uncompared() {

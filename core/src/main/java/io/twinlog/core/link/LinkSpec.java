@@ -1,5 +1,6 @@
 package io.twinlog.core.link;
 
+import org.jspecify.annotations.Nullable;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
@@ -14,6 +15,7 @@ import java.util.UUID;
  * @param principals whose ACLs, quotas and SCRAM credentials cross over
  * @param throttleBytesPerSecond the limit of catching up, for each broker; 0 for none
  * @param earlier the selections of topics before each addition that has yet to join; empty if there is none
+ * @param earlierGroups the selection of groups before the first of those
  */
 public record LinkSpec(
         String name,
@@ -28,8 +30,7 @@ public record LinkSpec(
         long throttleBytesPerSecond,
         boolean paused,
         FailoverPolicy failover,
-        List<NameFilter> earlier) {
-    public LinkSpec {
+        List<NameFilter> earlier, @Nullable NameFilter earlierGroups) { public LinkSpec {
         earlier = Objects.requireNonNullElse(earlier, List.of());
         failover = Objects.requireNonNullElse(failover, FailoverPolicy.DEFAULT);
     }
@@ -58,19 +59,17 @@ public record LinkSpec(
                 followingListeners,
                 throttleBytesPerSecond,
                 paused,
-                FailoverPolicy.DEFAULT,
-                List.of());
+                FailoverPolicy.DEFAULT, List.of(), null);
     }
 
     public LinkSpec with(FailoverPolicy policy) {
-        return with(policy, earlier);
+        return with(policy, earlier, earlierGroups);
     }
 
-    public LinkSpec withEarlier(List<NameFilter> selections) {
-        return with(failover, selections);
+    public LinkSpec withEarlier(List<NameFilter> selections, @Nullable NameFilter ofGroups) { return with(failover, selections, ofGroups);
     }
 
-    private LinkSpec with(FailoverPolicy policy, List<NameFilter> selections) {
+    private LinkSpec with(FailoverPolicy policy, List<NameFilter> selections, @Nullable NameFilter ofGroups) {
         return new LinkSpec(
                 name,
                 id,
@@ -83,8 +82,7 @@ public record LinkSpec(
                 followingListeners,
                 throttleBytesPerSecond,
                 paused,
-                policy,
-                selections);
+                policy, selections, ofGroups);
     }
 
     public boolean synchronous() {
@@ -106,6 +104,15 @@ public record LinkSpec(
     /** Whether a covered topic is still outside the promise, since its first copy has not ended. */
     public boolean isJoining(String topic) {
         return hasJoining() && coversTopic(topic) && !earlier.stream().allMatch(selection -> selection.matches(topic));
+    }
+
+    /** Whether those settings only take the joining topics and groups out again. */
+    public boolean isWithdrawnBy(NameFilter nextTopics, NameFilter nextGroups) {
+        return hasJoining()
+                && nextTopics.equals(earlier.get(0))
+                && nextGroups.equals(earlierGroups)
+                && nextTopics.isWithin(topics)
+                && nextGroups.isWithin(groups);
     }
 
     public boolean coversGroup(String group) {
