@@ -4,7 +4,7 @@ A model that wrote no product code took the promises from the brief and docs/gua
 while nodes failed, and checked the record against each. It did write the drill's [check of P7](checking-lossless-failovers.md).
 The tests that were replaced are in [their own list](replaced-tests-0.5.md).
 
-The code changed throughout, so each run names its commit. Eight developers shared 32 cores, at a load of 20 to 300, so no time here is a measurement.
+The code changed throughout, so each run names its commit. Other work shared the 32 cores, at a load of 20 to 300, so no time here is a measurement.
 Seeds were taken in order from ranges chosen beforehand: 5001 for the random load, 5101 for `chaos-short`, 5201 for `chaos-small`, 5301 for `main-job`, 5401 for `power-loss`, 5501 for
 small profiles. Every run is listed. Left out are five scripts that never started, because their ports were in use.
 

@@ -51,4 +51,4 @@ They were merged with `-s ours`, so take them with `git cherry-pick`.
 |---|---|---|
 | d13066a8 | A writer that has started serves nothing until its first lease | Its case passes without it too, so it shows nothing yet |
 | 697a96c6 | A switchover leaves topics behind that are in their first copy | Its case passed once, and no simulation has seen it |
-| 2707dfd2 | A check by hand that routine work degrades no synchronous link | It was not shown to pass steadily |
+| 2707dfd2 | A check by hand that routine work degrades no synchronous link | Three of its five steps passed once, and two have not run |
