@@ -69,8 +69,10 @@ public final class Checker {
         }
         timeline.problems().forEach(problem -> findings.add(Rule.STEPS_DONE, problem));
         ElectionTimeouts timeouts = new ElectionTimeouts(evidence, transactions, nodeLogs);
+        PollRace pollRace = new PollRace(timeline);
         evidence.general(Failed.class)
-                .filter(failure -> !timeouts.explain(failure) && !crossing.explain(failure))
+                .filter(failure ->
+                        !timeouts.explain(failure) && !crossing.explain(failure) && !pollRace.explain(failure))
                 .forEach(failure -> findings.add(
                         crossing.brokenBy(failure),
                         failure.client() + " " + Clock.format(failure.atUs()) + ": " + failure.error()));
@@ -81,6 +83,9 @@ public final class Checker {
         List<FlipFigures> flips = flipTimes.figures();
         Map<String, Number> figures = flipFigures(timeline, flips);
         steady.addTo(figures);
+        if (pollRace.wasExcused()) {
+            figures.put("polls_that_raced", 1);
+        }
         compaction.addTo(figures);
         books.addTo(figures);
         lossless.addTo(figures);
