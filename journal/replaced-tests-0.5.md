@@ -8,7 +8,7 @@ A model that wrote none of these changes read the old and the new test, and the 
 | `TopicChangesTest` (745a6220) | A refusal is made retriable by the link's state, not by its words | As strict. All five kinds of answer and both outcomes remain, and another link's refusal is now the case of a writer's own policy. Three races are new. A flip there and back during one request is not tested |
 | `PaceTest`, `ActivityTest` (689b0dbf, unasked) | The standby's pacing and its connection for quiet partitions are gone | Fair. The rules that remain, on a backlog and on heavy traffic, are still tested. `WindowTest` and `LanesTest` take over the slow writer |
 | `AwkwardTopicsIT` (689b0dbf, unasked) | Quiet partitions must now get no connection; a huge batch must hold up no partition | As strict, and the second is stricter |
-| `permissions/wide_grants_and_own_topics.py` (ea431f5c) | `check` must now fail while only the writer closes some transactional IDs | Stricter on `check`. But the lack of a placeholder was asserted only after the standby had got an ACL of its own; its author was asked to assert it before too |
+| `permissions/wide_grants_and_own_topics.py` (ea431f5c) | `check` must now fail while only the writer closes some transactional IDs | Stricter on `check`. But the lack of a placeholder was asserted only after the standby had got an ACL of its own; it is now asserted before too |
 | `replay/backup_behind_a_cut_line.py` (e215bc5d, unasked) | The writer no longer outlives its backup by ten seconds | Stricter |
 | `CasesIT` (52397e1a, unasked) | `run-tests` runs the cases | The same cases and the same meaning of their exit codes |
 | `links/restored_topic_torn.py` | The line is cut before the deletion, which would otherwise wait | As strict: every old demand on the standby's copy stays, and the writer's own copy and offset are new |
@@ -32,3 +32,13 @@ A model that wrote none of these changes read the old and the new test, and the 
 | `by-hand/upgrade.py` (unasked) | Expects the new reason why `lost` has no proof | As strict: still exactly one reason before the upgrade, and none after |
 | `AwkwardTopicsIT`, the failover in a first copy | The added topic stays closed until it is opened | As strict: the old assertion follows the opening |
 | The weakening `WITNESS_FORGETS_DEGRADING` (unasked) | It now also keeps the witness's pin | Fair, since the pin alone now stops that story. So it shows that the two rules are needed together, and not that the witness's memory is needed by itself |
+
+A second model, which wrote none of them, read these afterwards.
+
+| Test | Change | Verdict |
+|---|---|---|
+| The drill's `no-fatal-error` | Excuses [one throw of a poll](bugs/poll-throws-at-an-election.md) | Strict about all that is Twinlog's, unless Twinlog made that race likelier. It repeated the run on stock Kafka, with 53 throws |
+| `by-hand/upgrade.py` | Expects no proof from a rejoin by the previous release | As strict, but it no longer takes 0.3.0 |
+| `wide_acls.py`, `OutageIT`, `LinkLifeIT` | Give `--vouch-producers-restarted` | As strict |
+| `RequestsTest` | A second gate is refused, where a second hold was | Fair, since holds are chained |
+| `CasesIT` | Replaced by the runner | The same cases, and an expected failure that passes still fails |

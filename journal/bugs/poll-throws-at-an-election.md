@@ -24,7 +24,7 @@ So it needs frequent polls, or a background thread that is short of CPU. Whether
 ## Fix
 
 None for a broker. By reading, the records that this poll had collected from other partitions are dropped with their positions advanced, so an application must make a new consumer, and
-not just poll again. The drill's does.
+not just poll again. The drill's does. It must not commit those positions either, which `close()` does under auto-commit.
 
 The drill took it for Twinlog's fault. `PollRace` now excuses one in a drill, only with that message and those frames, on that protocol, and near a flip or a fault. The report counts it
 in `polls_that_raced`. The rules on skips and re-reads still apply to that group.

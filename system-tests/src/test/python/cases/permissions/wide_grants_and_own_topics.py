@@ -19,6 +19,7 @@ from rights import PASSWORD, await_ready, crossed, reads, topic, unset
 from secured import Keys
 
 PLACEHOLDER = "twinlog-placeholder"
+OWN_IDS_CLOSED = "DENY DESCRIBE TRANSACTIONAL_ID own-"
 
 
 def check():
@@ -43,6 +44,7 @@ def check():
         need(made.returncode == 0, f"inconclusive: link create: {made.stderr}")
         until(lambda: "standby-opens" in keys.problems("west", "eu")[1], "check names the IDs that only east closes")
         need(keys.problems("west", "eu")[0] == 1, "check passes while transactional IDs are closed on the writer alone")
+        need(OWN_IDS_CLOSED not in keys.grants("west", PLACEHOLDER), "the standby's own transactional IDs are closed")
         keys.grant("west", "local-app", "TRANSACTIONAL_ID", "own-", "WRITE", pattern="PREFIXED")
         keys.grant("west", "application", "TRANSACTIONAL_ID", "*")
         await_ready(keys, "west", "eu")
@@ -64,7 +66,7 @@ def check():
             until(lambda: not reads(keys, "west", "etl", "eu.audit"), "it is closed", 20)
         except Short:
             wrong.append("a topic that the writer has closed is open to everyone on the standby")
-        if "DENY DESCRIBE TRANSACTIONAL_ID own-" in keys.grants("west", PLACEHOLDER):
+        if OWN_IDS_CLOSED in keys.grants("west", PLACEHOLDER):
             wrong.append("the standby's own transactional IDs are closed")
         keys.grant("west", "twinlog", "TOPIC", "eu.audit", "READ")
         keys.grant("east", "etl", "TOPIC", "*", "READ")

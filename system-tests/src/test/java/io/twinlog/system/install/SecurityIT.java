@@ -103,6 +103,7 @@ class SecurityIT {
             "NameClusters",
             "ReplaceStandby",
             "OpenCluster",
+            "TimeRoundTrip",
             "SetFailoverPolicy");
 
     private static Sandbox sandbox;
