@@ -68,14 +68,8 @@ public final class Checker {
                     unread + " partitions were not read at the end, so nothing is known of them or of transactions");
         }
         timeline.problems().forEach(problem -> findings.add(Rule.STEPS_DONE, problem));
-        ElectionTimeouts timeouts = new ElectionTimeouts(evidence, transactions, nodeLogs);
-        PollRace pollRace = new PollRace(timeline);
-        evidence.general(Failed.class)
-                .filter(failure ->
-                        !timeouts.explain(failure) && !crossing.explain(failure) && !pollRace.explain(failure))
-                .forEach(failure -> findings.add(
-                        crossing.brokenBy(failure),
-                        failure.client() + " " + Clock.format(failure.atUs()) + ": " + failure.error()));
+        Map<String, Number> excused =
+                judgeFailures(evidence, crossing, new ElectionTimeouts(evidence, transactions, nodeLogs));
         NodeLogs logs = new NodeLogs(timeline.faults(), nodeLogs);
         for (Path log : nodeLogs) {
             logs.unexplainedErrors(log).forEach(error -> findings.add(Rule.NO_UNEXPLAINED_ERROR, error));
@@ -83,19 +77,35 @@ public final class Checker {
         List<FlipFigures> flips = flipTimes.figures();
         Map<String, Number> figures = flipFigures(timeline, flips);
         steady.addTo(figures);
-        if (pollRace.wasExcused()) {
-            figures.put("polls_that_raced", 1);
-        }
         compaction.addTo(figures);
         books.addTo(figures);
         lossless.addTo(figures);
+        figures.putAll(excused);
+        return new Verdict(findings.violations(), figures, flips);
+    }
+
+    /** Reports the fatal errors that nothing explains, and returns figures that count the others. */
+    private static Map<String, Number> judgeFailures(
+            Evidence evidence, CrossingCheck crossing, ElectionTimeouts timeouts) {
+        PollRace pollRace = new PollRace(evidence.timeline());
+        evidence.general(Failed.class)
+                .filter(failure ->
+                        !timeouts.explain(failure) && !crossing.explain(failure) && !pollRace.explain(failure))
+                .forEach(failure -> evidence.findings()
+                        .add(
+                                crossing.brokenBy(failure),
+                                failure.client() + " " + Clock.format(failure.atUs()) + ": " + failure.error()));
+        Map<String, Number> figures = new LinkedHashMap<>();
         if (crossing.inDoubt() > 0) {
             figures.put("commits_in_doubt", crossing.inDoubt());
         }
         if (timeouts.count() > 0) {
             figures.put("producers_timed_out", timeouts.count());
         }
-        return new Verdict(findings.violations(), figures, flips);
+        if (pollRace.wasExcused()) {
+            figures.put("polls_that_raced", 1);
+        }
+        return figures;
     }
 
     private static Map<String, Number> flipFigures(Timeline timeline, List<FlipFigures> flips) {
