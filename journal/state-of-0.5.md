@@ -52,3 +52,14 @@ They were merged with `-s ours`, so take them with `git cherry-pick`.
 | d13066a8 | A writer that has started serves nothing until its first lease | Its case passes without it too, so it shows nothing yet |
 | 697a96c6 | A switchover leaves topics behind that are in their first copy | Its case passed once, and no simulation has seen it |
 | 2707dfd2 | A check by hand that routine work degrades no synchronous link | Three of its five steps passed once, and two have not run |
+
+## Whole runs of the suite that failed
+
+| Commit | Failures | Cause |
+|---|---|---|
+| 3c759ee4 | `ProtocolSimulationTest`, `AwkwardTopicsIT`, `added_topics_are_not_torn.py` | A weakened rule that the pin made harmless; a test of the old rule for added topics; a mend that had not been merged |
+| 833f0c30 | `DrillIT` | [A race in Kafka's consumer](bugs/poll-throws-at-an-election.md) |
+| | `SecurityIT` | Its list of an operator's calls lacked a new one |
+| | `replay/lossless_suffix.py` | A real fault: a conflict between two changes to `Handover` was resolved by dropping the names of Flink's sinks from the report |
+
+The independent check's last drill ran on 0b221eeb. The automatic failover from a short writer and that mend of `Handover` came after it.
