@@ -60,6 +60,6 @@ They were merged with `-s ours`, so take them with `git cherry-pick`.
 | 3c759ee4 | `ProtocolSimulationTest`, `AwkwardTopicsIT`, `added_topics_are_not_torn.py` | A weakened rule that the pin made harmless; a test of the old rule for added topics; a mend that had not been merged |
 | 833f0c30 | `DrillIT` | [A race in Kafka's consumer](bugs/poll-throws-at-an-election.md) |
 | | `SecurityIT` | Its list of an operator's calls lacked a new one |
-| | `replay/lossless_suffix.py` | A real fault: a conflict between two changes to `Handover` was resolved by dropping the names of Flink's sinks from the report |
+| | `replay/lossless_suffix.py`, `flips/needs_attention.py` | A real fault: a conflict between two changes to `Handover` was resolved by dropping the names of Flink's sinks from the report |
 
 The independent check's last drill ran on 0b221eeb. The automatic failover from a short writer and that mend of `Handover` came after it.
