@@ -61,5 +61,6 @@ They were merged with `-s ours`, so take them with `git cherry-pick`.
 | 833f0c30 | `DrillIT` | [A race in Kafka's consumer](bugs/poll-throws-at-an-election.md) |
 | | `SecurityIT` | Its list of an operator's calls lacked a new one |
 | | `replay/lossless_suffix.py`, `flips/needs_attention.py` | A real fault: a conflict between two changes to `Handover` was resolved by dropping the names of Flink's sinks from the report |
+| 8429034e | `DeletedTopicsIT` | A real race: [a deletion just after a failover](bugs/deletion-just-after-a-failover.md) |
 
-The independent check's last drill ran on 0b221eeb. The automatic failover from a short writer and that mend of `Handover` came after it.
+The independent check's last drill ran on 0b221eeb. The automatic failover from a short writer and those two mends came after it.

@@ -32,12 +32,16 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.image.TopicImage;
 
 /** Takes the copies of deleted topics out of their link, under names of Twinlog's own. */
 final class DeletedCopies {
+    private static final Duration LEASE_PATIENCE = Duration.ofSeconds(5);
+    private static final Duration RETRY_PAUSE = Duration.ofMillis(100);
+
     private static final Duration LOOK_TIMEOUT = Duration.ofSeconds(1);
 
     /** Nothing in a kept copy expires or is compacted. */
@@ -129,7 +133,18 @@ final class DeletedCopies {
     private Map<String, String> keep(Link link, List<Kept> kept, long nowMs) {
         notes.put(kept);
         record(link, kept, nowMs);
-        return rename(link, kept);
+        long deadline = System.nanoTime() + LEASE_PATIENCE.toNanos();
+        while (true) {
+            try {
+                return rename(link, kept);
+            } catch (Refusal e) {
+                // Just after a failover, the controller has yet to hear of the lease that a writer's broker holds.
+                if (!link.phase().takesWrites() || System.nanoTime() - deadline > 0) {
+                    throw e;
+                }
+                LockSupport.parkNanos(RETRY_PAUSE.toNanos());
+            }
+        }
     }
 
     private Map<Integer, Mark> marks(Link link, TopicSpec copy) {
