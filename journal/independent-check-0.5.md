@@ -90,3 +90,17 @@ Not run: a secured `chaos-small`, Kafka 4.3, an asynchronous `chaos-small` after
 topics that join or are deleted under load, two links, and the guards on permissions. Commits after 0b221eeb were not run at all.
 
 Next: mend finds 5, 8 and 14, give each a case, and then run six fresh seeds of `chaos-small` on a quiet machine. Watch the one commit of 5.16 s in the asynchronous runs.
+
+## The second check: may `sync` be the default?
+
+Another model, which also wrote no product code, ran these. The seeds were written here before any was run.
+
+| Counted run | Seeds |
+|---|---|
+| `chaos-small` | 6001, 6002, 6003 |
+| `chaos-small`, secured | 6004, 6005 |
+| `chaos-small` on Kafka 4.3 | 6006 |
+| `main-job` with librdkafka | 6007 |
+| `power-loss` | 6008 |
+
+Exploratory drills take seeds in order from 6101, and the random load from 6201. A failed seed is run again only after a mend, and both runs are listed.

@@ -179,6 +179,10 @@ public record Drill(Profile profile, long seed, Path dir, int basePort, boolean 
         if (profile.secured()) {
             options.secured();
         }
+        if (!profile.kafkaLibs().isEmpty()) {
+            Path libs = Path.of(profile.kafkaLibs());
+            options.kafkaLibs(Sandbox.EAST, libs).kafkaLibs(Sandbox.WEST, libs);
+        }
         if (profile.compacted()) {
             options.setting("log.cleaner.backoff.ms", "3000");
         }

@@ -11,6 +11,7 @@ import java.util.Map;
  * @param openTransactions further stock producers, each of which always has a transaction open
  * @param faultKinds those to draw from, or none for all that the sandbox allows
  * @param faultMoments those to draw from, or none for all
+ * @param kafkaLibs a folder with the Kafka jars that the nodes run, or empty for the release's own
  * @param librdkafkaPython a Python that has confluent_kafka, or empty for no librdkafka clients
  * @param sync whether the link is synchronous
  * @param assumeLossless whether every failover is held to P7, whatever it reports
@@ -46,6 +47,7 @@ public record Profile(
         boolean faultsInFlips,
         List<FaultKind> faultKinds,
         List<Moment> faultMoments,
+        String kafkaLibs,
         String libfaketime,
         String librdkafkaPython,
         boolean latestGroups,

@@ -192,6 +192,7 @@ public final class Profiles {
                 words("fault_moments")
                         .map(name -> constant("fault moment", name, Moment.values()))
                         .toList(),
+                values.getOrDefault("kafka_libs", ""),
                 values.getOrDefault("libfaketime", ""),
                 values.getOrDefault("librdkafka_python", ""),
                 flag("latest_groups"),

@@ -31,6 +31,7 @@ short_timeouts = false
 rounds = 1
 fault_kinds =
 fault_moments =
+kafka_libs =
 libfaketime =
 librdkafka_python =
 latest_groups = false
