@@ -464,7 +464,7 @@ class ConsumersIT {
                             sandbox.cluster(cluster).brokers().get(0).output()))
                     .doesNotContain("its interceptor failed")
                     .doesNotContainPattern(
-                            "Exception.*\\s+at io\\.twinlog\\.agent\\.(groups|follow)\\.(Group|Stale|Commit|Dis|Dir|Foll)");
+                            "Exception.*\\s+at io\\.twinlog\\.agent\\.(groups[.a-z]*|follow)\\.(Group|Stale|Commit|Dis|Dir|Foll)");
         }
         assertThat(answered).isGreaterThan(500);
     }

@@ -171,7 +171,7 @@ class GroupRacesIT {
         CompletableFuture<Errors> answer;
         try (Breakpoint lagging = holdReplication(followers(east, EAST, OFFSETS).get(0))) {
             try (Breakpoint admitted =
-                    new Breakpoint(sandbox, coordinator, "io.twinlog.agent.groups.Admission", "applyTo")) {
+                    new Breakpoint(sandbox, coordinator, "io.twinlog.agent.groups.coordinator.Admission", "applyTo")) {
                 answer = CompletableFuture.supplyAsync(
                         () -> Clients.commitOnce(coordinator.address(Node.DIRECT), "group", ORDERS, 4, -1));
                 admitted.await();
@@ -332,7 +332,8 @@ class GroupRacesIT {
                         Clients.following(sandbox).producer("transactional.id", "crossing");
                 KafkaConsumer<String, String> consumer = standby.consumer("group.id", "crossing")) {
             producer.initTransactions();
-            try (Breakpoint deaf = new Breakpoint(sandbox, frozen, "io.twinlog.agent.groups.ShadowReader", "apply")) {
+            try (Breakpoint deaf =
+                    new Breakpoint(sandbox, frozen, "io.twinlog.agent.groups.standby.ShadowReader", "apply")) {
 
                 producer.beginTransaction();
                 producer.sendOffsetsToTransaction(Map.of(ORDERS, new OffsetAndMetadata(42)), consumer.groupMetadata());

@@ -1,5 +1,8 @@
 package io.twinlog.agent.groups;
 
+import io.twinlog.agent.groups.coordinator.Admission;
+import io.twinlog.agent.groups.coordinator.Loads;
+import io.twinlog.agent.groups.promotion.EarlyMarkers;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import net.bytebuddy.asm.Advice;

@@ -1,6 +1,7 @@
 package io.twinlog.agent.groups;
 
 import io.twinlog.agent.broker.Health;
+import io.twinlog.agent.groups.standby.Following;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.report.Problem;
 import io.twinlog.core.report.SyncHealth;

@@ -1,6 +1,9 @@
 package io.twinlog.agent.groups;
 
 import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.groups.coordinator.Admission;
+import io.twinlog.agent.groups.coordinator.CommitRequest;
+import io.twinlog.agent.groups.promotion.EarlyMarkers;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;

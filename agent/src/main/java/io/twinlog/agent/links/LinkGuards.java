@@ -4,7 +4,7 @@ import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Component;
 import io.twinlog.agent.call.Access;
 import io.twinlog.agent.fence.ListenerUse;
-import io.twinlog.agent.groups.LiveGroups;
+import io.twinlog.agent.groups.coordinator.LiveGroups;
 import io.twinlog.core.Call;
 import io.twinlog.core.Futures;
 import io.twinlog.core.Refusal;

@@ -6,7 +6,7 @@ import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.broker.Quarantine;
 import io.twinlog.agent.call.Access;
 import io.twinlog.agent.controller.ControllerCalls;
-import io.twinlog.agent.groups.LostReads;
+import io.twinlog.agent.groups.lossy.LostReads;
 import io.twinlog.agent.mirror.DeletedSuffixes;
 import io.twinlog.agent.mirror.OldWriters;
 import io.twinlog.core.Call;

@@ -1,0 +1,204 @@
+package io.twinlog.agent.groups.coordinator;
+
+import io.twinlog.core.groups.Commit;
+import io.twinlog.core.groups.GroupAccess;
+import io.twinlog.core.groups.GroupMark;
+import io.twinlog.core.groups.Note;
+import io.twinlog.core.groups.Slot;
+import io.twinlog.core.groups.Start;
+import io.twinlog.core.groups.WriterGroup;
+import io.twinlog.core.link.Arming;
+import io.twinlog.core.link.Cuts;
+import io.twinlog.core.link.PartitionId;
+import io.twinlog.core.link.Position;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Predicate;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
+import org.apache.kafka.coordinator.group.Group;
+import org.jspecify.annotations.Nullable;
+
+/** One link's {@link Note}s in one coordinator. Valid only inside one of its operations. */
+public final class Notes {
+    /** How long after a failover its members may still come back. */
+    public static final long WINDOW_MS = GroupMark.Failover.RECENT.toMillis();
+
+    private static final Note REJOIN = Note.on(Note.Kind.REJOINED, "");
+
+    private final Shard shard;
+    private final String holder;
+
+    Notes(Shard shard) {
+        this.shard = shard;
+        holder = GroupMark.group(shard.link().spec());
+    }
+
+    public @Nullable Commit get(Note note) {
+        return shard.offset(holder, note.stored());
+    }
+
+    /** Null also if it was noted for an earlier topic of that name. It is owed if its holder went while it was awaited. */
+    public @Nullable Start start(String group, Slot slot) {
+        Commit stored = get(Note.start(group, slot));
+        if (stored == null || shard.partition(slot, stored.topicId()) == null) {
+            return null;
+        }
+        Start start = Start.of(stored);
+        Commit awaited = start.state() == Start.State.OWED ? null : get(Note.awaited(group, start.holder()));
+        return awaited == null || Memberships.hasHolder(shard.group(group), start.holder())
+                ? start
+                : start.become(Start.State.OWED, awaited.timestampMs());
+    }
+
+    /** Marks the chosen starts of a group as owed. */
+    public void owe(String group, Predicate<Start> chosen, List<CoordinatorRecord> records) {
+        for (Note note : all()) {
+            Start start =
+                    note.kind() == Note.Kind.START && note.group().equals(group) ? start(group, note.subject()) : null;
+            if (start != null && chosen.test(start)) {
+                put(
+                        note,
+                        start.become(Start.State.OWED, System.currentTimeMillis())
+                                .toCommit(),
+                        records);
+            }
+        }
+    }
+
+    public boolean isYoungerThan(Note note, long millis) {
+        Commit stored = get(note);
+        return stored != null && System.currentTimeMillis() - stored.timestampMs() < millis;
+    }
+
+    public void put(Note note, Commit value, List<CoordinatorRecord> records) {
+        if (note.fits()) {
+            records.add(GroupRecords.offset(holder, note.stored(), value));
+        }
+    }
+
+    /** For a note that says only when it was made. */
+    public void put(Note note, List<CoordinatorRecord> records) {
+        put(note, new Commit(new Position(0, -1), "", System.currentTimeMillis(), -1, Commit.NO_TOPIC_ID), records);
+    }
+
+    public void delete(Note note, List<CoordinatorRecord> records) {
+        if (get(note) != null) {
+            records.add(GroupRecords.deletion(holder, note.stored()));
+        }
+    }
+
+    /** Whether the old writer has lowered its offsets to this generation's cuts. It then stays so if the link is disarmed. */
+    boolean hasRejoined() {
+        return shard.link().state().arming() == Arming.ARMED || isRejoinNoted();
+    }
+
+    public void noteRejoin(List<CoordinatorRecord> records) {
+        if (shard.takesNotes() && hasRejoined() && !isRejoinNoted()) {
+            Position generation = new Position(shard.link().generation(), -1);
+            put(REJOIN, new Commit(generation, "", System.currentTimeMillis(), -1, Commit.NO_TOPIC_ID), records);
+        }
+    }
+
+    private boolean isRejoinNoted() {
+        Commit noted = get(REJOIN);
+        return noted != null && noted.offset() == shard.link().generation();
+    }
+
+    public List<Note> all() {
+        return shard.slots(holder).stream()
+                .map(Note::of)
+                .filter(Objects::nonNull)
+                .toList();
+    }
+
+    /** At a promotion, puts the old writer's in place of this cluster's own. */
+    public void replace(
+            Cuts cuts,
+            @Nullable WriterGroup<CoordinatorRecord> writers,
+            Map<String, WriterGroup.Cut<CoordinatorRecord>> groups,
+            List<CoordinatorRecord> records) {
+        Map<Note, Commit> notes = new HashMap<>();
+        Map<Slot, Commit> crossed = writers == null ? Map.of() : writers.offsets();
+        crossed.forEach((stored, value) -> {
+            Note note = Note.of(stored);
+            if (note != null && note.kind() != Note.Kind.GUEST && note.kind() != Note.Kind.OUTLIVED) {
+                notes.put(note, value);
+            }
+        });
+        if (cuts.lossy()) {
+            groups.forEach((name, group) -> addMissingStarts(cuts, name, group.kept(), notes));
+            notes.replaceAll((note, value) -> note.kind() == Note.Kind.START
+                    ? failedOver(cuts, Start.of(value), groups.get(note.group()))
+                            .toCommit()
+                    : value);
+        }
+        all().stream().filter(note -> note.kind() != Note.Kind.OUTLIVED).forEach(note -> delete(note, records));
+        Shard.localGroups(crossed.keySet()).forEach(group -> put(Note.on(Note.Kind.GUEST, group), records));
+        notes.forEach((note, value) -> put(note, value, records));
+    }
+
+    /** An earlier release noted none, and neither does this one while a leader is silent. */
+    private void addMissingStarts(
+            Cuts cuts, String name, WriterGroup<CoordinatorRecord> group, Map<Note, Commit> notes) {
+        for (Slot slot : shard.members(group).assigned()) {
+            PartitionId partition = shard.partition(slot, Commit.NO_TOPIC_ID);
+            if (partition != null && shard.covers(slot) && !group.offsets().containsKey(slot)) {
+                Start start = Start.unknown(cuts.generation(), partition.topic(), System.currentTimeMillis());
+                notes.putIfAbsent(Note.start(name, slot), start.toCommit());
+            }
+        }
+    }
+
+    private static Start failedOver(Cuts cuts, Start start, WriterGroup.@Nullable Cut<CoordinatorRecord> group) {
+        long now = System.currentTimeMillis();
+        boolean running = group != null && Memberships.hasMembers(group.kept().membership());
+        boolean kept = group != null && running && group.keepsMembers();
+        boolean held = running
+                && start.offset() != Start.UNKNOWN
+                && start.state() != Start.State.OWED
+                && (start.state() == Start.State.HELD || now - start.sinceMs() > WINDOW_MS);
+        return (held ? start.heldIn(cuts.generation() - 1) : start)
+                .become(kept ? Start.State.KEPT : Start.State.OWED, now);
+    }
+
+    /** @param retentionMs how long a dismissed member's place is kept, as its offset would be */
+    public List<Note> outdated(long retentionMs) {
+        return shard.access() == GroupAccess.OPEN
+                ? all().stream().filter(note -> !isNeeded(note, retentionMs)).toList()
+                : List.of();
+    }
+
+    private boolean isNeeded(Note note, long retentionMs) {
+        Group group = shard.group(note.group());
+        return switch (note.kind()) {
+            case START -> isNeededStart(note, group, retentionMs);
+            case REJOINED -> isRejoinNoted();
+            case AWAITED, LOST_TAIL, CLEARED -> isYoungerThan(note, retentionMs);
+            case RETURNED, DELETING -> isYoungerThan(note, WINDOW_MS);
+            case DISMISSED -> isYoungerThan(note, Memberships.pollLimitMs(group));
+            case BEHIND -> group != null || get(Note.on(Note.Kind.LOST_TAIL, "")) != null;
+            case UNPROVEN -> holdsOffset(note);
+            case GUEST, OUTLIVED -> group != null;
+        };
+    }
+
+    private boolean isNeededStart(Note note, @Nullable Group group, long retentionMs) {
+        Start start = start(note.group(), note.subject());
+        if (start == null || shard.offset(note.group(), note.subject()) != null) {
+            return false;
+        }
+        return (group != null && !group.isEmpty())
+                || switch (start.state()) {
+                    case HELD -> false;
+                    case KEPT, RESUMED -> isYoungerThan(note, WINDOW_MS);
+                    case OWED -> System.currentTimeMillis() - start.sinceMs() < retentionMs;
+                };
+    }
+
+    /** Whether the note stands, and so does the offset that it is about. */
+    public boolean holdsOffset(Note note) {
+        return get(note) != null && shard.offset(note.group(), note.subject()) != null;
+    }
+}

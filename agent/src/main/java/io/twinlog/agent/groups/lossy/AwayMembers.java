@@ -1,0 +1,152 @@
+package io.twinlog.agent.groups.lossy;
+
+import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.broker.Component;
+import io.twinlog.agent.broker.LinkView;
+import io.twinlog.agent.call.Access;
+import io.twinlog.agent.groups.coordinator.Coordinator;
+import io.twinlog.agent.groups.coordinator.Memberships;
+import io.twinlog.agent.groups.coordinator.Notes;
+import io.twinlog.core.Call;
+import io.twinlog.core.groups.Slot;
+import io.twinlog.core.link.Phase;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.requests.ConsumerGroupHeartbeatRequest;
+import org.apache.kafka.common.requests.JoinGroupRequest;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
+import org.apache.kafka.coordinator.group.generated.ConsumerGroupMemberMetadataValue;
+import org.apache.kafka.coordinator.group.generated.GroupMetadataValue;
+import org.apache.kafka.image.TopicImage;
+import org.apache.kafka.network.Request;
+
+/**
+ * Lists the members that this broker's coordinators have dismissed, until they join again or their sessions would have run
+ * out. Many have died with their region, so a client ID that is known to be another's too holds up nobody.
+ * {@link OldPositions} asks for the list. Nothing is durable.
+ */
+public final class AwayMembers implements Component {
+    record ListAwayMembers() implements Call<Away> {}
+
+    /** @param present the client IDs of members that have joined, or that were kept */
+    record Away(Set<Reader> readers, Set<String> present) {}
+
+    /** All that a partition's leader knows of a member. */
+    record Reader(String clientId, String topic) {}
+
+    /** librdkafka's default. Java's names the group. */
+    private static final String COMMON_ID = "rdkafka";
+
+    private static final int MAX_PRESENT = 50_000;
+
+    private record Client(String group, String clientId) {}
+
+    private record Absence(Set<String> topics, long untilNanos) {}
+
+    private final Broker broker;
+    private final Map<Client, Absence> away = new ConcurrentHashMap<>();
+    private final Set<String> present = ConcurrentHashMap.newKeySet();
+    private volatile long watchUntilNanos = System.nanoTime();
+
+    public AwayMembers(Broker broker) {
+        this.broker = broker;
+        broker.calls().serve(ListAwayMembers.class, Access.NODE, (call, caller) -> list());
+        broker.requests().before(ApiKeys.JOIN_GROUP, request -> {
+            var join = request.body(JoinGroupRequest.class).data();
+            if (join.memberId().isEmpty()) {
+                joins(request, join.groupId());
+            }
+            return false;
+        });
+        broker.requests().before(ApiKeys.CONSUMER_GROUP_HEARTBEAT, request -> {
+            var beat = request.body(ConsumerGroupHeartbeatRequest.class).data();
+            if (beat.memberEpoch() <= 0) {
+                joins(request, beat.groupId());
+            }
+            return false;
+        });
+    }
+
+    @Override
+    public void beforeMetadata(LinkView previous, LinkView view) {
+        if (isPromoting(view) && !isPromoting(previous)) {
+            present.clear();
+        }
+        if (isPromoting(view) || isPromoting(previous)) {
+            watchUntilNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(Notes.WINDOW_MS);
+        }
+    }
+
+    private static boolean isPromoting(LinkView view) {
+        return view.links().stream().anyMatch(link -> link.phase() == Phase.PROMOTING);
+    }
+
+    /** At a failover's settlement. */
+    public void cut(String group, List<CoordinatorRecord> membership, boolean kept) {
+        Map<String, List<Integer>> sessionsMs = new HashMap<>();
+        for (CoordinatorRecord record : membership) {
+            ApiMessage value = record.value().message();
+            if (value instanceof GroupMetadataValue classic) {
+                classic.members()
+                        .forEach(member -> sessionsMs
+                                .computeIfAbsent(member.clientId(), same -> new ArrayList<>())
+                                .add(member.sessionTimeout()));
+            } else if (value instanceof ConsumerGroupMemberMetadataValue member) {
+                sessionsMs
+                        .computeIfAbsent(member.clientId(), same -> new ArrayList<>())
+                        .add(broker.server().config().getInt("group.consumer.session.timeout.ms"));
+            }
+        }
+        sessionsMs.remove(COMMON_ID);
+        if (kept) {
+            present.addAll(sessionsMs.keySet());
+            return;
+        }
+        Set<String> topics = Memberships.read(membership, broker.view().image().topics()).assigned().stream()
+                .map(Slot::topic)
+                .collect(Collectors.toSet());
+        sessionsMs.forEach((clientId, each) -> {
+            long longestMs = Math.min(each.stream().reduce(0, Math::max), Notes.WINDOW_MS);
+            away.put(
+                    new Client(group, clientId),
+                    new Absence(topics, System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(longestMs)));
+        });
+    }
+
+    private void joins(Request request, String group) {
+        String clientId = Objects.requireNonNullElse(request.header().clientId(), "");
+        away.remove(new Client(group, clientId));
+        if (System.nanoTime() - watchUntilNanos < 0 && present.size() < MAX_PRESENT) {
+            present.add(clientId);
+        }
+    }
+
+    /** Otherwise its members join elsewhere. */
+    private boolean coordinates(String group) {
+        TopicImage log = broker.view().image().topics().getTopic(Coordinator.TOPIC);
+        var partition = log == null
+                ? null
+                : log.partitions().get(broker.server().groupCoordinator().partitionFor(group));
+        return partition != null && partition.leader == broker.brokerId();
+    }
+
+    private Away list() {
+        away.values().removeIf(absence -> System.nanoTime() - absence.untilNanos() > 0);
+        away.keySet().removeIf(client -> !coordinates(client.group()));
+        return new Away(
+                away.entrySet().stream()
+                        .flatMap(each -> each.getValue().topics().stream()
+                                .map(topic -> new Reader(each.getKey().clientId(), topic)))
+                        .collect(Collectors.toSet()),
+                Set.copyOf(present));
+    }
+}

@@ -1,0 +1,59 @@
+package io.twinlog.agent.groups.lossy;
+
+import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.call.Access;
+import io.twinlog.agent.groups.coordinator.Coordinator;
+import io.twinlog.agent.groups.coordinator.Shard;
+import io.twinlog.agent.groups.share.ShareFetches;
+import io.twinlog.core.Call;
+import io.twinlog.core.NoAnswer;
+import io.twinlog.core.groups.GroupMark;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.producers.Recent;
+import java.util.UUID;
+
+/** Tells a partition's leader of a link's last failover, which only the coordinators' marks remember after a later flip. */
+final class LastFailovers {
+    private static final int MAX_REMEMBERED = 1000;
+
+    /** To the coordinator of the marks' group. */
+    record FindLastFailover(String link, UUID linkId, int generation) implements Call<Found> {}
+
+    /** @param generation the one that it began; 0 if there was none */
+    record Found(int generation) {}
+
+    private final Broker broker;
+    private final Recent<FindLastFailover, Found> known = new Recent<>(MAX_REMEMBERED);
+
+    LastFailovers(Broker broker, Coordinator.Finder coordinators) {
+        this.broker = broker;
+        broker.calls().serveAsync(FindLastFailover.class, Access.NODE, (call, caller) -> {
+            Link link = broker.view().chosen(call.link());
+            Coordinator coordinator = coordinators.of(link, GroupMark.group(link.spec()));
+            if (coordinator == null || !link.spec().id().equals(call.linkId())) {
+                throw new NoAnswer("this broker does not have that mark");
+            }
+            return coordinator.ask(shard -> find(shard, call.generation()));
+        });
+    }
+
+    private static Found find(Shard shard, int generation) {
+        GroupMark mark = shard.mark();
+        if (mark == null || !mark.writes(generation)) {
+            throw new NoAnswer("this coordinator has yet to settle");
+        }
+        GroupMark.Failover failover = mark.failover();
+        return new Found(failover == null ? 0 : failover.generation());
+    }
+
+    /** Whether a failover may have ended that generation, or a later one. Asks in the background if that is not known. */
+    boolean maySince(Link link, int generation) {
+        var question = new FindLastFailover(link.name(), link.spec().id(), link.generation());
+        Found last = known.get(question);
+        if (last == null) {
+            ShareFetches.askCoordinator(broker, GroupMark.group(link.spec()), question)
+                    .thenAccept(found -> known.put(question, found));
+        }
+        return last == null || generation < last.generation();
+    }
+}

@@ -1,0 +1,196 @@
+package io.twinlog.agent.groups.lossy;
+
+import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.broker.Clients;
+import io.twinlog.agent.broker.Component;
+import io.twinlog.agent.broker.LinkView;
+import io.twinlog.agent.groups.coordinator.Notes;
+import io.twinlog.agent.groups.coordinator.StoredOffsets;
+import io.twinlog.agent.groups.lossy.AwayMembers.Away;
+import io.twinlog.agent.groups.lossy.AwayMembers.ListAwayMembers;
+import io.twinlog.agent.groups.lossy.AwayMembers.Reader;
+import io.twinlog.core.Futures;
+import io.twinlog.core.call.Address;
+import io.twinlog.core.call.ProtocolVersion;
+import io.twinlog.core.link.Cuts;
+import io.twinlog.core.link.EpochBands;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.link.PartitionId;
+import io.twinlog.core.link.Position;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.requests.FetchRequest;
+import org.apache.kafka.common.requests.OffsetsForLeaderEpochRequest;
+import org.apache.kafka.image.TopicImage;
+import org.apache.kafka.network.Request;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a dismissed member from reading the new log at an old position, ahead of the records that it will be led back to.
+ * Java gets there by a seek, and librdkafka by the answer to its check. Both wait until they have joined again.
+ */
+public final class OldPositions implements Component {
+    private static final Duration TIMEOUT = Duration.ofSeconds(1);
+
+    /** Between two looks at the {@link AwayMembers}, and before a refusal, which Java repeats at once. */
+    private static final Duration PAUSE = Duration.ofMillis(250);
+
+    private record Promotion(UUID link, int generation) {}
+
+    private record Look(CompletableFuture<Set<Reader>> readers, long nanos) {}
+
+    private final Broker broker;
+    private final Set<Request> admitted = ConcurrentHashMap.newKeySet();
+    private volatile @Nullable Long promotedNanos;
+    private @Nullable Look latest;
+
+    /** The list only shrinks, so whoever was not on it need not wait for another look. */
+    private volatile @Nullable Set<Reader> known;
+
+    public OldPositions(Broker broker) {
+        this.broker = broker;
+        broker.requests().before(ApiKeys.FETCH, this::fetching);
+        broker.requests().before(ApiKeys.OFFSET_FOR_LEADER_EPOCH, this::checking);
+    }
+
+    @Override
+    public synchronized void beforeMetadata(LinkView previous, LinkView view) {
+        if (!failovers(previous).containsAll(failovers(view)) && view.protocol() >= ProtocolVersion.FOURTH) {
+            latest = null;
+            known = null;
+            promotedNanos = System.nanoTime();
+        }
+    }
+
+    private static Set<Promotion> failovers(LinkView view) {
+        return view.links().stream()
+                .filter(link -> view.cuts(link).filter(Cuts::lossy).isPresent())
+                .map(link -> new Promotion(link.spec().id(), link.generation()))
+                .collect(Collectors.toSet());
+    }
+
+    private boolean isWatched(Request request) {
+        return promotedNanos != null && !admitted.remove(request) && justFailedOver();
+    }
+
+    /** Whether this broker has learnt of a failover in the last five minutes. */
+    boolean justFailedOver() {
+        Long since = promotedNanos;
+        return since != null && System.nanoTime() - since < TimeUnit.MILLISECONDS.toNanos(Notes.WINDOW_MS);
+    }
+
+    private boolean fetching(Request request) {
+        FetchRequest fetch = request.body(FetchRequest.class);
+        if (fetch.isFromFollower() || !isWatched(request) || !Clients.isJava(request.context())) {
+            return false;
+        }
+        LinkView view = broker.view();
+        Set<Reader> readers = new HashSet<>();
+        for (var topic : fetch.data().topics()) {
+            TopicImage named = view.image().topics().getTopic(topic.topic());
+            TopicImage image = named != null ? named : view.image().topics().getTopic(topic.topicId());
+            Cuts cuts = image == null ? null : lossyCuts(view, image.name());
+            for (var asked : topic.partitions()) {
+                Position cut = image == null || cuts == null
+                        ? null
+                        : cuts.positions().get(new PartitionId(LinkView.id(image.id()), asked.partition()));
+                if (image != null && cut != null && asked.fetchOffset() > cut.offset()) {
+                    readers.add(new Reader(Resets.client(request).clientId(), image.name()));
+                }
+            }
+        }
+        return withhold(request, readers);
+    }
+
+    private boolean checking(Request request) {
+        if (!isWatched(request) || !Clients.isLibrdkafka(request.context())) {
+            return false;
+        }
+        Set<Reader> readers = new HashSet<>();
+        for (var topic : request.body(OffsetsForLeaderEpochRequest.class).data().topics()) {
+            Cuts cuts = lossyCuts(broker.view(), topic.topic());
+            for (var asked : topic.partitions()) {
+                if (cuts != null
+                        && EpochBands.bandOf(asked.leaderEpoch()) < cuts.generation()
+                        && asked.leaderEpoch() != StoredOffsets.uncheckedEpoch(cuts.generation())) {
+                    readers.add(new Reader(Resets.client(request).clientId(), topic.topic()));
+                }
+            }
+        }
+        return withhold(request, readers);
+    }
+
+    static @Nullable Cuts lossyCuts(LinkView view, String topic) {
+        Link link = view.linkOfTopic(topic);
+        return link == null ? null : view.cuts(link).filter(Cuts::lossy).orElse(null);
+    }
+
+    private boolean withhold(Request request, Set<Reader> readers) {
+        Set<Reader> last = known;
+        if (readers.isEmpty() || (last != null && Collections.disjoint(last, readers))) {
+            return false;
+        }
+        look().thenAcceptAsync(
+                        away -> {
+                            if (Collections.disjoint(away, readers)) {
+                                admitted.add(request);
+                                broker.requests().resume(request);
+                            } else {
+                                refuseSoon(request);
+                            }
+                        },
+                        broker.threads().workers());
+        return true;
+    }
+
+    /** Unlike a leader's errors, this one makes the client ask for no metadata. */
+    private void refuseSoon(Request request) {
+        CompletableFuture.delayedExecutor(
+                        PAUSE.toMillis(),
+                        TimeUnit.MILLISECONDS,
+                        broker.threads().workers())
+                .execute(() -> broker.requests().fail(request, new TimeoutException("This member was dismissed.")));
+    }
+
+    /** A silent broker holds up nobody. */
+    private synchronized CompletableFuture<Set<Reader>> look() {
+        Look last = latest;
+        if (last != null && (!last.readers().isDone() || System.nanoTime() - last.nanos() < PAUSE.toNanos())) {
+            return last.readers();
+        }
+        List<CompletableFuture<Away>> answers = broker.liveBrokers().stream()
+                .map(id -> broker.network()
+                        .call(new Address.Broker(id), new ListAwayMembers(), TIMEOUT)
+                        .exceptionally(silent -> new Away(Set.of(), Set.of())))
+                .toList();
+        Look next = new Look(Futures.all(answers).thenApply(OldPositions::awaited), System.nanoTime());
+        latest = next;
+        next.readers().thenAccept(readers -> learn(next, readers));
+        return next.readers();
+    }
+
+    private static Set<Reader> awaited(List<Away> answers) {
+        Set<String> present =
+                answers.stream().flatMap(each -> each.present().stream()).collect(Collectors.toSet());
+        return answers.stream()
+                .flatMap(each -> each.readers().stream())
+                .filter(reader -> !present.contains(reader.clientId()))
+                .collect(Collectors.toSet());
+    }
+
+    private synchronized void learn(Look look, Set<Reader> readers) {
+        if (look.equals(latest)) {
+            known = readers;
+        }
+    }
+}

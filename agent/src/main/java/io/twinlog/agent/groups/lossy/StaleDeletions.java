@@ -1,0 +1,335 @@
+package io.twinlog.agent.groups.lossy;
+
+import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.broker.Component;
+import io.twinlog.agent.broker.LinkView;
+import io.twinlog.agent.call.Access;
+import io.twinlog.agent.fence.Listeners;
+import io.twinlog.agent.groups.coordinator.Coordinator;
+import io.twinlog.agent.groups.coordinator.Shard;
+import io.twinlog.core.Call;
+import io.twinlog.core.Futures;
+import io.twinlog.core.call.Address;
+import io.twinlog.core.call.ProtocolVersion;
+import io.twinlog.core.groups.Commit;
+import io.twinlog.core.groups.GroupMark;
+import io.twinlog.core.groups.Note;
+import io.twinlog.core.groups.ShareOffsets;
+import io.twinlog.core.groups.Slot;
+import io.twinlog.core.groups.Start;
+import io.twinlog.core.link.Cuts;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.link.Position;
+import io.twinlog.core.producers.Recent;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.errors.NotLeaderOrFollowerException;
+import org.apache.kafka.common.errors.PolicyViolationException;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.requests.DeleteRecordsRequest;
+import org.apache.kafka.common.resource.ResourceType;
+import org.apache.kafka.image.TopicImage;
+import org.apache.kafka.network.Request;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Refuses a deletion of records that may rest on a commit which a failover has undone. Clients retry deletions, and Kafka
+ * Streams repeats its last one until it hears that it was dismissed. So while a failover is recent, none may pass a group's
+ * offset; and Streams' own never passes that of its group. The group may be lost too, or stay away for longer. So a client
+ * that may have brought its offset from the old writer also needs a group that has reached it.
+ */
+public final class StaleDeletions implements Component {
+    private static final Logger LOG = LoggerFactory.getLogger(StaleDeletions.class);
+    private static final Duration TIMEOUT = Duration.ofSeconds(5);
+
+    private static final int MAX_REMEMBERED = 100_000;
+    private static final String WAY_ON = "; to delete all the same, use a direct listener";
+
+    /**
+     * @param byAnyGroup false if only the group counts whose repartition topic it is
+     * @param direct whether it came past the link's following listeners, and so not from a client that crossed by itself
+     * @param survivors null unless its offset may be from the old writer
+     */
+    record Deletion(
+            String topic,
+            int partition,
+            long offset,
+            boolean byAnyGroup,
+            boolean byStreams,
+            boolean direct,
+            @Nullable Survivors survivors) {}
+
+    /** The log's start, and its cut. */
+    record Survivors(long start, long cut) {}
+
+    /** To the broker that leads one partition of the offsets log. */
+    record JudgeDeletions(String link, int index, List<Deletion> deletions) implements Call<Judged> {}
+
+    /**
+     * @param followed the deletions by Streams that its group has reached
+     * @param reached those that any group has
+     */
+    record Judged(List<String> unread, List<Deletion> followed, List<Doubt> doubts, List<Deletion> reached) {}
+
+    /** Stands unless some group has reached the deletion's offset. */
+    record Doubt(Deletion deletion, String reason) {}
+
+    private record Promotion(UUID link, int generation) {}
+
+    private final Broker broker;
+    private final Map<Promotion, Long> noticedNanos = new ConcurrentHashMap<>();
+    private final Set<Request> admitted = ConcurrentHashMap.newKeySet();
+    private final Listeners listeners;
+
+    /** The connections that have asked this cluster for a log's offsets. */
+    private final Recent<String, Boolean> informed = new Recent<>(MAX_REMEMBERED);
+
+    public StaleDeletions(Broker broker) {
+        this.broker = broker;
+        listeners = new Listeners(broker);
+        broker.requests().before(ApiKeys.LIST_OFFSETS, request -> {
+            if (!noticedNanos.isEmpty()) {
+                informed.put(request.context().connectionId, true);
+            }
+            return false;
+        });
+        broker.requests().before(ApiKeys.DELETE_RECORDS, this::intercept);
+        broker.calls()
+                .serveAsync(
+                        JudgeDeletions.class,
+                        Access.NODE,
+                        (call, caller) -> new Coordinator(
+                                        broker,
+                                        broker.view().chosen(call.link()).spec(),
+                                        call.index())
+                                .ask(shard -> judge(shard, call.deletions())));
+    }
+
+    @Override
+    public void beforeMetadata(LinkView previous, LinkView view) {
+        List<Promotion> lossy = view.links().stream()
+                .filter(link -> view.cuts(link).filter(Cuts::lossy).isPresent())
+                .map(StaleDeletions::promotion)
+                .toList();
+        lossy.forEach(failover -> noticedNanos.putIfAbsent(failover, System.nanoTime()));
+        noticedNanos.keySet().retainAll(lossy);
+    }
+
+    private static Promotion promotion(Link link) {
+        return new Promotion(link.spec().id(), link.generation());
+    }
+
+    private boolean intercept(Request request) {
+        LinkView view = broker.view();
+        if (admitted.remove(request) || noticedNanos.isEmpty() || view.protocol() < ProtocolVersion.FOURTH) {
+            return false;
+        }
+        List<Deletion> doubted = doubted(request, view);
+        TopicImage log = view.image().topics().getTopic(Coordinator.TOPIC);
+        if (doubted.isEmpty() || log == null) {
+            return false;
+        }
+        String link =
+                Objects.requireNonNull(view.linkOfTopic(doubted.get(0).topic())).name();
+        List<CompletableFuture<Judged>> answers = IntStream.range(
+                        0, log.partitions().size())
+                .mapToObj(index -> broker.network()
+                        .call(
+                                new Address.Broker(
+                                        Objects.requireNonNull(log.partitions().get(index)).leader),
+                                new JudgeDeletions(link, index, doubted),
+                                TIMEOUT))
+                .toList();
+        Futures.all(answers)
+                .whenCompleteAsync(
+                        (judged, failure) -> {
+                            if (failure == null) {
+                                decide(request, doubted, judged);
+                            } else {
+                                broker.requests()
+                                        .fail(request, new NotLeaderOrFollowerException("A coordinator is silent."));
+                            }
+                        },
+                        broker.threads().workers());
+        return true;
+    }
+
+    private List<Deletion> doubted(Request request, LinkView view) {
+        String clientId = request.header().clientId();
+        List<Deletion> doubted = new ArrayList<>();
+        for (var topic : request.body(DeleteRecordsRequest.class).data().topics()) {
+            Link link = view.linkOfTopic(topic.name());
+            Long since = link == null ? null : noticedNanos.get(promotion(link));
+            boolean recent = since != null && System.nanoTime() - since < GroupMark.Failover.RECENT.toNanos();
+            boolean byStreams = since != null
+                    && topic.name().endsWith("-repartition")
+                    && clientId != null
+                    && clientId.endsWith("-admin");
+            if (link == null || since == null || !mayDelete(request, topic.name())) {
+                continue;
+            }
+            boolean follows = listeners.followed(request) != null;
+            boolean direct = !follows && !link.spec().followingListeners().isEmpty();
+            boolean uninformed = follows && informed.get(request.context().connectionId) == null;
+            for (var partition : topic.partitions()) {
+                int index = partition.partitionIndex();
+                Survivors survivors = uninformed
+                        ? survivors(view, link, new TopicPartition(topic.name(), index), partition.offset())
+                        : null;
+                // A negative offset asks for the end of the log, and so rests on no commit.
+                if (partition.offset() > 0 && (recent || byStreams || survivors != null)) {
+                    doubted.add(new Deletion(
+                            topic.name(), index, partition.offset(), recent, byStreams, direct, survivors));
+                }
+            }
+        }
+        return doubted;
+    }
+
+    /** Null if nothing would be deleted, or the log has moved past its cut. */
+    private @Nullable Survivors survivors(LinkView view, Link link, TopicPartition partition, long offset) {
+        var log = broker.server().replicaManager().localLog(partition);
+        if (log.isEmpty()) {
+            return null;
+        }
+        long start = log.get().logStartOffset();
+        Position cut = view.cuts(link)
+                .map(cuts -> cuts.positions().get(LinkView.id(log.get())))
+                .orElse(null);
+        return cut == null || offset <= start || start > cut.offset() ? null : new Survivors(start, cut.offset());
+    }
+
+    private boolean mayDelete(Request request, String topic) {
+        return broker.requests()
+                .apis()
+                .authHelper()
+                .authorize(request.context(), AclOperation.DELETE, ResourceType.TOPIC, topic);
+    }
+
+    private static Judged judge(Shard shard, List<Deletion> deletions) {
+        Judged judged = new Judged(new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+        List<String> groups = shard.allNames();
+        Map<Slot, String> unplaced = unplaced(shard, start -> true);
+        Map<Slot, String> away = unplaced(shard, start -> start.state() == Start.State.OWED);
+        for (Deletion deletion : deletions) {
+            Slot slot = new Slot(deletion.topic(), deletion.partition());
+            Shard topics = shard.ofTopic(slot.topic());
+            boolean recent = deletion.byAnyGroup()
+                    && topics != null
+                    && mayBeRecent(topics.mark(), topics.link().generation(), System.currentTimeMillis());
+            Map<String, Long> offsets = new HashMap<>();
+            for (String group : groups) {
+                Commit commit = shard.offset(group, slot);
+                if (commit != null) {
+                    offsets.put(group, commit.offset());
+                }
+            }
+            judge(deletion, recent, offsets, (recent ? unplaced : away).get(slot), judged);
+        }
+        return judged;
+    }
+
+    /** @param unplaced a group that had begun in the partition, and has no offset */
+    static void judge(
+            Deletion deletion, boolean recent, Map<String, Long> offsets, @Nullable String unplaced, Judged judged) {
+        String where = " in " + deletion.topic() + "-" + deletion.partition();
+        Survivors survivors = deletion.survivors();
+        if (unplaced != null) {
+            String reason = "group " + unplaced + " had begun, and has no offset" + where;
+            if (recent && !deletion.direct()) {
+                judged.unread().add(reason);
+            } else if (survivors != null) {
+                // Only a doubt, since a group that is gone has no offset to delete, and would hold up the others for
+                // days.
+                judged.doubts().add(new Doubt(deletion, reason));
+            }
+        }
+        if (recent && survivors != null) {
+            judged.doubts().add(new Doubt(deletion, "no group has reached " + deletion.offset() + where));
+        }
+        offsets.forEach((group, offset) -> {
+            boolean owns = deletion.byStreams() && deletion.topic().startsWith(group + "-");
+            String reason = "group " + group + " is at " + offset + where;
+            if (offset >= deletion.offset()) {
+                judged.reached().add(deletion);
+                if (owns) {
+                    judged.followed().add(deletion);
+                }
+            } else if (owns || recent) {
+                judged.unread().add(reason);
+            } else if (survivors != null && offset >= survivors.start() && offset <= survivors.cut()) {
+                // Another group that has got as far shows nothing, since the request does not say whose it is.
+                judged.unread().add(reason + WAY_ON);
+            }
+        });
+    }
+
+    /** A broker that has restarted knows only that the failover came before. The mark has its time, once it is written. */
+    static boolean mayBeRecent(@Nullable GroupMark mark, int generation, long nowMs) {
+        GroupMark.Failover failover = mark == null ? null : mark.failover();
+        return failover == null || failover.generation() < generation || failover.isRecent(nowMs);
+    }
+
+    /** For each partition, a group that began there before the failover, which may have undone its first commit. */
+    private static Map<Slot, String> unplaced(Shard shard, Predicate<Start> chosen) {
+        Map<Slot, String> groups = new HashMap<>();
+        for (Note note : shard.notes().all()) {
+            Start start = note.kind() == Note.Kind.START ? shard.notes().start(note.group(), note.subject()) : null;
+            if (start != null
+                    && chosen.test(start)
+                    && start.generation() < shard.link().generation()
+                    && shard.offset(note.group(), note.subject()) == null) {
+                groups.put(note.subject(), ShareOffsets.owner(note.group()));
+            }
+        }
+        return groups;
+    }
+
+    /** Why the deletions are refused; empty if they are not. */
+    static List<String> reasons(List<Deletion> doubted, List<Judged> answers) {
+        List<String> reasons = new ArrayList<>();
+        List<Deletion> unfounded =
+                new ArrayList<>(doubted.stream().filter(Deletion::byStreams).toList());
+        Set<Deletion> reached = new HashSet<>();
+        for (Judged answer : answers) {
+            reasons.addAll(answer.unread());
+            unfounded.removeAll(answer.followed());
+            reached.addAll(answer.reached());
+        }
+        unfounded.forEach(
+                deletion -> reasons.add("no group has read " + deletion.topic() + "-" + deletion.partition()));
+        answers.stream()
+                .flatMap(answer -> answer.doubts().stream())
+                .filter(doubt -> !reached.contains(doubt.deletion()))
+                .forEach(doubt -> reasons.add(doubt.reason() + WAY_ON));
+        return reasons;
+    }
+
+    private void decide(Request request, List<Deletion> doubted, List<Judged> answers) {
+        List<String> reasons = reasons(doubted, answers);
+        if (reasons.isEmpty()) {
+            admitted.add(request);
+            broker.requests().resume(request);
+        } else {
+            LOG.warn(
+                    "Refused a deletion of records, which may rest on a commit that the failover undid: {}",
+                    reasons.get(0));
+            broker.requests().fail(request, new PolicyViolationException(reasons.get(0)));
+        }
+    }
+}

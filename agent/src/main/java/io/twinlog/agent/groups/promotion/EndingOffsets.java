@@ -1,0 +1,54 @@
+package io.twinlog.agent.groups.promotion;
+
+import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.groups.coordinator.Coordinator;
+import io.twinlog.core.groups.OpenOffset;
+import io.twinlog.core.producers.Recent;
+import java.util.List;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.TxnOffsetCommitRequest;
+import org.apache.kafka.network.Request;
+
+/**
+ * Takes no more offsets into a transaction that a lossless failover is ending. Kafka would let them in unverified, and if
+ * the marker then came first, fail the whole batch with the other groups' records.
+ */
+public final class EndingOffsets {
+    private static final int MAX_REMEMBERED = 100_000;
+
+    private record Transaction(int log, long producerId, short producerEpoch) {}
+
+    private final Broker broker;
+    private final Recent<Transaction, Boolean> ending = new Recent<>(MAX_REMEMBERED);
+
+    public EndingOffsets(Broker broker) {
+        this.broker = broker;
+        broker.requests().before(ApiKeys.TXN_OFFSET_COMMIT, this::refuse);
+    }
+
+    void installed(List<OpenOffset> offsets) {
+        offsets.forEach(
+                offset -> ending.put(transaction(offset.group(), offset.producerId(), offset.producerEpoch()), true));
+    }
+
+    private boolean refuse(Request request) {
+        var commit = request.body(TxnOffsetCommitRequest.class).data();
+        Transaction asked = transaction(commit.groupId(), commit.producerId(), commit.producerEpoch());
+        if (ending.get(asked) == null) {
+            return false;
+        }
+        var log = broker.server().replicaManager().localLog(new TopicPartition(Coordinator.TOPIC, asked.log()));
+        if (log.isDefined() && log.get().hasOngoingTransaction(asked.producerId(), asked.producerEpoch())) {
+            broker.requests().fail(request, Errors.COORDINATOR_LOAD_IN_PROGRESS.exception());
+            return true;
+        }
+        ending.remove(asked);
+        return false;
+    }
+
+    private Transaction transaction(String group, long producerId, short producerEpoch) {
+        return new Transaction(broker.server().groupCoordinator().partitionFor(group), producerId, producerEpoch);
+    }
+}

@@ -1,0 +1,37 @@
+package io.twinlog.agent.groups.promotion;
+
+import io.twinlog.agent.groups.coordinator.Shard;
+import io.twinlog.core.groups.GroupAccess;
+import io.twinlog.core.groups.GroupMark;
+import java.time.Duration;
+import org.apache.kafka.coordinator.group.Group;
+
+/** Lets groups form again without Kafka's usual waits, for a while after a failover. */
+public final class Regrouping {
+    /** Outlasts the default heartbeat interval of either protocol. */
+    static final int SHORT_SESSION_MS = 5500;
+
+    /** By then the members that a failover kept have either been heard or timed out. */
+    static final Duration FIRST_SESSION = Duration.ofMinutes(1);
+
+    private Regrouping() {}
+
+    /** Runs just before Kafka lets a member in. */
+    public static void joining(Shard shard, String name) {
+        GroupMark.Failover failover = shard.failover();
+        if (failover == null || shard.access() != GroupAccess.OPEN) {
+            return;
+        }
+        long now = System.currentTimeMillis();
+        Group group = shard.group(name);
+        if (group == null || group.isEmpty()) {
+            if (failover.isRecent(now)) {
+                shard.sessions().skipInitialDelay(name);
+            }
+        } else if (now - failover.wallMillis() < FIRST_SESSION.toMillis()
+                && shard.slots(name).isEmpty()) {
+            // The failover kept these members. The newcomer may replace one that died with its region.
+            shard.sessions().shorten(group, member -> true, SHORT_SESSION_MS);
+        }
+    }
+}

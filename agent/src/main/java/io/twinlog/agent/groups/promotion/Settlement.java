@@ -1,0 +1,261 @@
+package io.twinlog.agent.groups.promotion;
+
+import io.twinlog.agent.groups.coordinator.Coordinator;
+import io.twinlog.agent.groups.coordinator.OpenOffsets;
+import io.twinlog.agent.groups.coordinator.Shard;
+import io.twinlog.agent.groups.coordinator.StoredOffsets;
+import io.twinlog.agent.groups.lossy.AwayMembers;
+import io.twinlog.agent.groups.lossy.CarriedMembers;
+import io.twinlog.agent.groups.lossy.HeldPipelines;
+import io.twinlog.agent.groups.lossy.UnprovenOffsets;
+import io.twinlog.agent.groups.standby.CopiedStarts;
+import io.twinlog.agent.groups.standby.Copies;
+import io.twinlog.agent.groups.standby.ShadowReader;
+import io.twinlog.core.Futures;
+import io.twinlog.core.NoAnswer;
+import io.twinlog.core.call.Done;
+import io.twinlog.core.call.ProtocolVersion;
+import io.twinlog.core.groups.Commit;
+import io.twinlog.core.groups.GroupAccess;
+import io.twinlog.core.groups.GroupMark;
+import io.twinlog.core.groups.OpenOffset;
+import io.twinlog.core.groups.ShareOffsets;
+import io.twinlog.core.groups.Slot;
+import io.twinlog.core.groups.WriterGroup;
+import io.twinlog.core.link.Cuts;
+import io.twinlog.core.link.Link;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.concurrent.TimeUnit;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Makes one coordinator's groups final at a promotion: offsets clamped to the cuts, then members, then the mark. Until
+ * the mark is written the coordinator serves none of them, so whoever finds it missing may simply do it all again.
+ */
+public final class Settlement {
+    private static final Logger LOG = LoggerFactory.getLogger(Settlement.class);
+    private static final long HIGH_WATERMARK_WAIT_NANOS = TimeUnit.SECONDS.toNanos(10);
+    private static final Duration SHORT_POLL = Duration.ofMillis(50);
+
+    private final Coordinator coordinator;
+    private final ShadowReader reader;
+    private final Cuts cuts;
+    private final AwayMembers away;
+    private final EndingOffsets ending;
+
+    public Settlement(Coordinator coordinator, ShadowReader reader, Cuts cuts, AwayMembers away, EndingOffsets ending) {
+        this.ending = ending;
+        this.coordinator = coordinator;
+        this.reader = reader;
+        this.cuts = cuts;
+        this.away = away;
+    }
+
+    /** Returns the groups that had read lost records, or that a loss of power sets back or holds. */
+    public Set<String> run(Link link) {
+        readToEnd(link);
+        boolean isShort = cuts.lossy() && reader.isShortOfPoint(link);
+        if (isShort) {
+            LOG.warn(
+                    "An offsets shadow of link {} ends short of the recovery point, so its groups may repeat committed work",
+                    link.name());
+        }
+        boolean holds = isShort && reader.hasLostTail(link);
+        // Before any loses its offsets.
+        Set<String> known = holds ? coordinator.run((shard, records) -> Set.copyOf(shard.names())) : Set.of();
+        Set<String> rewound = new ConcurrentSkipListSet<>();
+        Set<String> guests = reader.guests();
+        boolean described = reader.describes(cuts.generation() - 1);
+        if (described || !cuts.keepsTransactions()) {
+            clear(reader.ledger().names(), guests);
+        }
+        if (described) {
+            if (reader.hasLostPower()) {
+                CopiedStarts.recover(coordinator, reader, cuts.generation() - 1);
+            }
+            Map<String, WriterGroup<CoordinatorRecord>> groups =
+                    reader.ledger().copy(reader.ledger().names());
+            boolean whole = reader.isWhole();
+            Map<String, WriterGroup.Cut<CoordinatorRecord>> cut = coordinator.run(unlessOpen(
+                    Map.of(),
+                    (shard, records) -> writeOffsets(
+                            shard, Copies.withoutOwn(shard, toKeep(shard, groups, rewound), guests), records)));
+            cut.entrySet().stream()
+                    .filter(group -> group.getValue().readLostRecords())
+                    .forEach(group -> rewound.add(ShareOffsets.owner(group.getKey())));
+            if (cuts.lossy()) {
+                coordinator.noteApplications(cuts.generation(), cut);
+                cut.forEach((name, group) -> away.cut(name, group.kept().membership(), group.keepsMembers()));
+            }
+            // The members of a shadow that is not whole may be only some of a group's, so all of them rejoin.
+            installMembers(whole ? cut : Map.of());
+            if (cuts.keepsTransactions()) {
+                installOpenOffsets(link);
+            }
+        } else {
+            LOG.warn(
+                    "An offsets shadow of link {} is incomplete, so its groups keep the offsets last copied",
+                    link.name());
+        }
+        if (reader.hasLostPower() && coordinator.protocol() >= ProtocolVersion.FIFTH) {
+            rewound.addAll(coordinator.run(unlessOpen(
+                    Set.of(), (shard, records) -> UnprovenOffsets.hold(shard, reader::provenOffset, records))));
+        }
+        GroupMark theirs = reader.mark();
+        if (holds) {
+            coordinator.run(unlessOpen(Done.DONE, (shard, records) -> {
+                HeldPipelines.hold(shard, known, records);
+                return Done.DONE;
+            }));
+        }
+        coordinator.run(unlessOpen(Done.DONE, (shard, records) -> {
+            StoredOffsets.clampAll(shard, cuts, true, records);
+            if (!shard.knowsNotes()) {
+                shard.localGroups().forEach(group -> records.add(shard.unmarkingLocal(group)));
+            }
+            CarriedMembers.await(
+                    shard, cuts.generation(), coordinator.lossMs(shard.link(), cuts.generation()), records);
+            records.add(shard.marking(GroupMark.settled(cuts, theirs, shard.mark(), System.currentTimeMillis())));
+            shard.sessions().start();
+            return Done.DONE;
+        }));
+        return rewound;
+    }
+
+    /** The shadow's offsets, with those of the coordinator's earlier copies that may stand in for what it lacks. */
+    private Map<String, WriterGroup<CoordinatorRecord>> toKeep(
+            Shard shard, Map<String, WriterGroup<CoordinatorRecord>> groups, Set<String> rewound) {
+        if (!reader.hasLostPower()) {
+            return reader.isWhole() ? groups : Copies.overEarlier(shard, groups);
+        }
+        Map<String, WriterGroup<CoordinatorRecord>> all = new HashMap<>(groups);
+        Set<String> copies = new HashSet<>(shard.names());
+        copies.removeIf(name -> !shard.isCopy(name));
+        Set<String> names = new HashSet<>(copies);
+        names.addAll(reader.groupsWithUnsafeCommits());
+        for (String name : names) {
+            Map<Slot, Commit> copied = copies.contains(name) ? shard.offsets(name) : Map.of();
+            WriterGroup<CoordinatorRecord> kept = reader.afterPowerLoss(
+                    name, groups.getOrDefault(name, new WriterGroup<>(Map.of(), false, List.of())), copied);
+            if (!GroupMark.isReserved(name) && (kept.isBelow(copied) || kept.isBelow(reader.lowestUnsafe(name)))) {
+                rewound.add(ShareOffsets.owner(name));
+            }
+            if (kept.exists()) {
+                all.put(name, kept);
+            }
+        }
+        return all;
+    }
+
+    /** Ends what was going on here in the writer's groups: a stray consumer, or an earlier try at this. */
+    private void clear(Set<String> writers, Set<String> guests) {
+        OpenOffsets.abortAll(coordinator, unlessOpen(Set.of(), (shard, records) -> {
+            Copies.dismissMembers(
+                    shard,
+                    name -> shard.isCopy(name)
+                            || (writers.contains(name) && !(guests.contains(name) && shard.isLocal(name))),
+                    records);
+            return shard.openProducers();
+        }));
+    }
+
+    private void readToEnd(Link link) {
+        if (reader.readsAll(link)) {
+            reader.readAll(link);
+            return;
+        }
+        long deadline = System.nanoTime() + HIGH_WATERMARK_WAIT_NANOS;
+        boolean atEnd = reader.read(link, Duration.ZERO);
+        while (!atEnd
+                || (reader.isShortOfPoint(link) && deadline - System.nanoTime() > 0 && !reader.hasReadAll(link))) {
+            atEnd = reader.read(link, SHORT_POLL);
+        }
+    }
+
+    private Map<String, WriterGroup.Cut<CoordinatorRecord>> writeOffsets(
+            Shard shard, Map<String, WriterGroup<CoordinatorRecord>> groups, List<CoordinatorRecord> records) {
+        Map<String, WriterGroup.Cut<CoordinatorRecord>> all = new HashMap<>();
+        Map<String, WriterGroup<CoordinatorRecord>> clamped = new HashMap<>();
+        groups.forEach((name, group) -> {
+            if (shard.covers(name)) {
+                WriterGroup.Cut<CoordinatorRecord> cut = group.cut(
+                        cuts, shard::covers, shard::partition, shard.members(group), System.currentTimeMillis());
+                clamped.put(name, cut.kept());
+                all.put(name, cut);
+            }
+        });
+        Copies.replaceAll(shard, clamped, Set.of(), records);
+        if (shard.knowsNotes()) {
+            shard.notes().replace(cuts, groups.get(GroupMark.group(shard.link().spec())), all, records);
+        }
+        return all;
+    }
+
+    private void installOpenOffsets(Link link) {
+        List<OpenOffset> open = reader.ledger().openOffsets();
+        if (!open.isEmpty()) {
+            List<OpenOffset> linked = coordinator.run((shard, records) -> open.stream()
+                    .filter(offset -> shard.covers(offset.group()) && shard.covers(offset.slot()))
+                    .toList());
+            OpenOffsets.install(coordinator, linked, write -> unlessOpen(Done.DONE, write));
+            if (reader.readsAll(link)) {
+                ending.installed(linked);
+            }
+        }
+    }
+
+    /** A group may be too large for one batch. Half of one is never served, since the mark comes later. */
+    private void installMembers(Map<String, WriterGroup.Cut<CoordinatorRecord>> groups) {
+        Map<String, CompletableFuture<Done>> writes = new HashMap<>();
+        groups.forEach((name, group) -> {
+            if (!group.kept().membership().isEmpty() && group.keepsMembers()) {
+                writes.put(name, install(name, group.kept()));
+            }
+        });
+        writes.forEach((name, write) -> {
+            try {
+                // One group that Kafka rejects fails all in its batch, so each gets a second try by itself.
+                if (write.handle((done, failure) -> failure != null).join()) {
+                    Futures.await(install(
+                            name, Objects.requireNonNull(groups.get(name)).kept()));
+                }
+            } catch (IllegalStateException | org.apache.kafka.common.errors.RecordTooLargeException e) {
+                LOG.warn("The members of group {} could not be carried over, and will rejoin", name, e);
+                coordinator.run(unlessOpen(Done.DONE, (shard, records) -> {
+                    Copies.dismissMembers(shard, name::equals, records);
+                    return Done.DONE;
+                }));
+            }
+        });
+    }
+
+    private CompletableFuture<Done> install(String name, WriterGroup<CoordinatorRecord> group) {
+        return coordinator.submit(unlessOpen(Done.DONE, (shard, records) -> {
+            if (shard.covers(name) && !shard.isShareGroup(name)) {
+                shard.remove(name, records);
+                records.addAll(group.membership());
+            }
+            return Done.DONE;
+        }));
+    }
+
+    /** Once clients may have committed, the old writer's state must not land on top. */
+    private <T> Coordinator.Operation<T> unlessOpen(T nothing, Coordinator.Operation<T> operation) {
+        return (shard, records) -> {
+            if (shard.link().phase().mirrors() || shard.link().state().localBand() != cuts.generation()) {
+                throw new NoAnswer("the link has moved past generation " + cuts.generation());
+            }
+            return shard.access() == GroupAccess.CLOSED ? operation.run(shard, records) : nothing;
+        };
+    }
+}

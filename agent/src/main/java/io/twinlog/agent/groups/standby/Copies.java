@@ -1,0 +1,133 @@
+package io.twinlog.agent.groups.standby;
+
+import io.twinlog.agent.groups.coordinator.GroupRecords;
+import io.twinlog.agent.groups.coordinator.Shard;
+import io.twinlog.core.groups.Note;
+import io.twinlog.core.groups.ShareOffsets;
+import io.twinlog.core.groups.Slot;
+import io.twinlog.core.groups.WriterGroup;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
+import org.apache.kafka.coordinator.group.Group;
+import org.apache.kafka.coordinator.group.classic.ClassicGroup;
+
+/** Makes a coordinator's offsets equal to the writer's. Only offsets on linked topics are ever touched. */
+public final class Copies {
+    private static final WriterGroup<CoordinatorRecord> ABSENT = new WriterGroup<>(Map.of(), false, List.of());
+
+    private Copies() {}
+
+    /** For a shadow that is not whole: the offsets that were copied earlier stand in for those that it lacks. */
+    public static Map<String, WriterGroup<CoordinatorRecord>> overEarlier(
+            Shard shard, Map<String, WriterGroup<CoordinatorRecord>> groups) {
+        Map<String, WriterGroup<CoordinatorRecord>> all = new HashMap<>(groups);
+        for (String name : shard.names()) {
+            if (shard.isCopy(name)) {
+                all.put(name, groups.getOrDefault(name, ABSENT).over(shard.offsets(name)));
+            }
+        }
+        return all;
+    }
+
+    /** Leaves out this cluster's own groups, of which the writer has only what once crossed from here. */
+    public static Map<String, WriterGroup<CoordinatorRecord>> withoutOwn(
+            Shard shard, Map<String, WriterGroup<CoordinatorRecord>> groups, Set<String> guests) {
+        Map<String, WriterGroup<CoordinatorRecord>> all = new HashMap<>(groups);
+        all.replaceAll((name, group) -> guests.contains(name) && shard.isLocal(name) ? ABSENT : group);
+        return all;
+    }
+
+    /** Under new patterns, a group that the writer lacks may never have been a copy. Returns those that it marks as local. */
+    static Set<String> adopt(
+            Shard shard, Map<String, WriterGroup<CoordinatorRecord>> groups, List<CoordinatorRecord> records) {
+        Set<String> own = shard.names().stream()
+                .filter(name -> !ShareOffsets.isHolder(name)
+                        && shard.isCopy(name)
+                        && !groups.getOrDefault(name, ABSENT).exists())
+                .collect(Collectors.toSet());
+        own.forEach(name -> records.add(shard.markingLocal(name)));
+        return own;
+    }
+
+    /** Replaces all of the link's groups: one that is not given is one that the writer lacks. */
+    public static void replaceAll(
+            Shard shard,
+            Map<String, WriterGroup<CoordinatorRecord>> groups,
+            Set<String> spared,
+            List<CoordinatorRecord> records) {
+        Map<String, WriterGroup<CoordinatorRecord>> all = new HashMap<>(groups);
+        shard.names().forEach(name -> all.putIfAbsent(name, ABSENT));
+        all.keySet().removeAll(spared);
+        replace(shard, all, records);
+    }
+
+    static void replace(
+            Shard shard, Map<String, WriterGroup<CoordinatorRecord>> groups, List<CoordinatorRecord> records) {
+        groups.forEach((name, group) -> {
+            if (!shard.covers(name) || shard.isLive(name)) {
+                return;
+            }
+            if (shard.isLocal(name)) {
+                if (!group.exists() && shard.group(name) != null) {
+                    return;
+                }
+                records.add(shard.unmarkingLocal(name));
+            }
+            replaceOffsets(shard, name, group, records);
+        });
+    }
+
+    /** Sends away the members of the chosen groups, and keeps their offsets. */
+    public static void dismissMembers(Shard shard, Predicate<String> chosen, List<CoordinatorRecord> records) {
+        for (String name : shard.names().stream().filter(chosen).toList()) {
+            Group group = Objects.requireNonNull(shard.group(name));
+            boolean plain = group instanceof ClassicGroup classic && classic.isSimpleGroup();
+            if (!plain && group.type() != Group.GroupType.SHARE) {
+                shard.remove(name, records);
+                if (!shard.slots(name).isEmpty()) {
+                    records.add(GroupRecords.plainGroup(name));
+                }
+            }
+        }
+    }
+
+    private static void replaceOffsets(
+            Shard shard, String name, WriterGroup<CoordinatorRecord> group, List<CoordinatorRecord> records) {
+        List<Slot> present = shard.slots(name);
+        Set<Slot> deleted = new HashSet<>();
+        for (Slot slot : present) {
+            // A tombstone also voids what an old transaction left open, which could otherwise surface later.
+            // A group that the writer lacks may read another link's topics here on its own account.
+            boolean writers = shard.covers(slot) || (group.exists() && shard.carries(slot));
+            if (writers
+                    && !shard.releases(slot)
+                    && (!group.offsets().containsKey(slot) || shard.inTransaction(name, slot))) {
+                records.add(GroupRecords.deletion(name, slot));
+                deleted.add(slot);
+            }
+        }
+        group.offsets().forEach((slot, commit) -> {
+            if (shard.carries(slot)
+                    && !shard.releases(slot)
+                    && (deleted.contains(slot) || !commit.equals(shard.offset(name, slot)))) {
+                records.add(GroupRecords.offset(name, slot, commit));
+            }
+        });
+        if (shard.knowsNotes()
+                && ShareOffsets.isHolder(name)
+                && !deleted.isEmpty()
+                && shard.isShareGroup(ShareOffsets.owner(name))) {
+            shard.notes().put(Note.on(Note.Kind.OUTLIVED, ShareOffsets.owner(name)), records);
+        }
+        if (group.offsets().isEmpty() && !deleted.isEmpty() && deleted.size() == present.size()) {
+            shard.remove(name, records);
+        }
+    }
+}
