@@ -22,6 +22,7 @@ An open transaction is stored as `PREPARE_ABORT` with the mark of an interrupted
 
 - Aborting as Kafka does at a timeout would fence the producer. The mark sends it the way of a lossy failover instead: its commit is abortable, and its abort succeeds.
 - Markers with the closed epoch would need no further step, but clients that cannot take a new identity could never write again. So version 1 keeps its epoch, and the entry is closed in memory at the next request.
+  Its producer's abort [opens it again](bugs/version-1-aborts-twice.md).
 - Members are kept. One that has not been heard gets the short session when a newcomer joins (`UnheardMembers`).
 - A share group's beginning crosses before its first record is handed out (`ShareBeginnings`). Its sweep runs only once a second, and a `latest` group would begin anew.
 
@@ -37,6 +38,5 @@ An open transaction is stored as `PREPARE_ABORT` with the mark of an interrupted
 ## Left
 
 - A dry run lists decided transactions as aborted too, until their markers have crossed.
-- A Java producer of transaction version 1 that first hears of the abort from a partition aborts twice: it takes no new identity after that error. Giving it its old one back, as other libraries get, is untried.
 - Unheard members of streams groups keep their whole session.
 - A degraded writer does not return while a coordinator has yet to settle, since transactions that are only in its shadow would never end. Once a switchover hands over without degrading, it needs the same rule.

@@ -29,9 +29,9 @@ def high_watermark(servers, topic):
     return patiently(lambda: client.list_offsets({partition: OffsetSpec.latest()})[partition].result(30)).offset
 
 
-def is_stored(p, topic, value):
-    """Whether the first broker of east has it in its log, whoever may read it."""
-    return any(value in file.read_bytes() for file in Path(nodes(p, "east")[0]["log_dir"]).glob(f"{topic}-0/*.log"))
+def is_stored(p, topic, value, cluster="east"):
+    """Whether the cluster's first broker has it in its log, whoever may read it."""
+    return any(value in file.read_bytes() for file in Path(nodes(p, cluster)[0]["log_dir"]).glob(f"{topic}-0/*.log"))
 
 
 class Write:

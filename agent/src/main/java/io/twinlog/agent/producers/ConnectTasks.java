@@ -2,6 +2,7 @@ package io.twinlog.agent.producers;
 
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.call.Access;
+import io.twinlog.agent.fence.TransactionRequest;
 import io.twinlog.core.Call;
 import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Done;
@@ -63,14 +64,15 @@ final class ConnectTasks {
     }
 
     /** A producer from before a flip has aborted. */
-    void aborted(Request request, String transactionalId) {
+    void aborted(Request request, TransactionRequest abort) {
+        String transactionalId = abort.id();
         String client = String.valueOf(request.header().clientId());
         String task = client.startsWith(TASK_PREFIX + "-") ? client.substring(TASK_PREFIX.length()) : null;
         if (task != null && transactionalId.endsWith(task) && watched.add(transactionalId)) {
             String group = transactionalId.substring(0, transactionalId.length() - task.length());
             after(GRACE, () -> {
                 watched.remove(transactionalId);
-                if (!hidden.contains(group) && !hasRestarted(transactionalId)) {
+                if (!hidden.contains(group) && !hasRestarted(abort)) {
                     LOG.info(
                             "Having the workers of {} restart their tasks, since {} has failed",
                             group,
@@ -83,10 +85,14 @@ final class ConnectTasks {
         }
     }
 
-    private boolean hasRestarted(String transactionalId) {
+    /** The failed task's own producer may have kept its identity, or taken another. */
+    private boolean hasRestarted(TransactionRequest abort) {
         return Shard.coordinator(broker)
                 .transactionManager()
-                .getTransactionMetadata(transactionalId)
+                .getTransactionMetadata(abort.id())
+                .filter(now -> now.producerId() != abort.producerId()
+                        || (now.producerEpoch() != abort.producerEpoch()
+                                && now.lastProducerEpoch() != abort.producerEpoch()))
                 .map(Entry::of)
                 .filter(entry -> entry.id().mark() == null && entry.renewal() == null)
                 .isPresent();

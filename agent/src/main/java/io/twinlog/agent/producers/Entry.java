@@ -96,21 +96,17 @@ record Entry(
                 false);
     }
 
-    /**
-     * Its transaction as a lossless failover leaves it. An open one is aborted, and its mark then has the producer abort too.
-     * Under version 1 the markers keep the epoch, since some clients cannot take another.
-     */
+    /** Its transaction as a lossless failover leaves it: an open one is aborted. */
     Entry interrupted() {
         Unfinished was = Objects.requireNonNull(unfinished);
         if (was.isDecided()) {
             return this;
         }
-        Marking mark = Objects.requireNonNull(id.carried(true, true).mark());
-        short epoch = (short) (id.producerEpoch() + (id.epochPerTransaction() ? 1 : 0));
+        TransactionalId aborting = id.interrupted();
+        Marking mark = Objects.requireNonNull(aborting.mark());
         return new Entry(
                 name,
-                new TransactionalId(
-                        id.producerId(), id.previousProducerId(), epoch, State.ENDING, id.epochPerTransaction(), mark),
+                aborting,
                 timeoutMs,
                 System.currentTimeMillis(),
                 version,

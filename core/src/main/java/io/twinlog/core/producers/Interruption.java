@@ -7,8 +7,14 @@ package io.twinlog.core.producers;
  * @param committed whether the transaction of that epoch committed and survived
  * @param anyProducer whether the live instance may hold a producer ID that was lost at the cut
  * @param doubtful whether that transaction committed, but it is not known if it survived
+ * @param resumable whether no cut has lost anything of that epoch or used the next, so that an abort is all that it owes
  */
-public record Interruption(short liveFrom, boolean committed, boolean anyProducer, boolean doubtful) {
+public record Interruption(
+        short liveFrom, boolean committed, boolean anyProducer, boolean doubtful, boolean resumable) {
+    public Interruption(short liveFrom, boolean committed, boolean anyProducer, boolean doubtful) {
+        this(liveFrom, committed, anyProducer, doubtful, false);
+    }
+
     public Interruption(short liveFrom, boolean committed, boolean anyProducer) {
         this(liveFrom, committed, anyProducer, false);
     }

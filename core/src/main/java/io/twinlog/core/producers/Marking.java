@@ -25,6 +25,7 @@ public record Marking(int retiredBy, @Nullable Interruption interruption) {
     private static final long COMMITTED = 1L << 49;
     private static final long ANY_PRODUCER = 1L << 50;
     private static final long DOUBTFUL = 1L << 52;
+    private static final long RESUMABLE = 1L << 53;
 
     /** Stands for a link in a mark; never {@link #CARRIED}. */
     public static int tag(UUID link) {
@@ -43,7 +44,8 @@ public record Marking(int retiredBy, @Nullable Interruption interruption) {
                                 (short) (startTime >>> 32),
                                 (startTime & COMMITTED) != 0,
                                 (startTime & ANY_PRODUCER) != 0,
-                                (startTime & DOUBTFUL) != 0));
+                                (startTime & DOUBTFUL) != 0,
+                                (startTime & RESUMABLE) != 0));
     }
 
     public long encode() {
@@ -56,6 +58,7 @@ public record Marking(int retiredBy, @Nullable Interruption interruption) {
                 | Short.toUnsignedLong(interruption.liveFrom()) << 32
                 | (interruption.committed() ? COMMITTED : 0)
                 | (interruption.anyProducer() ? ANY_PRODUCER : 0)
-                | (interruption.doubtful() ? DOUBTFUL : 0);
+                | (interruption.doubtful() ? DOUBTFUL : 0)
+                | (interruption.resumable() ? RESUMABLE : 0);
     }
 }

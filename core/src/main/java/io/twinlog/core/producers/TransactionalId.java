@@ -54,13 +54,28 @@ public record TransactionalId(
         if (mark != null && mark.interruption() != null) {
             Interruption earlier = mark.interruption();
             return closed(new Interruption(
-                    earlier.liveFrom(), earlier.committed(), earlier.anyProducer() || !exact, earlier.doubtful()));
+                    earlier.liveFrom(),
+                    earlier.committed(),
+                    earlier.anyProducer() || !exact,
+                    earlier.doubtful(),
+                    earlier.resumable() && exact));
         }
         if (exact && survived && isIdle()) {
             return with(new Marking(Marking.CARRIED, null));
         }
         return closed(new Interruption(
                 liveFrom(), state == State.COMMITTED && survived, !exact && producerEpoch >= NEARLY_USED_UP));
+    }
+
+    /**
+     * This open transaction as a lossless failover aborts it. The mark then has its producer abort too. Under version 1 the
+     * markers keep the epoch, since the answer to that abort cannot give it another.
+     */
+    public TransactionalId interrupted() {
+        Marking owed = new Marking(
+                Marking.CARRIED, new Interruption(producerEpoch, false, false, false, !epochPerTransaction));
+        short epoch = (short) (producerEpoch + (epochPerTransaction ? 1 : 0));
+        return new TransactionalId(producerId, previousProducerId, epoch, State.ENDING, epochPerTransaction, owed);
     }
 
     /** As {@link #carried}, where it is not known whether the cut kept this entry. A repeated commit gets no outcome. */
@@ -93,7 +108,8 @@ public record TransactionalId(
     /** This interrupted entry, open or not to producer IDs that it does not know. */
     TransactionalId admittingAny(boolean any) {
         Interruption known = Objects.requireNonNull(interruption());
-        return closed(new Interruption(known.liveFrom(), known.committed(), any, known.doubtful()));
+        return closed(new Interruption(
+                known.liveFrom(), known.committed(), any, known.doubtful(), known.resumable() && !any));
     }
 
     /** The lowest epoch that the live instance can hold. */
@@ -154,6 +170,15 @@ public record TransactionalId(
     /** Only to its own producer ID, or a client could end another's transactions. */
     public boolean canRestore(long clientId, short clientEpoch) {
         return interruption() != null && clientId == producerId && clientEpoch >= 0 && clientEpoch < LAST_CLIENT_EPOCH;
+    }
+
+    /** Whether this client's abort leaves nothing of the flip, so that Kafka can judge whatever it does next. */
+    public boolean resumesAtAbort(long clientId, short clientEpoch) {
+        Interruption known = interruption();
+        return known != null
+                && known.resumable()
+                && clientEpoch == known.liveFrom()
+                && canRestore(clientId, clientEpoch);
     }
 
     /** This interrupted entry, given back to a producer that has aborted and goes on as it was. */

@@ -60,6 +60,20 @@ class TransactionalIdTest {
     }
 
     @Test
+    void onlyTheLiveProducerResumesAfterALosslessFailoverAndNotAfterALaterLossyOne() {
+        TransactionalId aborted = entry(5, State.OPEN, false).interrupted();
+
+        assertThat(Marking.decode(aborted.mark().encode())).isEqualTo(aborted.mark());
+        assertThat(aborted.resumesAtAbort(ID, (short) 5)).isTrue();
+        assertThat(aborted.carried(true, true).resumesAtAbort(ID, (short) 5)).isTrue();
+        assertThat(aborted.carried(false, true).resumesAtAbort(ID, (short) 5)).isFalse();
+        assertThat(aborted.resumesAtAbort(ID, (short) 4)).isFalse();
+        assertThat(aborted.resumesAtAbort(PREVIOUS_ID, (short) 5)).isFalse();
+        assertThat(entry(5, State.OPEN, true).interrupted().resumesAtAbort(ID, (short) 5))
+                .isFalse();
+    }
+
+    @Test
     void aTransactionThatOutlastsTheDrainMustAbort() {
         assertThat(entry(5, State.OPEN, false).carried(true, true).standing(ID, (short) 5))
                 .isEqualTo(Standing.MUST_ABORT);
