@@ -127,6 +127,11 @@ final class Ledger {
         return lateness.isOverdue();
     }
 
+    /** For the same thread, before it observes. */
+    void closed(long nowNanos) {
+        lateness.closed(nowNanos);
+    }
+
     /** For the same thread. */
     boolean beginsToWaitInVain(boolean now) {
         boolean begins = now && !inVain;

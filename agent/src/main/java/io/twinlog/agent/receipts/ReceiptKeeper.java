@@ -222,7 +222,11 @@ public final class ReceiptKeeper implements Component, Receipts {
         boolean held = mark > log.highWatermark();
         // Only the standby's part is timed. And while the link holds, only for records that somebody waits for.
         long awaited = held || holding == Holding.UNLESS_LATE ? mark : Math.min(asked, mark);
-        boolean timed = awaited > Math.max(0, ledger.receipt()) && !isClosed(link, ledger.partition, log);
+        boolean closed = awaited > ledger.receipt() && isClosed(link, ledger.partition, log);
+        if (closed) {
+            ledger.closed(awakeNanos);
+        }
+        boolean timed = awaited > Math.max(0, ledger.receipt()) && !closed;
         if (ledger.observe(timed ? awaited : 0, holding, patience(link), awakeNanos)) {
             overdue.putIfAbsent(link, ledger);
         }
@@ -239,6 +243,11 @@ public final class ReceiptKeeper implements Component, Receipts {
 
     /** Such a log must not degrade the link, or the failover that mends it would not be lossless. */
     private boolean isClosed(Link link, Partition partition, UnifiedLog log) {
+        if (!broker.isCurrent(broker.view())) {
+            // It is starting. Its coordinators already wait for the logs that its last run led, but its listeners are
+            // shut.
+            return true;
+        }
         for (Shadow shadow : Shadow.values()) {
             if (partition.topic().equals(shadow.sourceTopic())) {
                 return doubts.isInDoubt(link, shadow, partition.partitionId());

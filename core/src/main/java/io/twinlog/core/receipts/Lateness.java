@@ -16,6 +16,10 @@ public final class Lateness {
     private static final long NEW_LEADER_NANOS = TimeUnit.SECONDS.toNanos(3);
 
     private static final long NEW_PARTITION_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+    /** After a start or a doubt the standby has every copy to align at once, with a broker that is still cold. */
+    private static final long REOPENING_NANOS = TimeUnit.SECONDS.toNanos(10);
+
     private static final long RECOVERY_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     /** While the link is degraded, the records of a log that is not late wait for two of these at most. */
@@ -30,9 +34,10 @@ public final class Lateness {
     private record Sample(long end, long nanos) {}
 
     private final boolean newPartition;
-    private final long graceEndNanos;
+
     private final Deque<Sample> waiting = new ArrayDeque<>();
     private long receipt = NO_RECEIPT;
+    private long graceEndNanos;
     private long movedNanos;
     private long handoverEndNanos;
     private long laggedNanos;
@@ -48,6 +53,11 @@ public final class Lateness {
         graceEndNanos = nowNanos + (newPartition ? NEW_PARTITION_NANOS : NEW_LEADER_NANOS);
         steppedNanos = nowNanos;
         handoverEndNanos = nowNanos;
+    }
+
+    /** The standby cannot fetch the log now, so its time for a first receipt has yet to begin. */
+    public void closed(long nowNanos) {
+        graceEndNanos = nowNanos + REOPENING_NANOS;
     }
 
     /** The copy has a new leader by a clean election, who gets as long as one here. No record waits longer for that. */

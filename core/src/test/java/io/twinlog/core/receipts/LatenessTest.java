@@ -76,6 +76,16 @@ class LatenessTest {
     }
 
     @Test
+    void theTimeForAFirstReceiptBeginsWhenTheLogOpens() {
+        for (; now < 60_000; now += 250) {
+            lateness.closed(TimeUnit.MILLISECONDS.toNanos(now));
+            look(0, NO_RECEIPT);
+        }
+
+        assertThat(until(lateness::isOverdue, time -> NO_RECEIPT)).isEqualTo(9750);
+    }
+
+    @Test
     void aNewLeaderOfTheCopyHasThreeSecondsButOneAfterAnotherHaveFour() {
         look(0, 0);
         lateness.copyHandedOver(0);
