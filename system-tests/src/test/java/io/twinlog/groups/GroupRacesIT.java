@@ -241,7 +241,8 @@ class GroupRacesIT {
             sandbox.kill(EAST);
 
             try (KafkaConsumer<String, String> consumer = west.consumer()) {
-                try (Breakpoint cut = new Breakpoint(sandbox, cutter, "io.twinlog.agent.mirror.Cutter", "findCut")) {
+                try (Breakpoint cut =
+                        new Breakpoint(sandbox, cutter, "io.twinlog.agent.mirror.cut.Cutter", "findCut")) {
                     sandbox.twinlog(WEST, "failover");
                     consumer.assign(List.of(ORDERS));
                     consumer.seek(ORDERS, position);

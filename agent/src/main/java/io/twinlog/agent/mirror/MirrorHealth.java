@@ -1,13 +1,18 @@
 package io.twinlog.agent.mirror;
 
 import io.twinlog.agent.broker.Health;
+import io.twinlog.agent.mirror.copy.Copy;
+import io.twinlog.agent.mirror.copy.LinkMirror;
+import io.twinlog.agent.mirror.copy.LostMarks;
+import io.twinlog.agent.mirror.replicas.Refills;
+import io.twinlog.agent.mirror.writer.Restores;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.Shadow;
 import io.twinlog.core.report.PartitionLag;
 import io.twinlog.core.report.Problem;
 import io.twinlog.core.report.SyncHealth;
+import io.twinlog.core.sync.Names;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -52,10 +57,8 @@ final class MirrorHealth {
         report.figures().put("held_backlogs", (long) mirror.feeds().parked());
         report.figures().put("shadow_lag_records", shadowLag);
         if (!mirror.copies().isEmpty()) {
-            String error = troubles.values().stream()
-                    .map(MirrorHealth::summary)
-                    .findFirst()
-                    .orElse(null);
+            String error =
+                    troubles.values().stream().map(Names::first).findFirst().orElse(null);
             report.syncs().add(new SyncHealth("mirror", mirror.clock().health().successAgeMs(), error));
         }
         if (!shortened.isEmpty()) {
@@ -63,7 +66,7 @@ final class MirrorHealth {
                     .add(new Problem(
                             "copying-again",
                             true,
-                            "A failover could not open " + summary(shortened) + ", which is being copied again.",
+                            "A failover could not open " + Names.first(shortened) + ", which is being copied again.",
                             "Wait for it to catch up, which needs the writer."));
         }
         mirror.feeds().lackedBufferBytes().ifPresent(bytes -> report.problems().add(smallBuffers(bytes)));
@@ -71,7 +74,7 @@ final class MirrorHealth {
         if (held != null) {
             report.problems()
                     .add(new Problem(
-                            "copies-differ", true, "The standby keeps " + summary(held) + ".", Choices.REMEDY));
+                            "copies-differ", true, "The standby keeps " + Names.first(held) + ".", Restores.REMEDY));
         }
         List<String> faults = troubles.get(Copy.Trouble.Kind.FAULT);
         if (faults != null) {
@@ -80,7 +83,7 @@ final class MirrorHealth {
                             new Problem(
                                     "mirror-stopped",
                                     true,
-                                    "Mirroring has stopped at " + summary(faults) + ".",
+                                    "Mirroring has stopped at " + Names.first(faults) + ".",
                                     "Remove the cause; for a corrupt batch, elect another replica on the writer. It is retried every few seconds."));
         }
     }
@@ -92,9 +95,5 @@ final class MirrorHealth {
                 "A connection to the writer is near the most that its socket buffers carry, so bursts add lag.",
                 "Raise the last value of net.ipv4.tcp_wmem on the writer and of net.ipv4.tcp_rmem on the standby to "
                         + 4 * Long.highestOneBit(neededBytes) + ", and leave socket.send.buffer.bytes unset.");
-    }
-
-    static String summary(List<String> items) {
-        return Collections.min(items) + (items.size() > 1 ? " (and " + (items.size() - 1) + " more)" : "");
     }
 }

@@ -14,7 +14,7 @@ import io.twinlog.agent.call.CallServer;
 import io.twinlog.agent.call.WitnessTransport;
 import io.twinlog.agent.controller.ControllerCalls;
 import io.twinlog.agent.log.PowerLosses;
-import io.twinlog.agent.mirror.Restores;
+import io.twinlog.agent.mirror.writer.Restores;
 import io.twinlog.core.Call;
 import io.twinlog.core.Futures;
 import io.twinlog.core.NoAnswer;

@@ -11,6 +11,8 @@ import io.twinlog.agent.broker.Levels;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.broker.Private;
 import io.twinlog.agent.broker.TestBroker;
+import io.twinlog.agent.mirror.copy.Plan;
+import io.twinlog.agent.mirror.replicas.Absences;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.StateCodec;
 import io.twinlog.core.mirror.Lineage;
@@ -91,7 +93,7 @@ class FollowersTest extends WithBroker {
     @Test
     void aReplicaIsNotEmptiedInTheMiddleOfItsFetchersAppend() throws Exception {
         follow("compact");
-        var past = new Absences.Past(LinkView.id(log), new Lineage(0, 0, List.of()));
+        var past = new Plan.Past(LinkView.id(log), new Lineage(0, 0, List.of()));
         node.see(
                 LINK,
                 Map.of(

@@ -3,6 +3,7 @@ package io.twinlog.agent.mirror;
 import static io.twinlog.agent.mirror.SimPromises.require;
 
 import io.twinlog.agent.mirror.SimLedger.Entry;
+import io.twinlog.agent.mirror.copy.Copy;
 import io.twinlog.core.NoAnswer;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.call.Operator;

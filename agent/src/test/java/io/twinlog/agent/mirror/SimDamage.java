@@ -2,6 +2,7 @@ package io.twinlog.agent.mirror;
 
 import static io.twinlog.agent.mirror.SimPromises.require;
 
+import io.twinlog.agent.mirror.copy.Copy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

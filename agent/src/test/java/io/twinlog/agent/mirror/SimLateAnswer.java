@@ -1,5 +1,7 @@
 package io.twinlog.agent.mirror;
 
+import io.twinlog.agent.mirror.copy.Copy;
+import io.twinlog.agent.mirror.copy.Tap;
 import java.util.random.RandomGenerator;
 
 /** A new copy's connection outlives a cut line, behind which the writer compacts again. Its first answer is from before. */

@@ -5,6 +5,8 @@ import static io.twinlog.agent.mirror.SimPromises.require;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.broker.Protections.Holding;
 import io.twinlog.agent.mirror.SimLedger.Entry;
+import io.twinlog.agent.mirror.copy.Copy;
+import io.twinlog.agent.mirror.copy.Tap;
 import io.twinlog.core.NoAnswer;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.receipts.Receipt;

@@ -4,6 +4,7 @@ import io.twinlog.agent.Agent;
 import io.twinlog.agent.NodeSettings;
 import io.twinlog.agent.broker.Private;
 import io.twinlog.agent.broker.TestBroker;
+import io.twinlog.agent.mirror.writer.Acceptance;
 import io.twinlog.core.Futures;
 import io.twinlog.core.link.Phase;
 import java.io.IOException;

@@ -2,6 +2,7 @@ package io.twinlog.agent.mirror;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinlog.agent.mirror.writer.SourceLogs;
 import io.twinlog.core.link.EpochBands;
 import io.twinlog.core.mirror.Alignment;
 import io.twinlog.core.mirror.Lineage;

@@ -101,6 +101,11 @@ public record LinkState(
         return phase == Phase.REJOINING && change == null && order != null && order.kind() != FlipReport.Kind.REJOIN;
     }
 
+    /** Whether this cluster is under an order to give up what the writer lacks, and follow it. */
+    public boolean hasRejoinOrder() {
+        return order != null && order.kind() == FlipReport.Kind.REJOIN;
+    }
+
     /** Whether this cluster was ordered to fail over while it was not following, and first ends its own generation. */
     public boolean takingBack() {
         return justHandedOver() && order != null && order.kind() == FlipReport.Kind.FAILOVER;

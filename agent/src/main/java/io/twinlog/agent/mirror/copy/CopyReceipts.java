@@ -1,0 +1,101 @@
+package io.twinlog.agent.mirror.copy;
+
+import io.twinlog.agent.log.Watermarks;
+import io.twinlog.client.Dialer;
+import io.twinlog.client.Endpoint;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.receipts.Receipt;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.server.partition.PartitionListener;
+import org.jspecify.annotations.Nullable;
+
+/** Tells a synchronous link's writer each new high watermark of the copies that this broker leads. One thread tends it. */
+public final class CopyReceipts {
+    private final Supplier<Dialer> dialer;
+    private final Predicate<Copy> partial;
+    private final Map<Copy, Watch> watches = new HashMap<>();
+    private final Map<Endpoint, ReceiptLine> lines = new HashMap<>();
+
+    private record Watch(Tap tap, ReceiptLine line) implements PartitionListener {
+        /** Runs under the log's lock. */
+        @Override
+        public void onHighWatermarkUpdated(TopicPartition same, long offset) {
+            line.changed(tap.copy());
+        }
+    }
+
+    /** @param partial whether a failover could not open a copy, since it is being made again */
+    CopyReceipts(Supplier<Dialer> dialer, Predicate<Copy> partial) {
+        this.dialer = dialer;
+        this.partial = partial;
+    }
+
+    /** Follows the copies that are aligned, and their sources' leaders. */
+    void tend(Link link, Collection<Tap> taps) {
+        Set<Tap> wanted = new HashSet<>(link.spec().synchronous() ? taps : List.of());
+        watches.values().removeIf(watch -> !wanted.contains(watch.tap()) && end(watch));
+        Set<Endpoint> used = new HashSet<>();
+        for (Tap tap : wanted) {
+            Endpoint to = tap.route().endpoint();
+            used.add(to);
+            watches.computeIfAbsent(tap.copy(), copy -> {
+                Watch watch = new Watch(tap, lines.computeIfAbsent(to, absent -> line(link, to)));
+                copy.leader.partition().maybeAddListener(watch);
+                // An old writer's has stood still until this alignment.
+                Watermarks.raise(copy.leader);
+                watch.line().changed(copy);
+                return watch;
+            });
+        }
+        lines.entrySet().removeIf(line -> {
+            boolean unused = !used.contains(line.getKey());
+            if (unused) {
+                line.getValue().stop();
+            }
+            return unused;
+        });
+    }
+
+    void stop() {
+        watches.values().removeIf(CopyReceipts::end);
+        lines.values().forEach(ReceiptLine::stop);
+        lines.clear();
+    }
+
+    private static boolean end(Watch watch) {
+        Copy copy = watch.tap().copy();
+        copy.leader.partition().removeListener(watch);
+        if (!copy.leader.leads()) {
+            watch.line().handedOver(copy);
+        }
+        return true;
+    }
+
+    private ReceiptLine line(Link link, Endpoint to) {
+        ReceiptLine line = new ReceiptLine(link, to, dialer.get(), copy -> receipt(copy, to));
+        line.start();
+        return line;
+    }
+
+    /** Only a copy with a tap is known to be a prefix of its source, so it must have the same one before and after. */
+    private @Nullable Receipt receipt(Copy copy, Endpoint to) {
+        Tap tap = copy.tap();
+        var log = copy.leader.partition().log();
+        if (tap == null || !tap.route().endpoint().equals(to) || log.isEmpty()) {
+            return null;
+        }
+        long end = log.get().highWatermark();
+        // A promotion's markers raise the watermark too, and may come before the tap has ended.
+        return !partial.test(copy) && tap.isLive() && copy.mayChange()
+                ? new Receipt(tap.route().sourceEpoch(), end)
+                : null;
+    }
+}

@@ -1,0 +1,307 @@
+package io.twinlog.agent.mirror.copy;
+
+import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.broker.LinkView;
+import io.twinlog.agent.call.Threads;
+import io.twinlog.agent.log.Leader;
+import io.twinlog.agent.log.Logs;
+import io.twinlog.agent.mirror.fetches.RestingCopies;
+import io.twinlog.client.Dialer;
+import io.twinlog.core.Futures;
+import io.twinlog.core.NoAnswer;
+import io.twinlog.core.call.Address;
+import io.twinlog.core.call.Store;
+import io.twinlog.core.link.EpochBands;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.link.PartitionId;
+import io.twinlog.core.link.Phase;
+import io.twinlog.core.link.Shadow;
+import io.twinlog.core.mirror.Throttle;
+import io.twinlog.core.report.SyncClock;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.apache.kafka.image.TopicImage;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Mirrors one generation of one link into the partitions that this broker leads. One thread tends its copies. */
+public final class LinkMirror {
+    private static final Logger LOG = LoggerFactory.getLogger(LinkMirror.class);
+    private static final long TEND_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+    private static final long SETTLED_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
+    private static final long RELOCATE_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final Duration BUMP_TIMEOUT = Duration.ofSeconds(5);
+
+    private final Broker broker;
+    private final Link first;
+    private final Aligning aligner;
+    final RestingCopies resting;
+    private final CopyReceipts receipts;
+    private final Thread thread = Threads.factory("mirror").newThread(this::run);
+    private final Map<PartitionId, Copy> copies = new ConcurrentHashMap<>();
+    private final Throttle throttle = new Throttle();
+    private final Feeds feeds = new Feeds(this, throttle);
+    private final SyncClock clock = new SyncClock("mirror", System::nanoTime);
+    private final FirstCopies firstCopies = new FirstCopies();
+    private final LongAdder fetchedBytes = new LongAdder();
+    private final AtomicBoolean leadersChanged = new AtomicBoolean(true);
+    private final AtomicBoolean bumping = new AtomicBoolean();
+    private final AtomicBoolean relocating = new AtomicBoolean();
+
+    /** While every copy is fetched and stays where it is, they are looked at less often. */
+    private final AtomicBoolean settled = new AtomicBoolean();
+
+    private volatile boolean stopped;
+    private long relocatedNanos = System.nanoTime();
+
+    /** Gives each of the claimed copies a {@link Tap}, or postpones it. */
+    public interface Aligning {
+        void align(Link link, List<Copy> claimed);
+    }
+
+    public LinkMirror(
+            Broker broker,
+            Link link,
+            RestingCopies resting,
+            Function<LinkMirror, Aligning> aligners,
+            Predicate<Copy> partial) {
+        this.broker = broker;
+        this.first = link;
+        this.aligner = aligners.apply(this);
+        this.resting = resting;
+        this.receipts = new CopyReceipts(this::dialer, partial);
+    }
+
+    public void start() {
+        thread.start();
+    }
+
+    public void stop() {
+        stopped = true;
+        Link link = broker.view().link(first.name());
+        if (link != null && link.phase() == Phase.PROMOTING) {
+            // In a switchover, the deletions that were still waiting cross too.
+            copies.values().forEach(copy -> copy.followStart(() -> true));
+        }
+        feeds.stop();
+        wake();
+    }
+
+    /** Whether this is the mirror for a state of a link. */
+    public boolean serves(@Nullable Link link) {
+        return link != null
+                && link.phase().mirrors()
+                && link.generation() == first.generation()
+                && link.spec().id().equals(first.spec().id());
+    }
+
+    /** Whether a topic's logs may be changed now. */
+    boolean mirrors(String topic) {
+        Link link = Logs.linkOf(broker.view(), topic);
+        return !stopped && link != null && serves(link) && !isHalted(link, topic);
+    }
+
+    private static boolean isHalted(Link link, String topic) {
+        return link.spec().paused() || link.releases(topic);
+    }
+
+    public void leadersChanged() {
+        leadersChanged.set(true);
+        wake();
+    }
+
+    public void wake() {
+        LockSupport.unpark(thread);
+    }
+
+    void unsettle() {
+        if (settled.getAndSet(false)) {
+            wake();
+        }
+    }
+
+    public @Nullable Copy copy(PartitionId id) {
+        return copies.get(id);
+    }
+
+    public Collection<Copy> copies() {
+        return copies.values();
+    }
+
+    private void run() {
+        while (!stopped) {
+            Link link = broker.view().link(first.name());
+            boolean calm = false;
+            try {
+                calm = link != null && serves(link) && tend(link);
+            } catch (RuntimeException e) {
+                leadersChanged.set(true);
+                LOG.warn("Mirroring of link {} will try again", first.name(), e);
+            }
+            // Whatever happens after one calm pass is seen by the next, or clears the flag.
+            LockSupport.parkNanos(settled.getAndSet(calm) && calm ? SETTLED_NANOS : TEND_NANOS);
+        }
+        receipts.stop();
+    }
+
+    /** Returns whether there was nothing to do. */
+    public boolean tend(Link link) {
+        long now = System.nanoTime();
+        throttle.setLimit(link.spec().throttleBytesPerSecond(), now);
+        if (leadersChanged.getAndSet(false)) {
+            findLeaders(link);
+        }
+        List<Copy> claimed = new ArrayList<>();
+        List<Store.Bump> bumps = new ArrayList<>();
+        List<Tap> unheard = new ArrayList<>();
+        List<Tap> fetching = new ArrayList<>();
+        for (Copy copy : copies.values()) {
+            Tap tap = copy.tap();
+            if (!copy.leader.leads()) {
+                continue;
+            }
+            copy.followStart();
+            if (tap != null) {
+                fetching.add(tap);
+            }
+            if (copy.state() == Copy.State.TRUNCATED) {
+                bumps.add(new Store.Bump(copy.leader.id(), copy.leader.localEpoch()));
+            } else if (tap != null && (isHalted(link, copy.leader.name().topic()) || copy.lacksHead(tap))) {
+                tap.release(null);
+            } else if (tap != null && !tap.feed().isAnswering()) {
+                unheard.add(tap);
+            } else if (!isHalted(link, copy.leader.name().topic()) && isInBand(link, copy) && copy.claim(now)) {
+                claimed.add(copy);
+            }
+        }
+        receipts.tend(link, fetching);
+        firstCopies.sample(link, copies.values(), now);
+        boolean calm = feeds.steer(fetching, now) && fetching.size() == copies.size() && unheard.isEmpty();
+        if (!claimed.isEmpty()) {
+            aligner.align(link, claimed);
+        }
+        if (!bumps.isEmpty() && bumping.compareAndSet(false, true)) {
+            broker.network()
+                    .call(Address.CONTROLLER, new Store.BumpEpochs(bumps), BUMP_TIMEOUT)
+                    .whenComplete((done, failure) -> bumping.set(false));
+        }
+        if (!unheard.isEmpty() && now - relocatedNanos > RELOCATE_NANOS && relocating.compareAndSet(false, true)) {
+            relocatedNanos = now;
+            // Unlike runAsync, this also completes if no worker is free.
+            CompletableFuture.completedFuture(link)
+                    .thenAcceptAsync(
+                            same -> relocate(same, unheard), broker.threads().workers())
+                    .whenComplete((done, failure) -> relocating.set(false));
+        }
+        return calm;
+    }
+
+    /** Followers skip batches above the local epoch, so nothing is fetched until it has been raised. */
+    private static boolean isInBand(Link link, Copy copy) {
+        return EpochBands.bandOf(copy.leader.localEpoch())
+                >= (copy.shadow == null ? link.state().localBand() : EpochBands.SHADOW_BAND);
+    }
+
+    public static List<TopicImage> topicsAndShadows(LinkView view, Link link) {
+        List<TopicImage> topics = new ArrayList<>(view.topics(link));
+        for (Shadow shadow : Shadow.values()) {
+            Optional.ofNullable(view.image().topics().getTopic(shadow.topic(link.spec())))
+                    .ifPresent(topics::add);
+        }
+        return topics;
+    }
+
+    private void findLeaders(Link link) {
+        Map<PartitionId, Leader> leaders = new HashMap<>();
+        Leader.of(broker, view -> topicsAndShadows(view, link)).forEach(leader -> leaders.put(leader.id(), leader));
+        copies.values().removeIf(copy -> {
+            Leader now = leaders.get(copy.leader.id());
+            boolean gone = now == null
+                    || now.partition() != copy.leader.partition()
+                    || now.localEpoch() != copy.leader.localEpoch();
+            Tap tap = copy.tap();
+            if (gone && tap != null) {
+                tap.release(null);
+            }
+            return gone;
+        });
+        leaders.forEach((id, leader) -> copies.computeIfAbsent(
+                id,
+                absent -> new Copy(
+                        this, leader, Logs.shadowNamed(link, leader.name().topic()))));
+    }
+
+    /** A broker that went silent cannot say that its partitions have a new leader. */
+    private void relocate(Link link, List<Tap> unheard) {
+        Sources sources = new Sources(
+                broker,
+                link.spec(),
+                unheard.stream().map(tap -> tap.copy().sourceTopic()).collect(Collectors.toSet()));
+        for (Tap tap : unheard) {
+            try {
+                if (tap.copy().routeIn(sources).sourceEpoch() > tap.route().sourceEpoch()) {
+                    tap.release(null);
+                }
+            } catch (NoAnswer e) {
+                tap.release(Copy.Trouble.source(Futures.message(e)));
+            }
+        }
+    }
+
+    public Feed feed(Sources.Route route) {
+        return feeds.first(route);
+    }
+
+    public Feeds feeds() {
+        return feeds;
+    }
+
+    /** Whether the writer's clients wait until their records have been mirrored. */
+    boolean isAwaited() {
+        Link link = broker.view().link(first.name());
+        return link != null && link.spec().synchronous();
+    }
+
+    Dialer dialer() {
+        return broker.network().peerConnections().dialer();
+    }
+
+    Throttle throttle() {
+        return throttle;
+    }
+
+    public SyncClock clock() {
+        return clock;
+    }
+
+    void fetched(int bytes, boolean backlog, long throttledBytes) {
+        fetchedBytes.add(bytes);
+        if (backlog) {
+            throttle.spend(throttledBytes, System.nanoTime());
+            firstCopies.fetched(bytes);
+        }
+    }
+
+    public FirstCopies firstCopies() {
+        return firstCopies;
+    }
+
+    public long fetchedBytes() {
+        return fetchedBytes.sum();
+    }
+}

@@ -1,0 +1,194 @@
+package io.twinlog.agent.mirror.copy;
+
+import io.twinlog.agent.call.Threads;
+import io.twinlog.client.Carrier;
+import io.twinlog.client.Dialer;
+import io.twinlog.client.Endpoint;
+import io.twinlog.client.KafkaConnection;
+import io.twinlog.core.Futures;
+import io.twinlog.core.NoAnswer;
+import io.twinlog.core.Refusal;
+import io.twinlog.core.call.Envelope;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.link.PartitionId;
+import io.twinlog.core.receipts.Receipt;
+import io.twinlog.core.receipts.SendReceipts;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One thread and one connection, which send receipts to one broker of the writer. Each goes out as soon as it is known,
+ * without waiting for the answer to the last. After any failure all are sent again.
+ */
+final class ReceiptLine {
+    private static final Logger LOG = LoggerFactory.getLogger(ReceiptLine.class);
+    /** A new connection is quicker than TCP's back-off, once a cut line has healed. */
+    private static final Duration TIMEOUT = Duration.ofSeconds(3);
+
+    private static final Duration DRAIN = Duration.ofMillis(1);
+    private static final long REST_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+    private static final long REDIAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    /** One fetch of a follower raises many high watermarks, which then share a call. */
+    private static final long GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+
+    /** All are sent again this often, which also finds a connection whose other end has gone. */
+    private static final long REPEAT_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+    private static final int MAX_IN_FLIGHT = 1024;
+
+    private final Link link;
+    private final Endpoint endpoint;
+    private final Dialer dialer;
+    private final Function<Copy, @Nullable Receipt> receipts;
+    private final Thread thread = Threads.factory("receipts").newThread(this::run);
+    private final Set<Copy> changed = ConcurrentHashMap.newKeySet();
+
+    /** Null for a copy that is aligned, but had no receipt to give. */
+    private final Map<Copy, @Nullable Receipt> sent = new HashMap<>();
+
+    private final Deque<Sent> inFlight = new ArrayDeque<>();
+    private final Set<PartitionId> handedOver = ConcurrentHashMap.newKeySet();
+    private volatile boolean stopped;
+    private long repeatedNanos = System.nanoTime();
+
+    private record Sent(SendReceipts call, long nanos) {}
+
+    /** @param receipts gives null for a copy that has none for this broker now */
+    ReceiptLine(Link link, Endpoint endpoint, Dialer dialer, Function<Copy, @Nullable Receipt> receipts) {
+        this.link = link;
+        this.endpoint = endpoint;
+        this.dialer = dialer;
+        this.receipts = receipts;
+    }
+
+    void start() {
+        thread.start();
+    }
+
+    void changed(Copy copy) {
+        if (changed.add(copy)) {
+            LockSupport.unpark(thread);
+        }
+    }
+
+    /** It is said once at most, even if the line is stopped next. */
+    void handedOver(Copy copy) {
+        handedOver.add(copy.sharedId());
+        LockSupport.unpark(thread);
+    }
+
+    void stop() {
+        stopped = true;
+        LockSupport.unpark(thread);
+    }
+
+    private void run() {
+        while (!stopped) {
+            try (KafkaConnection connection = KafkaConnection.open(endpoint, dialer, TIMEOUT)) {
+                serve(connection);
+            } catch (NoAnswer | Refusal e) {
+                LOG.debug("Could not send receipts to {}: {}", endpoint, Futures.message(e));
+            } catch (RuntimeException e) {
+                LOG.warn("Could not send receipts to {}", endpoint, e);
+            }
+            repeatAll();
+            inFlight.clear();
+            pause(REDIAL_NANOS);
+        }
+    }
+
+    private void repeatAll() {
+        changed.addAll(sent.keySet());
+        sent.clear();
+        repeatedNanos = System.nanoTime();
+    }
+
+    private void serve(KafkaConnection connection) {
+        while (!stopped && !connection.isSuperseded()) {
+            if (System.nanoTime() - repeatedNanos > REPEAT_NANOS) {
+                repeatAll();
+            }
+            boolean told = tell(connection);
+            readAnswers(connection, MAX_IN_FLIGHT);
+            if (told) {
+                pause(gapNanos());
+            } else if (changed.isEmpty() && handedOver.isEmpty() && !stopped) {
+                LockSupport.parkNanos(REST_NANOS);
+            }
+        }
+        // A socket that is closed with answers unread may drop what it has yet to send.
+        tell(connection);
+        readAnswers(connection, 1);
+    }
+
+    /** Returns whether there was anything to tell. */
+    private boolean tell(KafkaConnection connection) {
+        Map<PartitionId, Receipt> news = news();
+        List<PartitionId> left = List.copyOf(handedOver);
+        left.forEach(handedOver::remove);
+        if (news.isEmpty() && left.isEmpty()) {
+            return false;
+        }
+        SendReceipts call = SendReceipts.of(link.spec().id(), link.generation(), news, left);
+        connection.send(Carrier.request(Envelope.of(call, TIMEOUT, link.spec().peerClusterId())), TIMEOUT);
+        inFlight.add(new Sent(call, System.nanoTime()));
+        return true;
+    }
+
+    /** The writer serves a connection's calls in turn, so a slow one gets fewer and larger calls instead of a queue. */
+    private long gapNanos() {
+        Sent oldest = inFlight.peekFirst();
+        return oldest == null ? GAP_NANOS : Math.max(GAP_NANOS, (System.nanoTime() - oldest.nanos()) / 8);
+    }
+
+    private Map<PartitionId, Receipt> news() {
+        Map<PartitionId, Receipt> news = new HashMap<>();
+        for (Iterator<Copy> each = changed.iterator(); each.hasNext(); ) {
+            Copy copy = each.next();
+            each.remove();
+            Receipt now = receipts.apply(copy);
+            Receipt before = copy.tap() == null ? sent.remove(copy) : sent.put(copy, now);
+            if (now != null && !now.equals(before)) {
+                news.put(copy.sharedId(), now);
+            }
+        }
+        return news;
+    }
+
+    /** Takes in all that have arrived, so that the oldest call left is really unanswered. It waits while too many are. */
+    private void readAnswers(KafkaConnection connection, int tooMany) {
+        while (!inFlight.isEmpty()) {
+            long waitedNanos = System.nanoTime() - inFlight.getFirst().nanos();
+            boolean mustWait = inFlight.size() >= tooMany;
+            if (connection.hasAnswer(mustWait ? TIMEOUT : DRAIN)) {
+                Carrier.reply(endpoint, connection.receive(TIMEOUT))
+                        .open(inFlight.remove().call());
+            } else if (mustWait || waitedNanos > TIMEOUT.toNanos()) {
+                throw new NoAnswer(endpoint + " did not answer in time");
+            } else {
+                return;
+            }
+        }
+    }
+
+    /** Takes the wake-ups that come meanwhile, so the changes are looked at after it. */
+    private void pause(long nanos) {
+        long until = System.nanoTime() + nanos;
+        while (!stopped && until - System.nanoTime() > 0) {
+            LockSupport.parkNanos(until - System.nanoTime());
+        }
+    }
+}

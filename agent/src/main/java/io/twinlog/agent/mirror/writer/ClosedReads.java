@@ -1,0 +1,90 @@
+package io.twinlog.agent.mirror.writer;
+
+import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.broker.LinkView;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.link.PartitionId;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.NotLeaderOrFollowerException;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.ListOffsetsRequest;
+import org.apache.kafka.common.requests.ListOffsetsResponse;
+import org.apache.kafka.common.requests.OffsetsForLeaderEpochRequest;
+import org.apache.kafka.common.requests.OffsetsForLeaderEpochResponse;
+import org.apache.kafka.network.Request;
+import org.apache.kafka.server.storage.log.FetchParams;
+
+/** Keeps a writer's log that is in doubt from its readers, who would take its end for the truth and go back. */
+public final class ClosedReads {
+    private final Broker broker;
+    private final DoubtedLogs doubts;
+    private final Standings standings;
+
+    public ClosedReads(Broker broker, DoubtedLogs doubts, Standings standings) {
+        this.broker = broker;
+        this.doubts = doubts;
+        this.standings = standings;
+        broker.requests().after(ApiKeys.LIST_OFFSETS, this::listed);
+        broker.requests().after(ApiKeys.OFFSET_FOR_LEADER_EPOCH, this::checked);
+    }
+
+    /** Throws an error that the reader retries. Cheap. */
+    public void admit(TopicPartition name, FetchParams reader) {
+        if (doubts.isAnyInDoubt()
+                && (reader.isFromFollower() ? wouldLoseDoubt(name) : !reader.isFromFuture() && isClosed(name))) {
+            throw new NotLeaderOrFollowerException(name + " may lack records that the standby holds.");
+        }
+    }
+
+    /** A follower that has caught up could be elected, and nothing else would tell it of the doubt. */
+    private boolean wouldLoseDoubt(TopicPartition name) {
+        LinkView view = broker.view();
+        PartitionId id = WrittenLogs.id(view, name).orElse(null);
+        return id != null
+                && WrittenLogs.linksOf(view, name.topic()).stream()
+                        .anyMatch(link -> standings.closesUnstored(link, id));
+    }
+
+    private boolean isClosed(TopicPartition name) {
+        LinkView view = broker.view();
+        Link link = view.linkOfTopic(name.topic());
+        return link != null
+                && WrittenLogs.id(view, name)
+                        .filter(id -> doubts.isInDoubt(link, id))
+                        .isPresent();
+    }
+
+    private boolean withholds(short error, String topic, int index) {
+        return error == Errors.NONE.code() && isClosed(new TopicPartition(topic, index));
+    }
+
+    private AbstractResponse listed(Request request, AbstractResponse response) {
+        if (doubts.isAnyInDoubt() && request.body(ListOffsetsRequest.class).replicaId() < 0) {
+            for (var topic : ((ListOffsetsResponse) response).data().topics()) {
+                topic.partitions().stream()
+                        .filter(answer -> withholds(answer.errorCode(), topic.name(), answer.partitionIndex()))
+                        .forEach(answer -> answer.setErrorCode(Errors.NOT_LEADER_OR_FOLLOWER.code())
+                                .setOffset(ListOffsetsResponse.UNKNOWN_OFFSET)
+                                .setTimestamp(ListOffsetsResponse.UNKNOWN_TIMESTAMP)
+                                .setLeaderEpoch(ListOffsetsResponse.UNKNOWN_EPOCH));
+            }
+        }
+        return response;
+    }
+
+    private AbstractResponse checked(Request request, AbstractResponse response) {
+        if (doubts.isAnyInDoubt()
+                && request.body(OffsetsForLeaderEpochRequest.class).replicaId() < 0) {
+            for (var topic : ((OffsetsForLeaderEpochResponse) response).data().topics()) {
+                topic.partitions().stream()
+                        .filter(answer -> withholds(answer.errorCode(), topic.topic(), answer.partition()))
+                        .forEach(answer -> answer.setErrorCode(Errors.NOT_LEADER_OR_FOLLOWER.code())
+                                .setLeaderEpoch(-1)
+                                .setEndOffset(-1));
+            }
+        }
+        return response;
+    }
+}

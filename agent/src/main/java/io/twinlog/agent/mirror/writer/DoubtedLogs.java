@@ -1,0 +1,167 @@
+package io.twinlog.agent.mirror.writer;
+
+import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.broker.Doubts;
+import io.twinlog.agent.broker.LinkView;
+import io.twinlog.agent.call.Access;
+import io.twinlog.agent.log.Leader;
+import io.twinlog.agent.log.Logs;
+import io.twinlog.core.Call;
+import io.twinlog.core.NoAnswer;
+import io.twinlog.core.call.Done;
+import io.twinlog.core.call.ProtocolVersion;
+import io.twinlog.core.link.EpochBands;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.link.PartitionId;
+import io.twinlog.core.link.Shadow;
+import io.twinlog.core.mirror.Standing;
+import io.twinlog.core.mirror.Standing.Kind;
+import java.util.List;
+import java.util.UUID;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.metadata.LeaderRecoveryState;
+import org.apache.kafka.metadata.PartitionRegistration;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The writer's half of the rule that the standby is the last replica; {@code LastReplica} is the other. It moves a log
+ * that this broker leads from one {@link Standing} to the next.
+ *
+ * <pre>
+ * any              DOUBTED  a replica is elected that may have lost its tail
+ * DOUBTED, SHORT   WHOLE    the standby has found its copy in the log
+ * any              SHORT    the standby has records that the log lacks, and that nobody chose to give up
+ * any              CHOSEN   an unclean election was enabled or ordered; or the operator's word, see {@link Choices}
+ * </pre>
+ */
+public final class DoubtedLogs implements Doubts {
+    private static final Logger LOG = LoggerFactory.getLogger(DoubtedLogs.class);
+
+    private final Broker broker;
+    private final Standings standings;
+    private final Restores restores;
+
+    public DoubtedLogs(Broker broker, Standings standings, Restores restores) {
+        this.broker = broker;
+        this.standings = standings;
+        this.restores = restores;
+        broker.calls().serve(ReportComparisons.class, Access.NODE, (call, caller) -> compared(call));
+    }
+
+    @Override
+    public boolean isInDoubt(Link link, PartitionId id) {
+        return standings.closes(link, id) || restores.isClosed(link, id);
+    }
+
+    boolean isAnyInDoubt() {
+        return standings.isAnyClosed() || restores.isAnyClosed();
+    }
+
+    /** Before Kafka makes this broker the leader, or tells it of a new ISR. */
+    public void electing(TopicPartition name, boolean suspect) {
+        LinkView view = broker.view();
+        PartitionRegistration state = Logs.registration(broker, name);
+        if (state == null || !(suspect || state.leaderRecoveryState == LeaderRecoveryState.RECOVERING)) {
+            return;
+        }
+        PartitionId id = WrittenLogs.id(view, name).orElseThrow();
+        for (Link link : isSpoken(view) ? WrittenLogs.linksOf(view, name.topic()) : List.<Link>of()) {
+            if (UncleanSettings.allows(broker, view, name.topic())) {
+                standings.add(link, Standing.atElection(id, state.leaderEpoch, Kind.CHOSEN));
+            } else if (suspect && mayHaveBeenCopied(view, link)) {
+                standings.add(link, Standing.atElection(id, state.leaderEpoch, Kind.DOUBTED));
+            }
+        }
+    }
+
+    private static boolean isSpoken(LinkView view) {
+        return view.protocol() >= ProtocolVersion.FIFTH;
+    }
+
+    /** A writer that has been alone since its failover, or since the link was made, has nobody to wait for. */
+    private static boolean mayHaveBeenCopied(LinkView view, Link link) {
+        return Restores.stamp(view, link) > 0 || link.state().arming().bindsWriter();
+    }
+
+    /**
+     * What the standby is told with a log's description; null while a node of this cluster would not close a short one.
+     *
+     * @param compares false for a standby of release 0.3.1, which follows any writer
+     */
+    synchronized @Nullable Claim claim(Link link, Leader leader, boolean compares) {
+        LinkView view = broker.view();
+        if (!isSpoken(view)) {
+            return null;
+        }
+        PartitionId id = sharedId(leader);
+        boolean enabled = UncleanSettings.allows(broker, view, leader.name().topic());
+        Standing last = standings.of(link, id);
+        if (last != null && last.closes() && (enabled || !compares)) {
+            standings.add(link, Standing.after(last, id, leader.localEpoch(), Kind.CHOSEN, last.lostBelow()));
+            last = standings.of(link, id);
+        }
+        int chosen = enabled ? Integer.MAX_VALUE : last == null ? Integer.MIN_VALUE : last.droppableBelow();
+        return new Claim(last != null && last.closes(), Math.max(chosen, outdatedBelow(view, link, id)));
+    }
+
+    /** A promotion writes the link's transactional IDs anew, so their log's earlier bands hold nothing of them. */
+    private static int outdatedBelow(LinkView view, Link link, PartitionId id) {
+        return id.topic().equals(Shadow.TRANSACTIONS.pointId())
+                        && view.cuts(link).isPresent()
+                ? EpochBands.firstEpoch(link.generation())
+                : Integer.MIN_VALUE;
+    }
+
+    private static PartitionId sharedId(Leader leader) {
+        return Shadow.sharedId(
+                leader.name().topic(), leader.id().topic(), leader.id().index());
+    }
+
+    private synchronized Done compared(ReportComparisons call) {
+        LinkView view = broker.view();
+        Link link = Restores.written(view, call.link(), call.generation());
+        for (Comparison found : call.logs()) {
+            TopicPartition name =
+                    WrittenLogs.name(view, link, found.partition()).orElse(null);
+            PartitionRegistration state = name == null ? null : Logs.registration(broker, name);
+            if (name == null
+                    || state == null
+                    || state.leader != broker.brokerId()
+                    || state.leaderEpoch != found.sourceEpoch()) {
+                throw new NoAnswer("a leader on the writer has changed");
+            }
+            settle(link, name, found);
+        }
+        return Done.DONE;
+    }
+
+    private void settle(Link link, TopicPartition name, Comparison found) {
+        Standing last = standings.of(link, found.partition());
+        Integer lacked = found.lackedEpoch();
+        if (lacked == null && last != null && last.closes()) {
+            standings.add(link, Standing.after(last, found.partition(), found.sourceEpoch(), Kind.WHOLE, 0));
+        } else if (lacked != null && (last == null || (last.kind() != Kind.SHORT && lacked >= last.droppableBelow()))) {
+            LOG.warn("{} lacks records that the standby of link {} holds, and serves it nothing", name, link.name());
+            standings.add(link, Standing.after(last, found.partition(), found.sourceEpoch(), Kind.SHORT, lacked + 1));
+        }
+    }
+
+    /**
+     * What the writer says of a log.
+     *
+     * @param closed whether it waits for the standby's comparison, or for the operator
+     * @param droppableBelow someone chose this log over the records of earlier leader epochs than this one
+     */
+    public record Claim(boolean closed, int droppableBelow) {}
+
+    /** To the broker of the writer that leads these logs. */
+    public record ReportComparisons(UUID link, int generation, List<Comparison> logs) implements Call<Done> {}
+
+    /** @param lackedEpoch of the copy's last record if the log lacks that; null if the log has all that the standby keeps */
+    public record Comparison(
+            PartitionId partition,
+            int sourceEpoch,
+            @Nullable Integer lackedEpoch) {}
+}
