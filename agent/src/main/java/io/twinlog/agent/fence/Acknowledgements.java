@@ -68,7 +68,7 @@ public final class Acknowledgements {
                     && !Clients.writesDeadLetters(request.context())
                     && topic.partitionResponses().stream()
                             .anyMatch(partition -> partition.errorCode() == Errors.NONE.code())) {
-                direct.saw(link, request.header().clientId());
+                direct.saw(link, Clients.id(request.context()));
             }
         }
         return response;

@@ -1,6 +1,7 @@
 package io.twinlog.agent.point;
 
 import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.broker.Clients;
 import io.twinlog.agent.broker.Leases;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.broker.Openings;
@@ -79,7 +80,7 @@ final class MarkerFence {
                     TopicPartition partition = new TopicPartition(topic.name(), index);
                     Errors error = link == null
                             ? checkOffsets(marker.producerId(), partition)
-                            : check(link, partition, isFromCoordinator(request));
+                            : check(link, partition, Clients.sendsMarkers(request.context()));
                     if (error != Errors.NONE) {
                         refused.computeIfAbsent(marker.producerId(), id -> new HashMap<>())
                                 .put(partition, error);
@@ -107,18 +108,13 @@ final class MarkerFence {
      * retry, which only a live one can bring.
      */
     private boolean mayBeOvertaken(Request request) {
-        if (!isFromCoordinator(request)) {
+        if (!Clients.sendsMarkers(request.context())) {
             return false;
         }
         RequestContext context = request.context();
         String last = connections.put(
-                context.listenerName() + " " + context.principal() + " " + context.clientId(), context.connectionId());
+                context.listenerName() + " " + context.principal() + " " + Clients.id(context), context.connectionId());
         return last != null && !last.equals(context.connectionId());
-    }
-
-    private static boolean isFromCoordinator(Request request) {
-        String sender = request.header().clientId();
-        return sender != null && sender.endsWith("-txn-marker-sender");
     }
 
     /**
@@ -158,7 +154,7 @@ final class MarkerFence {
 
     /** An operator's abort that met the fence on its way may lie beyond the final point. */
     private AbstractResponse checkAgain(Request request, AbstractResponse response) {
-        if (isFromCoordinator(request)) {
+        if (Clients.sendsMarkers(request.context())) {
             return response;
         }
         Map<Long, Map<TopicPartition, Errors>> all = ((WriteTxnMarkersResponse) response).errorsByProducerId();

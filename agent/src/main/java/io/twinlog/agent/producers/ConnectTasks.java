@@ -1,6 +1,7 @@
 package io.twinlog.agent.producers;
 
 import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.broker.Clients;
 import io.twinlog.agent.call.Access;
 import io.twinlog.agent.fence.TransactionRequest;
 import io.twinlog.core.Call;
@@ -32,11 +33,6 @@ import org.slf4j.LoggerFactory;
 final class ConnectTasks {
     private static final Logger LOG = LoggerFactory.getLogger(ConnectTasks.class);
 
-    /** By default a task's producer is named PREFIX-CONNECTOR-N, and has the transactional ID GROUP-CONNECTOR-N. */
-    private static final String TASK_PREFIX = "connector-producer";
-
-    private static final String WORKER_PREFIX = "connect-";
-
     /** A worker that lost its coordinator with the old writer is restarting the task already. */
     private static final Duration GRACE = Duration.ofSeconds(5);
 
@@ -66,8 +62,7 @@ final class ConnectTasks {
     /** A producer from before a flip has aborted. */
     void aborted(Request request, TransactionRequest abort) {
         String transactionalId = abort.id();
-        String client = String.valueOf(request.header().clientId());
-        String task = client.startsWith(TASK_PREFIX + "-") ? client.substring(TASK_PREFIX.length()) : null;
+        String task = Clients.connectTask(request.context());
         if (task != null && transactionalId.endsWith(task) && watched.add(transactionalId)) {
             String group = transactionalId.substring(0, transactionalId.length() - task.length());
             after(GRACE, () -> {
@@ -106,7 +101,7 @@ final class ConnectTasks {
     }
 
     private boolean withhold(Request request) {
-        if (hidden.isEmpty() || !isWorker(request)) {
+        if (hidden.isEmpty() || !Clients.isConnectWorker(request.context())) {
             return false;
         }
         FindCoordinatorRequestData asked =
@@ -122,7 +117,9 @@ final class ConnectTasks {
     private AbstractResponse turnAway(Request request, AbstractResponse response) {
         HeartbeatRequestData beat = request.body(HeartbeatRequest.class).data();
         HeartbeatResponse answer = (HeartbeatResponse) response;
-        if (hidden.contains(beat.groupId()) && isWorker(request) && answer.error() == Errors.NONE) {
+        if (hidden.contains(beat.groupId())
+                && Clients.isConnectWorker(request.context())
+                && answer.error() == Errors.NONE) {
             answer.data().setErrorCode(Errors.NOT_COORDINATOR.code());
             if (keptAlive.add(beat.memberId())) {
                 keepAlive(request.context(), beat);
@@ -141,10 +138,6 @@ final class ConnectTasks {
             }
             broker.server().groupCoordinator().heartbeat(worker, beat);
         });
-    }
-
-    private static boolean isWorker(Request request) {
-        return String.valueOf(request.header().clientId()).startsWith(WORKER_PREFIX);
     }
 
     private void after(Duration delay, Runnable work) {

@@ -1,11 +1,11 @@
 package io.twinlog.agent.status;
 
 import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.broker.Clients;
 import io.twinlog.agent.broker.Health;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.report.Problem;
 import io.twinlog.core.status.ClientSoftware;
-import java.util.Map;
 
 /** Names the old client libraries that are connected to a following listener. Kafka counts connections by library. */
 final class OldClients {
@@ -16,12 +16,11 @@ final class OldClients {
             if (!name.name().equals("connections")) {
                 return;
             }
-            Map<String, String> tags = name.tags();
-            var software = new ClientSoftware(
-                    tags.getOrDefault("clientSoftwareName", ""), tags.getOrDefault("clientSoftwareVersion", ""));
+            ClientSoftware software = Clients.software(name);
             if (software.isOld()
                     && link.spec().followingListeners().stream()
-                            .anyMatch(listener -> listener.equalsIgnoreCase(tags.get("listener")))
+                            .anyMatch(listener ->
+                                    listener.equalsIgnoreCase(name.tags().get("listener")))
                     && metric.metricValue() instanceof Number count
                     && count.intValue() > 0) {
                 report.problems()

@@ -1,6 +1,7 @@
 package io.twinlog.agent.sync;
 
 import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.broker.Clients;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.call.Access;
 import io.twinlog.agent.controller.ControllerCalls;
@@ -149,7 +150,7 @@ final class SharedProducers {
     }
 
     private static Optional<String> describe(Request request, long id) {
-        return Optional.of("'" + request.header().clientId() + "' at "
+        return Optional.of("'" + Clients.id(request.context()) + "' at "
                 + request.context().clientAddress().getHostAddress() + " (ID " + id + ")");
     }
 

@@ -1,5 +1,6 @@
 package io.twinlog.agent.groups.lossy;
 
+import io.twinlog.agent.broker.Clients;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Component;
 import io.twinlog.agent.broker.LinkView;
@@ -123,7 +124,7 @@ public final class AwayMembers implements Component {
     }
 
     private void joins(Request request, String group) {
-        String clientId = Objects.requireNonNullElse(request.header().clientId(), "");
+        String clientId = Clients.id(request.context());
         away.remove(new Client(group, clientId));
         if (System.nanoTime() - watchUntilNanos < 0 && present.size() < MAX_PRESENT) {
             present.add(clientId);

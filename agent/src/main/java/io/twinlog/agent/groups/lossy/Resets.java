@@ -68,9 +68,7 @@ public final class Resets {
     }
 
     static OwedResets.Client client(Request request) {
-        return new OwedResets.Client(
-                request.context().principal.toString(),
-                Objects.requireNonNullElse(request.header().clientId(), ""));
+        return new OwedResets.Client(request.context().principal.toString(), Clients.id(request.context()));
     }
 
     public void expire() {
@@ -158,7 +156,7 @@ public final class Resets {
         AskedTimes times = Objects.requireNonNullElseGet(askedTimes.get(asker), AskedTimes::new);
         askedTimes.put(asker, times);
         // A stream thread counts back by itself, and makes no other search.
-        AskedTimes.Kind kind = client(request).clientId().contains("-StreamThread-")
+        AskedTimes.Kind kind = Clients.isStreamThread(request.context())
                 ? AskedTimes.Kind.MOVING
                 : times.asked(asked.timestamp(), nowMs());
         if (kind == AskedTimes.Kind.UNKNOWN) {

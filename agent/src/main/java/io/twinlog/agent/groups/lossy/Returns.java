@@ -13,7 +13,6 @@ import io.twinlog.core.groups.Start;
 import io.twinlog.core.link.EpochBands;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.regex.Pattern;
 import org.apache.kafka.common.requests.RequestContext;
@@ -75,7 +74,7 @@ public final class Returns {
     /** A member that seeks by itself never fetches its offsets. */
     public void tookPartitions(Shard shard, RequestContext client, String group, String memberId) {
         Note note = Note.dismissed(group, memberId);
-        if (!takesPartitionsInBackground(client)
+        if (!Clients.takesPartitionsInBackground(client)
                 && Memberships.knows(shard.group(group), memberId)
                 && shard.notes().get(note) != null) {
             next(shard, group, (later, records) -> later.notes().delete(note, records));
@@ -91,7 +90,7 @@ public final class Returns {
             return false;
         }
         // A new epoch is weaker proof, since a member can read on before it hears of its dismissal.
-        return !(takesPartitionsInBackground(client) && request.byMember() && hasNewEpoch(request, failover));
+        return !(Clients.takesPartitionsInBackground(client) && request.byMember() && hasNewEpoch(request, failover));
     }
 
     /**
@@ -107,8 +106,8 @@ public final class Returns {
                 && MODERN_ID.matcher(request.memberId()).matches()
                 && Clients.isJava(client)
                 // That would repeat it without its ID, as a stranger's. A stream thread leaves when it is refused.
-                && !client.clientInformation.softwareVersion().startsWith("3.")
-                && !Objects.requireNonNullElse(client.clientId(), "").contains("-StreamThread-")
+                && !Clients.isJavaBefore4(client)
+                && !Clients.isStreamThread(client)
                 && shard.notes().get(Note.dismissed(request.group(), request.memberId())) == null;
     }
 
@@ -126,12 +125,6 @@ public final class Returns {
     private static boolean hasNewEpoch(CommitRequest request, GroupMark.Failover failover) {
         return request.entries().stream()
                 .anyMatch(entry -> EpochBands.bandOf(entry.position().leaderEpoch()) >= failover.generation());
-    }
-
-    /** Java does before 4.3, if it has no listener. */
-    private static boolean takesPartitionsInBackground(RequestContext client) {
-        return Clients.isJava(client)
-                && client.clientInformation.softwareVersion().matches("(3|4\\.[012])\\..*");
     }
 
     /** @param memberId null from a client that does not give it, which is then known by its client ID */

@@ -101,7 +101,7 @@ public final class StaleCommits {
         String connection = client.connectionId;
         int epoch = sent.position().leaderEpoch();
         boolean misleads = EpochBands.bandOf(epoch) < log.failover().generation()
-                && !Verdict.isOfLastRecord(epoch, client.clientInformation.softwareName());
+                && !Clients.commitsEpochOfLastRecord(client, epoch);
         CommitRequest.Entry entry = misleads ? sent.withoutEpoch() : sent;
         Commit present = StoredOffsets.served(shard, request.group(), entry.slot());
         Commit unchecked = present == null && shard.knowsNotes() ? shard.offset(request.group(), entry.slot()) : null;

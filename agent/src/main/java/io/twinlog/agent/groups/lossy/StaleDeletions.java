@@ -1,5 +1,6 @@
 package io.twinlog.agent.groups.lossy;
 
+import io.twinlog.agent.broker.Clients;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Component;
 import io.twinlog.agent.broker.LinkView;
@@ -170,7 +171,6 @@ public final class StaleDeletions implements Component {
     }
 
     private List<Deletion> doubted(Request request, LinkView view) {
-        String clientId = request.header().clientId();
         List<Deletion> doubted = new ArrayList<>();
         for (var topic : request.body(DeleteRecordsRequest.class).data().topics()) {
             Link link = view.linkOfTopic(topic.name());
@@ -178,8 +178,7 @@ public final class StaleDeletions implements Component {
             boolean recent = since != null && System.nanoTime() - since < GroupMark.Failover.RECENT.toNanos();
             boolean byStreams = since != null
                     && topic.name().endsWith("-repartition")
-                    && clientId != null
-                    && clientId.endsWith("-admin");
+                    && Clients.isFrameworkAdmin(request.context());
             if (link == null || since == null || !mayDelete(request, topic.name())) {
                 continue;
             }
