@@ -74,7 +74,7 @@ final class CommitAdmission {
                 .filter(partition -> Coordinator.isOffsets(partition) && view.protocol() >= RecoveryPoints.PROTOCOL)
                 .map(log -> broker.network()
                         .call(
-                                new Address.Broker(OffsetAdmission.leaderOf(view, Shadow.OFFSETS, log.partition())),
+                                new Address.Broker(view.leaderOf(Shadow.OFFSETS.sourceTopic(), log.partition())),
                                 new ListOffsetOwners(log.partition(), end.producerId()),
                                 CALL_LIMIT))
                 .toList();

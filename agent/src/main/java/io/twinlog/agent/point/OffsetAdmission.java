@@ -19,7 +19,6 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.TxnOffsetCommitRequest;
 import org.apache.kafka.common.resource.ResourceType;
 import org.apache.kafka.image.TopicImage;
-import org.apache.kafka.metadata.PartitionRegistration;
 import org.apache.kafka.network.Request;
 
 /** Asks a transaction's coordinator before offsets join it. Where one link covers everything, there is no need. */
@@ -45,9 +44,8 @@ final class OffsetAdmission {
                 || view.links().stream().anyMatch(link -> coversAll(view, link.spec(), commit.groupId()))) {
             return false;
         }
-        int coordinator = leaderOf(
-                view,
-                Shadow.TRANSACTIONS,
+        int coordinator = view.leaderOf(
+                Shadow.TRANSACTIONS.sourceTopic(),
                 broker.server().transactionCoordinator().partitionFor(commit.transactionalId()));
         if (coordinator < 0 || admitted.contains(request) || !mayWrite(broker, request, commit.transactionalId())) {
             return false;
@@ -95,13 +93,6 @@ final class OffsetAdmission {
     static String owner(LinkView view, String group, String topic) {
         Link link = view.linkOfTopic(topic);
         return Admission.owner(link != null && view.hasGroup(link.spec(), group) ? link : null, topic);
-    }
-
-    /** Negative if there is none. */
-    static int leaderOf(LinkView view, Shadow coordinators, int index) {
-        TopicImage log = view.image().topics().getTopic(coordinators.sourceTopic());
-        PartitionRegistration state = log == null ? null : log.partitions().get(index);
-        return state == null ? -1 : state.leader;
     }
 
     /** Kafka refuses a request that may not, so it must leave no trace at the coordinator. */

@@ -25,8 +25,8 @@ public final class OpenOffsetLinks {
                         .filter(Coordinator::isOffsets)
                         .map(log -> broker.network()
                                 .call(
-                                        new Address.Broker(OffsetAdmission.leaderOf(
-                                                broker.view(), Shadow.OFFSETS, log.partition())),
+                                        new Address.Broker(
+                                                broker.view().leaderOf(Shadow.OFFSETS.sourceTopic(), log.partition())),
                                         new CommitAdmission.ListOffsetOwners(log.partition(), producerId),
                                         CALL_LIMIT))
                         .toList())

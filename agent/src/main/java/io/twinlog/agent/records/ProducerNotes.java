@@ -13,9 +13,7 @@ import io.twinlog.core.call.Quarantined.Producers;
 import io.twinlog.core.link.Change;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkVersion;
-import io.twinlog.core.link.Order;
 import io.twinlog.core.link.Phase;
-import io.twinlog.core.report.FlipReport;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -66,11 +64,9 @@ public final class ProducerNotes {
 
     /** Whether this cluster is dropping what a failover lost, and all of its brokers can account for that. */
     boolean applies(Link link) {
-        Order order = link.state().order();
         return link.phase() == Phase.REJOINING
                 && !link.state().releasing()
-                && order != null
-                && order.kind() == FlipReport.Kind.REJOIN
+                && link.state().hasRejoinOrder()
                 && broker.view().protocol() >= ProtocolVersion.THIRD;
     }
 

@@ -63,7 +63,7 @@ final class Testimonies {
     void tend() {
         tails.forget(link -> !reboots.isAhead(link));
         for (Link link : broker.links()) {
-            if (Reboots.rejoins(link)) {
+            if (link.state().hasRejoinOrder()) {
                 give(link);
             } else if (reboots.isAhead(link.spec().id())) {
                 catchUps.refresh(link);
@@ -90,7 +90,7 @@ final class Testimonies {
 
     /** Blocks. */
     synchronized void give(Link link) {
-        if (!Reboots.rejoins(link) || given.getOrDefault(link.spec().id(), -1) == link.generation()) {
+        if (!link.state().hasRejoinOrder() || given.getOrDefault(link.spec().id(), -1) == link.generation()) {
             return;
         }
         LinkView view = broker.view();

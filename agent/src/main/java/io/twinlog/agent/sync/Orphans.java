@@ -18,11 +18,9 @@ import io.twinlog.core.call.Steps;
 import io.twinlog.core.link.Cuts;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkVersion;
-import io.twinlog.core.link.Order;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Phase;
 import io.twinlog.core.report.Event;
-import io.twinlog.core.report.FlipReport;
 import io.twinlog.core.report.Suffix;
 import io.twinlog.core.sync.TopicPlan;
 import io.twinlog.core.sync.TopicSpec;
@@ -120,14 +118,13 @@ final class Orphans {
 
     /** On an old writer: what the failover lost of topics that the new one has deleted since goes to quarantine too. */
     List<Suffix> dropSuffixes(Link link, List<TopicSpec> deleted, WriterCatalog.Offer writer, boolean dryRun) {
-        Order order = link.state().order();
         Set<PartitionId> partitions = partitions(deleted.stream()
                 .filter(topic -> writer.deleted().contains(topic.id()))
                 .toList());
         if (partitions.isEmpty()
                 || writer.deletedCuts() == null
                 || broker.view().protocol() < ProtocolVersion.FOURTH
-                || !(link.phase() == Phase.DEPOSED || (order != null && order.kind() == FlipReport.Kind.REJOIN))) {
+                || !(link.phase() == Phase.DEPOSED || link.state().hasRejoinOrder())) {
             return List.of();
         }
         if (!dryRun) {

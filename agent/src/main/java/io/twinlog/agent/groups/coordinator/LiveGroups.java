@@ -1,6 +1,7 @@
 package io.twinlog.agent.groups.coordinator;
 
 import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.broker.GroupCoordinators;
 import io.twinlog.core.call.LocalCluster;
 import io.twinlog.core.link.LinkSpec;
 import java.util.HashMap;
@@ -10,7 +11,6 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.coordinator.group.Group;
-import org.apache.kafka.image.TopicImage;
 
 /** A link's groups at this broker's coordinators. */
 public final class LiveGroups {
@@ -30,12 +30,9 @@ public final class LiveGroups {
     }
 
     private static Stream<Coordinator> coordinators(Broker broker, LinkSpec link) {
-        TopicImage offsets = broker.view().image().topics().getTopic(Coordinator.TOPIC);
-        return offsets == null
-                ? Stream.empty()
-                : offsets.partitions().entrySet().stream()
-                        .filter(partition -> partition.getValue().leader == broker.brokerId())
-                        .map(partition -> new Coordinator(broker, link, partition.getKey()));
+        return GroupCoordinators.all(broker.view()).entrySet().stream()
+                .filter(partition -> partition.getValue().leader == broker.brokerId())
+                .map(partition -> new Coordinator(broker, link, partition.getKey()));
     }
 
     private static Map<String, Set<String>> live(Shard shard, List<LocalCluster.Topic> topics) {

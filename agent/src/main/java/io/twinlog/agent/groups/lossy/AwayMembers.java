@@ -1,11 +1,11 @@
 package io.twinlog.agent.groups.lossy;
 
-import io.twinlog.agent.broker.Clients;
 import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.broker.Clients;
 import io.twinlog.agent.broker.Component;
+import io.twinlog.agent.broker.GroupCoordinators;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.call.Access;
-import io.twinlog.agent.groups.coordinator.Coordinator;
 import io.twinlog.agent.groups.coordinator.Memberships;
 import io.twinlog.agent.groups.coordinator.Notes;
 import io.twinlog.core.Call;
@@ -15,7 +15,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -27,7 +26,6 @@ import org.apache.kafka.common.requests.JoinGroupRequest;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 import org.apache.kafka.coordinator.group.generated.ConsumerGroupMemberMetadataValue;
 import org.apache.kafka.coordinator.group.generated.GroupMetadataValue;
-import org.apache.kafka.image.TopicImage;
 import org.apache.kafka.network.Request;
 
 /**
@@ -133,11 +131,7 @@ public final class AwayMembers implements Component {
 
     /** Otherwise its members join elsewhere. */
     private boolean coordinates(String group) {
-        TopicImage log = broker.view().image().topics().getTopic(Coordinator.TOPIC);
-        var partition = log == null
-                ? null
-                : log.partitions().get(broker.server().groupCoordinator().partitionFor(group));
-        return partition != null && partition.leader == broker.brokerId();
+        return GroupCoordinators.of(broker, group) == broker.brokerId();
     }
 
     private Away list() {

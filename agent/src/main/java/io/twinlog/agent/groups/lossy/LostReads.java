@@ -1,6 +1,7 @@
 package io.twinlog.agent.groups.lossy;
 
 import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.broker.GroupCoordinators;
 import io.twinlog.agent.broker.Quarantine;
 import io.twinlog.agent.call.Access;
 import io.twinlog.agent.groups.coordinator.Coordinator;
@@ -22,10 +23,8 @@ import io.twinlog.core.link.Cuts;
 import io.twinlog.core.link.EpochBands;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkVersion;
-import io.twinlog.core.link.Order;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Position;
-import io.twinlog.core.report.FlipReport;
 import io.twinlog.core.report.Suffix;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -41,7 +40,6 @@ import java.util.UUID;
 import java.util.function.Predicate;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
-import org.apache.kafka.image.TopicImage;
 import org.apache.kafka.metadata.PartitionRegistration;
 import org.jspecify.annotations.Nullable;
 
@@ -77,10 +75,11 @@ public final class LostReads {
 
     /** Blocks. For topics that a rejoin is about to remove, since Kafka removes their offsets with them. */
     public static void noteBeforeRemoval(Broker broker, Link link, Set<String> topics) {
-        if (!rejoins(link) || broker.view().protocol() < ProtocolVersion.FOURTH) {
+        if (!link.state().hasRejoinOrder() || broker.view().protocol() < ProtocolVersion.FOURTH) {
             return;
         }
-        Set<Integer> missing = new HashSet<>(coordinators(broker).keySet());
+        Set<Integer> missing =
+                new HashSet<>(GroupCoordinators.all(broker.view()).keySet());
         NoteReadsOf call = new NoteReadsOf(link.at(), topics);
         Futures.await(Futures.all(broker.liveBrokers().stream()
                         .map(id -> broker.network().call(new Address.Broker(id), call, TIMEOUT.multipliedBy(3)))
@@ -92,7 +91,7 @@ public final class LostReads {
     }
 
     private static Noted noteLed(Broker broker, Link link, Set<String> topics) {
-        Map<Integer, PartitionRegistration> led = new HashMap<>(coordinators(broker));
+        Map<Integer, PartitionRegistration> led = new HashMap<>(GroupCoordinators.all(broker.view()));
         led.values().removeIf(partition -> partition.leader != broker.brokerId());
         Cuts cuts = led.isEmpty() ? null : failoversCuts(broker, link);
         if (cuts != null) {
@@ -117,16 +116,6 @@ public final class LostReads {
         }
     }
 
-    private static Map<Integer, PartitionRegistration> coordinators(Broker broker) {
-        TopicImage topic = broker.view().image().topics().getTopic(Coordinator.TOPIC);
-        return topic == null ? Map.of() : topic.partitions();
-    }
-
-    private static boolean rejoins(Link link) {
-        Order order = link.state().order();
-        return order != null && order.kind() == FlipReport.Kind.REJOIN;
-    }
-
     /** Blocks. Null unless a failover began the link's generation. */
     public static @Nullable Cuts failoversCuts(Broker broker, Link link) {
         try {
@@ -140,7 +129,7 @@ public final class LostReads {
     }
 
     public static void note(Broker broker, Link link, Coordinator coordinator, int index) {
-        if (!rejoins(link) || !coordinator.run((shard, records) -> hasOwnOffsets(shard))) {
+        if (!link.state().hasRejoinOrder() || !coordinator.run((shard, records) -> hasOwnOffsets(shard))) {
             return;
         }
         Cuts cuts = failoversCuts(broker, link);

@@ -1,8 +1,9 @@
 package io.twinlog.agent.groups.lossy;
 
-import io.twinlog.agent.broker.Clients;
 import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.broker.Clients;
 import io.twinlog.agent.broker.Component;
+import io.twinlog.agent.broker.GroupCoordinators;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.call.Access;
 import io.twinlog.agent.fence.Listeners;
@@ -30,11 +31,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.errors.NotLeaderOrFollowerException;
@@ -42,7 +43,6 @@ import org.apache.kafka.common.errors.PolicyViolationException;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.requests.DeleteRecordsRequest;
 import org.apache.kafka.common.resource.ResourceType;
-import org.apache.kafka.image.TopicImage;
 import org.apache.kafka.network.Request;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -141,19 +141,17 @@ public final class StaleDeletions implements Component {
             return false;
         }
         List<Deletion> doubted = doubted(request, view);
-        TopicImage log = view.image().topics().getTopic(Coordinator.TOPIC);
-        if (doubted.isEmpty() || log == null) {
+        var coordinators = new TreeMap<>(GroupCoordinators.all(view));
+        if (doubted.isEmpty() || coordinators.isEmpty()) {
             return false;
         }
         String link =
                 Objects.requireNonNull(view.linkOfTopic(doubted.get(0).topic())).name();
-        List<CompletableFuture<Judged>> answers = IntStream.range(
-                        0, log.partitions().size())
-                .mapToObj(index -> broker.network()
+        List<CompletableFuture<Judged>> answers = coordinators.entrySet().stream()
+                .map(each -> broker.network()
                         .call(
-                                new Address.Broker(
-                                        Objects.requireNonNull(log.partitions().get(index)).leader),
-                                new JudgeDeletions(link, index, doubted),
+                                new Address.Broker(each.getValue().leader),
+                                new JudgeDeletions(link, each.getKey(), doubted),
                                 TIMEOUT))
                 .toList();
         Futures.all(answers)

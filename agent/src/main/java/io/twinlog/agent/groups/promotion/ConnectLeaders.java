@@ -2,6 +2,7 @@ package io.twinlog.agent.groups.promotion;
 
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Component;
+import io.twinlog.agent.broker.GroupCoordinators;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.broker.Private;
 import io.twinlog.agent.call.Access;
@@ -11,7 +12,6 @@ import io.twinlog.agent.producers.Handover;
 import io.twinlog.core.Call;
 import io.twinlog.core.Futures;
 import io.twinlog.core.NoAnswer;
-import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Done;
 import io.twinlog.core.call.Unsupported;
 import java.lang.reflect.Method;
@@ -34,8 +34,6 @@ import org.apache.kafka.coordinator.common.runtime.CoordinatorResult;
 import org.apache.kafka.coordinator.group.GroupMetadataManager;
 import org.apache.kafka.coordinator.group.classic.ClassicGroup;
 import org.apache.kafka.coordinator.group.classic.ClassicGroupState;
-import org.apache.kafka.image.TopicImage;
-import org.apache.kafka.metadata.PartitionRegistration;
 import org.apache.kafka.network.Request;
 import org.jspecify.annotations.Nullable;
 
@@ -98,12 +96,7 @@ public final class ConnectLeaders implements Component {
     }
 
     private void ask(String group, int attemptsLeft) {
-        TopicImage log = broker.view().image().topics().getTopic(Coordinator.TOPIC);
-        PartitionRegistration partition = log == null ? null : log.partitions().get(indexOf(group));
-        int coordinator = partition == null ? -1 : partition.leader;
-        CompletableFuture<Done> answer = coordinator < 0
-                ? CompletableFuture.failedFuture(new NoAnswer(group + " has no coordinator"))
-                : broker.network().call(new Address.Broker(coordinator), new RebalanceWorkers(group), TIMEOUT);
+        CompletableFuture<Done> answer = GroupCoordinators.ask(broker, group, new RebalanceWorkers(group), TIMEOUT);
         answer.whenComplete((done, failure) -> {
             if (failure == null || attemptsLeft == 0 || Futures.cause(failure) instanceof Unsupported) {
                 underWay.remove(group);

@@ -1,12 +1,10 @@
 package io.twinlog.agent.groups.share;
 
 import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.broker.GroupCoordinators;
 import io.twinlog.agent.broker.LinkView;
-import io.twinlog.agent.groups.coordinator.Coordinator;
 import io.twinlog.agent.groups.coordinator.Shard;
 import io.twinlog.core.Call;
-import io.twinlog.core.NoAnswer;
-import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Done;
 import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.core.link.Link;
@@ -19,7 +17,6 @@ import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.ShareFetchRequest;
-import org.apache.kafka.image.TopicImage;
 import org.apache.kafka.network.Request;
 
 /**
@@ -74,13 +71,7 @@ public final class ShareFetches {
     }
 
     public static <T> CompletableFuture<T> askCoordinator(Broker broker, String group, Call<T> question) {
-        TopicImage offsets = broker.view().image().topics().getTopic(Coordinator.TOPIC);
-        var partition = offsets == null
-                ? null
-                : offsets.partitions().get(broker.server().groupCoordinator().partitionFor(group));
-        return partition == null || partition.leader < 0
-                ? CompletableFuture.failedFuture(new NoAnswer("the group has no coordinator"))
-                : broker.network().call(new Address.Broker(partition.leader), question, TIMEOUT);
+        return GroupCoordinators.ask(broker, group, question, TIMEOUT);
     }
 
     private synchronized void open(AwaitShareGroup group) {

@@ -1,6 +1,7 @@
 package io.twinlog.agent.mirror.align;
 
 import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.broker.GroupCoordinators;
 import io.twinlog.agent.broker.ShareCuts;
 import io.twinlog.core.Call;
 import io.twinlog.core.Futures;
@@ -16,7 +17,6 @@ import io.twinlog.core.link.Positions;
 import java.time.Duration;
 import java.util.Map;
 import org.apache.kafka.common.internals.Topic;
-import org.apache.kafka.image.TopicImage;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -40,11 +40,11 @@ public final class DiscardedOffsets {
 
     /** Fails unless every coordinator has done it, since nothing shows the cut once the log has grown again. */
     public void beforeTruncation() {
-        TopicImage offsets = broker.view().image().topics().getTopic(Topic.GROUP_METADATA_TOPIC_NAME);
-        if (ends.isEmpty() || offsets == null || broker.view().protocol() < ProtocolVersion.FOURTH) {
+        var coordinators = GroupCoordinators.all(broker.view());
+        if (ends.isEmpty() || coordinators.isEmpty() || broker.view().protocol() < ProtocolVersion.FOURTH) {
             return;
         }
-        Futures.await(Futures.all(offsets.partitions().entrySet().stream()
+        Futures.await(Futures.all(coordinators.entrySet().stream()
                 .map(each -> broker.network()
                         .call(
                                 new Address.Broker(each.getValue().leader),

@@ -6,6 +6,7 @@ import io.twinlog.agent.broker.Health;
 import io.twinlog.agent.broker.Openings;
 import io.twinlog.agent.broker.Quarantine;
 import io.twinlog.agent.call.Access;
+import io.twinlog.agent.log.Batches;
 import io.twinlog.agent.log.Internals;
 import io.twinlog.agent.log.Leader;
 import io.twinlog.agent.log.Logs;
@@ -226,7 +227,7 @@ public final class Cutter {
             return covered;
         }
         // A cut inside a batch would leave the log ending in a gap.
-        RecordBatch first = Logs.batchFrom(leader.log(), Math.max(shared, lineage.start()));
+        RecordBatch first = Batches.from(leader.log(), Math.max(shared, lineage.start()));
         return Math.max(lineage.start(), first == null ? shared : Math.min(shared, first.baseOffset()));
     }
 
