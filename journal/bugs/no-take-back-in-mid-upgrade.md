@@ -1,7 +1,7 @@
 # No handover is taken back by itself while a node runs 0.3.0
 
 IDs: bflips-3
-State: fixed for the witness; open while a cluster has a node of 0.3.0
+State: gone, with its code and tests, since 0.5.0 [runs beside no 0.3.0](../oldest-peer.md)
 Found by: a model testing the fixes of the flips
 
 ## How it showed

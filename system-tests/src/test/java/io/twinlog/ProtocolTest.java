@@ -26,18 +26,18 @@ import org.junit.jupiter.api.Test;
  * members: {@code [T} is a list of T, {@code *T} a map to T, and {@code answer} what a call is answered with.
  */
 class ProtocolTest {
-    private static final Path FIRST = Path.of("src/test/resources/protocol-1.txt");
+    private static final Path LAST_RELEASE = Path.of("src/test/resources/protocol-4.txt");
 
     private final Map<String, List<String>> released = new HashMap<>();
     private final Set<String> lost = new TreeSet<>();
 
     @Test
-    void everyCallOfTheFirstProtocolKeepsItsShape() throws IOException {
+    void everyCallOfTheLastReleaseKeepsItsShape() throws IOException {
         Map<String, Class<?>> calls = new ClassFileImporter()
                 .importPackages("io.twinlog").stream()
                         .filter(type -> type.isRecord() && type.isAssignableTo(Call.class))
                         .collect(Collectors.toMap(JavaClass::getSimpleName, JavaClass::reflect));
-        for (String line : Files.readAllLines(FIRST)) {
+        for (String line : Files.readAllLines(LAST_RELEASE)) {
             List<String> words = List.of(line.split(" "));
             released.put(words.get(0), words.subList(1, words.size()));
         }

@@ -19,6 +19,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import javax.security.auth.callback.Callback;
 import javax.security.auth.callback.UnsupportedCallbackException;
 import org.apache.kafka.common.config.provider.FileConfigProvider;
+import org.apache.kafka.common.message.ApiVersionsResponseData.SupportedFeatureKey;
 import org.apache.kafka.common.network.Selectable;
 import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.ApiVersionsRequest;
@@ -32,6 +33,20 @@ class ConnectionsTest {
     private static final Duration LIMIT = Duration.ofSeconds(10);
     private static final Dialer PLAIN = Dialer.of(Map::of);
     private static final ApiVersionsRequest REQUEST = new ApiVersionsRequest.Builder().build((short) 3);
+
+    @Test
+    void aBrokerOfAReleaseBeforeTheLastIsRefusedByName() throws Exception {
+        try (FakeBroker broker = new FakeBroker();
+                KafkaConnection connection = KafkaConnection.open(broker.endpoint(), PLAIN, LIMIT)) {
+            var spoken = new SupportedFeatureKey().setName("twinlog.version").setMaxVersion((short) 3);
+            broker.greeting.supportedFeatures().add(spoken);
+            assertThatThrownBy(() -> connection.greeted(LIMIT))
+                    .hasMessageContainingAll(broker.endpoint().toString(), "0.3.1");
+
+            spoken.setMaxVersion((short) 4);
+            assertThat(connection.greeted(LIMIT)).isSameAs(connection);
+        }
+    }
 
     @Test
     void doesNotTrustAConnectionThatHasBeenSilentForLong() throws Exception {

@@ -20,6 +20,7 @@ import org.apache.kafka.common.requests.RequestHeader;
 final class FakeBroker implements AutoCloseable {
     final AtomicInteger requests = new AtomicInteger();
     final List<Socket> accepted = new CopyOnWriteArrayList<>();
+    final ApiVersionsResponseData greeting = new ApiVersionsResponseData();
     volatile Reply reply;
     volatile int forgottenBelow;
     volatile long pauseBetweenBytesMs;
@@ -62,7 +63,7 @@ final class FakeBroker implements AutoCloseable {
         requests.incrementAndGet();
         boolean isCall = header.apiKey() == ApiKeys.DESCRIBE_CLUSTER;
         ByteBuffer body = MessageUtil.toByteBufferAccessor(
-                        isCall ? Carrier.response(reply).data() : new ApiVersionsResponseData(), header.apiVersion())
+                        isCall ? Carrier.response(reply).data() : greeting, header.apiVersion())
                 .buffer();
         byte[] headerTags = new byte[isCall ? 1 : 0];
         DataOutputStream out = new DataOutputStream(socket.getOutputStream());

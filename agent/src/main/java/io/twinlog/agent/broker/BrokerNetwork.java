@@ -15,7 +15,9 @@ import io.twinlog.core.NoAnswer;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Envelope;
+import io.twinlog.core.call.LeaseCalls;
 import io.twinlog.core.call.Network;
+import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.core.call.Reply;
 import io.twinlog.core.flip.PeerRoutes;
 import io.twinlog.core.link.Link;
@@ -131,6 +133,11 @@ public final class BrokerNetwork implements Network, AutoCloseable {
 
     private <R> CompletableFuture<R> route(Address to, Call<R> call, Duration timeout) {
         if (to instanceof Address.Witness witness) {
+            // Its leases still count, so that production goes on.
+            if (!(call instanceof LeaseCalls.AskWitness || call instanceof ProtocolVersion.AskVersion)
+                    && broker.service(Versions.class).isTooOld(witness)) {
+                throw ProtocolVersion.tooOld("the witness");
+            }
             return broker.service(WitnessTransport.class).call(witness, call, timeout);
         }
         if (to instanceof Address.Peer peer) {

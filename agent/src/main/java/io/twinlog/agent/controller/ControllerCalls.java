@@ -5,7 +5,6 @@ import io.twinlog.core.link.LinkVersion;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.permissions.Update;
 import io.twinlog.core.permissions.WriterPresence;
-import io.twinlog.core.sync.AccessEntry;
 import io.twinlog.core.sync.TopicSpec;
 import java.util.List;
 import java.util.Map;
@@ -83,9 +82,6 @@ public interface ControllerCalls {
 
     /** Of one run of one controller. */
     record ClockReading(UUID boot, long nanos) {}
-
-    /** On the standby of a writer that keeps no stamps: sets and removes ACLs, quotas and credentials. */
-    record MirrorAccess(LinkVersion link, List<AccessEntry> put, List<AccessEntry> remove) implements Call<Applied> {}
 
     /**
      * @param offset the place in the metadata log

@@ -14,7 +14,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.AlterConfigOp.OpType;
 import org.apache.kafka.clients.admin.ScramMechanism;
 import org.apache.kafka.common.Uuid;
@@ -56,10 +55,7 @@ final class MirrorAccess {
                         && stampOf(update.next()).changed().equals(update.expected()))
                 .toList();
         return apply(
-                narrowed.inForce() && updates.stream().anyMatch(MirrorAccess::altersAcl)
-                        ? onArrival(updates, call.peer())
-                        : updates,
-                batch);
+                updates.stream().anyMatch(MirrorAccess::altersAcl) ? onArrival(updates, call.peer()) : updates, batch);
     }
 
     private static boolean altersAcl(Update update) {
@@ -96,20 +92,6 @@ final class MirrorAccess {
     private boolean revokes(Revocation revocation, Permission grant, Stamp before) {
         return before.changed().getOrDefault(clusterId, 0L) < revocation.atMillis()
                 && revocation.matches(grant.entry());
-    }
-
-    /** From a writer that keeps no stamps, so ours would no longer describe what it changes. */
-    Map<String, String> copy(ControllerCalls.MirrorAccess call, Batch batch) {
-        log.mirroringAt(call.link());
-        return apply(
-                Stream.concat(
-                                call.remove().stream()
-                                        .map(entry ->
-                                                Permission.of(entry, Stamp.NONE).with(null, Stamp.NONE)),
-                                call.put().stream().map(entry -> Permission.of(entry, Stamp.NONE)))
-                        .map(next -> new Update(Map.of(), next, true))
-                        .toList(),
-                batch);
     }
 
     private Stamp stampOf(Permission permission) {

@@ -72,8 +72,7 @@ final class PermissionGuard {
     List<ApiMessageAndVersion> review(Command command, String principal, List<ApiMessageAndVersion> records) {
         try {
             // After the last link, the notes of narrowed ACLs must still be kept true.
-            return (!command.equals(Command.OTHER) || records.stream().anyMatch(record -> changeIn(record) != null))
-                            && (leases.inForce() || log.links().isEmpty())
+            return !command.equals(Command.OTHER) || records.stream().anyMatch(record -> changeIn(record) != null)
                     ? stamped(command, principal, records)
                     : records;
         } catch (ApiException e) {
@@ -175,9 +174,8 @@ final class PermissionGuard {
 
     private List<ApiMessageAndVersion> revocations(Command command, long now) {
         return command.deleted().stream()
-                .filter(filter -> narrowed.inForce()
-                        && !filter.isUnknown()
-                        && filter.entryFilter().permissionType() != AclPermissionType.DENY)
+                .filter(filter ->
+                        !filter.isUnknown() && filter.entryFilter().permissionType() != AclPermissionType.DENY)
                 .flatMap(filter -> log.links().stream()
                         .map(link -> Revocation.of(link.spec().peerClusterId(), now, filter)))
                 .distinct()

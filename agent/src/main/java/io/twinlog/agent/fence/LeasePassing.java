@@ -5,7 +5,6 @@ import io.twinlog.agent.broker.Component;
 import io.twinlog.agent.broker.LeaseTimes;
 import io.twinlog.agent.controller.ControllerCalls;
 import io.twinlog.core.call.Address;
-import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.core.link.Link;
 import java.time.Duration;
 import java.util.List;
@@ -40,9 +39,7 @@ public final class LeasePassing implements Component {
 
     private void pass() {
         List<Link> links = broker.links();
-        if (broker.view().protocol() < ProtocolVersion.THIRD
-                || !(broker.isDriver()
-                        || links.stream().anyMatch(link -> link.state().inOffice()))) {
+        if (!broker.isDriver() && links.stream().noneMatch(link -> link.state().inOffice())) {
             return;
         }
         Set<UUID> inTheClear = links.stream()

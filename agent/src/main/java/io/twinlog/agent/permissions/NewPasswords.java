@@ -41,9 +41,7 @@ final class NewPasswords {
         broker.requests().hold(ApiKeys.ALTER_USER_SCRAM_CREDENTIALS, this::crossed);
         broker.calls().serveOnDriver(SharePermissions.class, Access.NODE, (call, caller) -> share());
         broker.calls().serveOnDriver(ReachPermissions.class, Access.NODE, (call, caller) -> {
-            if (permissions.keepsStamps()) {
-                permissions.reach(call.clusterId(), call.revision());
-            }
+            permissions.reach(call.clusterId(), call.revision());
             return Done.DONE;
         });
     }
@@ -54,7 +52,7 @@ final class NewPasswords {
                         .data()
                         .upsertions()
                         .isEmpty();
-        return isSet && permissions.keepsStamps()
+        return isSet
                 ? broker.network().call(Address.DRIVER, new SharePermissions(), PATIENCE)
                 : CompletableFuture.completedFuture(Done.DONE);
     }

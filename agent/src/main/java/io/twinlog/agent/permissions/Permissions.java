@@ -10,8 +10,6 @@ import io.twinlog.agent.controller.PermissionNotes;
 import io.twinlog.core.Call;
 import io.twinlog.core.NoAnswer;
 import io.twinlog.core.call.Address;
-import io.twinlog.core.call.ProtocolVersion;
-import io.twinlog.core.call.Unsupported;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.permissions.MergePlan;
 import io.twinlog.core.permissions.Ownership;
@@ -73,12 +71,8 @@ public final class Permissions implements Component {
     }
 
     /** Names this cluster's permissions as they are; null while one of its nodes keeps no stamps. */
-    public @Nullable UUID revision() {
-        return keepsStamps() ? inventory.current().revision() : null;
-    }
-
-    public boolean keepsStamps() {
-        return broker.view().protocol() >= ProtocolVersion.THIRD;
+    public UUID revision() {
+        return inventory.current().revision();
     }
 
     /** Blocks until that revision of the other cluster's permissions, or a later one, is in force here. */
@@ -122,9 +116,6 @@ public final class Permissions implements Component {
     }
 
     private Offers.Offer offer(Offers.ReadPermissions call) {
-        if (!keepsStamps()) {
-            throw Unsupported.by("node", "stamped permissions", "finish its cluster's upgrade");
-        }
         if (call.committed()) {
             committedRevision();
         }
@@ -134,7 +125,7 @@ public final class Permissions implements Component {
     private void poll() {
         LinkView view = broker.view();
         Set<String> others = view.links().stream()
-                .filter(link -> broker.isDriver() && keepsStamps())
+                .filter(link -> broker.isDriver())
                 .map(link -> link.spec().peerClusterId())
                 .collect(Collectors.toSet());
         peers.keySet().retainAll(others);
@@ -203,7 +194,7 @@ public final class Permissions implements Component {
     }
 
     private void report(Link link, Health.Report report) {
-        if (!broker.isDriver() || !keepsStamps()) {
+        if (!broker.isDriver()) {
             return;
         }
         PeerPermissions peer = peer(link.spec().peerClusterId());

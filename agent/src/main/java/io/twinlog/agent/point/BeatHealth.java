@@ -56,9 +56,6 @@ final class BeatHealth {
             report.figures().put(KeptUntil.FIGURE, kept.ageMs());
         }
         BeatFollower.Progress progress = beats.progress();
-        if (progress == null) {
-            return;
-        }
         report.syncs().add(new SyncHealth("positions", progress.beatAgeMs(), progress.lastError()));
         if (progress.offsetsAgeMs() != null) {
             report.figures().put("safe_offsets_age_ms", progress.offsetsAgeMs());

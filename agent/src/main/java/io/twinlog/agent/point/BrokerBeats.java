@@ -12,8 +12,6 @@ import io.twinlog.core.beat.BeatCalls.ReportWritten;
 import io.twinlog.core.beat.BeatCalls.Source;
 import io.twinlog.core.beat.BeatCalls.TakeBeat;
 import io.twinlog.core.call.Address;
-import io.twinlog.core.call.ProtocolVersion;
-import io.twinlog.core.call.Unsupported;
 import io.twinlog.core.link.Link;
 import java.time.Duration;
 import java.util.List;
@@ -63,9 +61,6 @@ final class BrokerBeats {
 
     private CompletableFuture<Beat> take(TakeBeat call) {
         writing(broker.view(), call.source());
-        if (broker.view().protocol() < ProtocolVersion.THIRD) {
-            throw Unsupported.by("node", TakeBeat.class.getSimpleName(), "upgrade Twinlog on its whole cluster");
-        }
         Map<Integer, Report> reports = new ConcurrentHashMap<>();
         List<CompletableFuture<Void>> calls = broker.liveBrokers().stream()
                 .map(id -> broker.network()

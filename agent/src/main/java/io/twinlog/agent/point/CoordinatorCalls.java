@@ -5,8 +5,6 @@ import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.call.Access;
 import io.twinlog.agent.producers.Handover;
 import io.twinlog.core.NoAnswer;
-import io.twinlog.core.call.Done;
-import io.twinlog.core.call.Steps;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.Mark;
 import io.twinlog.core.link.PartitionId;
@@ -52,7 +50,6 @@ final class CoordinatorCalls {
         broker.calls().serve(SurveyCommits.class, Access.NODE, (call, caller) -> survey(call));
         broker.calls().serve(HoldCommits.class, Access.NODE, (call, caller) -> hold(call));
         broker.calls().serve(ReleaseCommits.class, Access.NODE, (call, caller) -> release(call));
-        broker.calls().serve(Steps.DrainTransactions.class, Access.NODE, (call, caller) -> drain(call));
     }
 
     private Commits survey(SurveyCommits call) throws InterruptedException {
@@ -83,12 +80,6 @@ final class CoordinatorCalls {
         boolean unbroken = markers.gate().release(call.round());
         markers.sendWaiting();
         return new Released(unbroken);
-    }
-
-    private Done drain(Steps.DrainTransactions call) throws InterruptedException {
-        Link link = broker.awaitLink(call.link());
-        Poll.until(Duration.ofMillis(call.graceMs()), () -> !anyIn(link, TransactionState.ONGOING));
-        return Done.DONE;
     }
 
     private void finishDecided(Link link) throws InterruptedException {

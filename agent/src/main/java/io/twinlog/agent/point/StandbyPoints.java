@@ -13,7 +13,6 @@ import io.twinlog.core.beat.KeptUntil;
 import io.twinlog.core.call.Done;
 import io.twinlog.core.call.Loop;
 import io.twinlog.core.call.Network;
-import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.core.call.Steps;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkVersion;
@@ -128,9 +127,7 @@ final class StandbyPoints {
             following.put(link.spec().id(), now);
             now.points.start();
             now.beats.run();
-            if (now.speaksBeats()) {
-                effects.recall(link);
-            }
+            effects.recall(link);
         }
         return now;
     }
@@ -275,11 +272,6 @@ final class StandbyPoints {
         @Override
         public Set<Integer> liveBrokers() {
             return broker.liveBrokers();
-        }
-
-        @Override
-        public boolean speaksBeats() {
-            return broker.view().protocol() >= ProtocolVersion.THIRD;
         }
 
         @Override

@@ -3,7 +3,6 @@ package io.twinlog.agent.producers;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.broker.TransactionOwners;
-import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.core.link.Internal;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.NameFilter;
@@ -71,7 +70,7 @@ public final class Owners {
             return next;
         }
         Link owner = broker.service(Owners.class).find(transactionalId, next);
-        return owner == null || hasEarlierRelease(broker, owner)
+        return owner == null
                 ? next
                 : new TxnTransitMetadata(
                         next.producerId(),
@@ -85,12 +84,6 @@ public final class Owners {
                         next.txnStartTimestamp(),
                         mark(owner),
                         next.clientTransactionVersion());
-    }
-
-    /** A standby that has not been heard may return in time for the transaction, so it gets the mark. */
-    private static boolean hasEarlierRelease(Broker broker, Link link) {
-        int spoken = broker.protocolWithPeer(link);
-        return (spoken == 0 ? broker.view().protocol() : spoken) < ProtocolVersion.THIRD;
     }
 
     private @Nullable Link find(String transactionalId, TxnTransitMetadata next) {

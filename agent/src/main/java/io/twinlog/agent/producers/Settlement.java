@@ -6,7 +6,6 @@ import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.producers.ShadowedIds.Logged;
 import io.twinlog.agent.records.ShadowEnds;
 import io.twinlog.core.NoAnswer;
-import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.core.link.EpochBands;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.PartitionId;
@@ -77,7 +76,7 @@ final class Settlement {
         int lowestEpoch = terms.lossy() || terms.abortsOpen()
                 ? EpochBands.firstEpoch(EpochBands.bandOf(theirs.coordinatorEpoch()) + 1)
                 : theirs.coordinatorEpoch();
-        if (shard.epoch() < lowestEpoch && broker.view().protocol() >= ProtocolVersion.THIRD) {
+        if (shard.epoch() < lowestEpoch) {
             throw shard.reload(lowestEpoch);
         }
         boolean exact = !terms.lossy() && theirs.whole() && shard.epoch() >= lowestEpoch;

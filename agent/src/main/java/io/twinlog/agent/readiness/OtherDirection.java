@@ -4,7 +4,6 @@ import io.twinlog.agent.Agent;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Component;
 import io.twinlog.agent.broker.Health;
-import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkSpec;
 import io.twinlog.core.readiness.Expiry;
@@ -50,19 +49,14 @@ public final class OtherDirection implements Component {
     @Override
     public void start() {
         broker.threads().repeat("likeness", PAUSE, () -> {
-            likeness.refresh(links());
-            wayBack.refresh(links());
+            likeness.refresh(broker.links());
+            wayBack.refresh(broker.links());
         });
         broker.threads().repeat("fresh-connections", PAUSE, this::tryConnections);
     }
 
-    /** A peer with an earlier release refuses the calls, which leaves nothing to report. */
-    private List<Link> links() {
-        return broker.view().protocol() >= ProtocolVersion.THIRD ? broker.links() : List.of();
-    }
-
     private void tryConnections() {
-        List<LinkSpec> links = links().stream().map(Link::spec).toList();
+        List<LinkSpec> links = broker.links().stream().map(Link::spec).toList();
         outcomes.keySet().retainAll(links);
         dueNanos.keySet().retainAll(links);
         for (LinkSpec link : links) {

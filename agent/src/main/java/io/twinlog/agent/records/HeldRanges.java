@@ -10,7 +10,6 @@ import io.twinlog.core.Refusal;
 import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Done;
 import io.twinlog.core.call.Loop;
-import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.core.call.Quarantined.Saved;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.Phase;
@@ -129,7 +128,6 @@ final class HeldRanges {
         var topicId = log.topicId().orElseThrow();
         var partition = broker.view().image().topics().getPartition(topicId, range.partition());
         if ((link.phase() != Phase.PROMOTING && link.phase() != Phase.WRITING)
-                || broker.view().protocol() < ProtocolVersion.THIRD
                 || partition == null
                 || bytes(log, range) < LEAST_BYTES) {
             return false;
@@ -234,7 +232,7 @@ final class HeldRanges {
 
     /** On every broker. Blocks. */
     void tend() {
-        if (broker.isDriver() && broker.view().protocol() >= ProtocolVersion.THIRD) {
+        if (broker.isDriver()) {
             all().stream()
                     .collect(Collectors.groupingBy(this::nextHolder))
                     .forEach((holder, held) -> holder.ifPresent(id -> order(id, held)));

@@ -5,7 +5,6 @@ import io.twinlog.agent.controller.ControllerCalls;
 import io.twinlog.client.Endpoint;
 import io.twinlog.core.NoAnswer;
 import io.twinlog.core.call.Address;
-import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.core.link.Internal;
 import java.util.HashMap;
 import java.util.List;
@@ -47,11 +46,6 @@ final class OwnTopic {
 
     int partitions() {
         return partitions;
-    }
-
-    /** Whether a piece may end inside a batch, which earlier releases do not expect. */
-    boolean takesParts() {
-        return broker.view().protocol() >= ProtocolVersion.THIRD;
     }
 
     boolean exists() {

@@ -7,7 +7,6 @@ import io.twinlog.core.Futures;
 import io.twinlog.core.NoAnswer;
 import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Done;
-import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.core.call.Quarantined.Producer;
 import io.twinlog.core.call.Quarantined.Producers;
 import io.twinlog.core.link.Change;
@@ -66,14 +65,11 @@ public final class ProducerNotes {
     boolean applies(Link link) {
         return link.phase() == Phase.REJOINING
                 && !link.state().releasing()
-                && link.state().hasRejoinOrder()
-                && broker.view().protocol() >= ProtocolVersion.THIRD;
+                && link.state().hasRejoinOrder();
     }
 
     private boolean leavesDeposed(Link link) {
-        return link.state().releasing()
-                && broker.view().protocol() >= ProtocolVersion.THIRD
-                && broker.attachmentNames(link.name()).contains(Change.LEAVES_DEPOSED);
+        return link.state().releasing() && broker.attachmentNames(link.name()).contains(Change.LEAVES_DEPOSED);
     }
 
     /** Blocks. The commits that an old writer must complete before its link goes, as {@link #committedEpochs} gives them. */
@@ -90,12 +86,8 @@ public final class ProducerNotes {
         Set<Integer> noted = of(link).stream().map(Producers::coordinator).collect(Collectors.toSet());
         coordinators().forEach((index, partition) -> {
             if (partition.leader == broker.brokerId() && !noted.contains(index)) {
-                var note = new Producers(
-                        link.name(),
-                        link.generation(),
-                        index,
-                        producers(link, index, partition),
-                        broker.view().protocol() >= ProtocolVersion.FOURTH);
+                var note =
+                        new Producers(link.name(), link.generation(), index, producers(link, index, partition), true);
                 journal.put(key(note), note);
             }
         });

@@ -13,7 +13,6 @@ import io.twinlog.core.Call;
 import io.twinlog.core.Futures;
 import io.twinlog.core.NoAnswer;
 import io.twinlog.core.call.Loop;
-import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.core.call.Steps;
 import io.twinlog.core.link.Cuts;
 import io.twinlog.core.link.Link;
@@ -123,7 +122,6 @@ final class Orphans {
                 .toList());
         if (partitions.isEmpty()
                 || writer.deletedCuts() == null
-                || broker.view().protocol() < ProtocolVersion.FOURTH
                 || !(link.phase() == Phase.DEPOSED || link.state().hasRejoinOrder())) {
             return List.of();
         }

@@ -37,7 +37,7 @@ enum SimWeakening {
     EMPTY_LEADER_LEAVES_NO_NOTE("Plan.goesBackEmpty"),
     SHORT_COPY_IS_OPENED("!LostMarks.isHeld"),
     LOST_MARK_IS_STILL_REQUIRED("LostMarks.note"),
-    POINT_OUTLIVES_A_RESTORE("Restores.canStartAfresh"),
+    POINT_OUTLIVES_A_RESTORE("Restores.isNewlyAccepted"),
     NOTE_SHORTENS_AN_EMPTY_LOG("Elections.isSpared"),
     RECOVERY_HIDES_A_LOST_MARKER("UndoneCommits.endOfMarkersAcross"),
     DELETED_TRANSACTION_STAYS_OPEN("DeletedTransactions.forget"),

@@ -10,7 +10,6 @@ import io.twinlog.core.beat.BeatCalls.TakeBeat;
 import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Done;
 import io.twinlog.core.call.Store;
-import io.twinlog.core.call.Unsupported;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.Mark;
 import io.twinlog.core.link.PartitionId;
@@ -54,9 +53,6 @@ public final class BeatFollower {
     /** What the stream needs beyond {@link Standby}. */
     public interface Surroundings {
         Set<Integer> liveBrokers();
-
-        /** Whether every node of this cluster knows the stream. */
-        boolean speaksBeats();
 
         /** Names the last accepted restore of the writer; 0 if there was none. */
         long restore();
@@ -107,7 +103,6 @@ public final class BeatFollower {
     private long askedNanos;
     private boolean askScheduled;
     private boolean untold;
-    private boolean unsupported;
     private @Nullable String lastError;
 
     private @Nullable Map<PartitionId, Mark> stored;
@@ -134,11 +129,7 @@ public final class BeatFollower {
         if (link == null) {
             return;
         }
-        unsupported |= !around.speaksBeats();
-        if (unsupported) {
-            established.complete(Done.DONE);
-        }
-        if (link.spec().paused() || !around.speaksBeats()) {
+        if (link.spec().paused()) {
             standby.loop().schedule(IDLE_BEAT, this::run);
             return;
         }
@@ -150,8 +141,7 @@ public final class BeatFollower {
                             long rows = failure == null ? rows(beat) : 0;
                             Duration pause = rows > 0 || !causes.isAtRest() ? paced(BUSY_BEAT, rows) : IDLE_BEAT;
                             standby.loop().schedule(pause.minusNanos(now() - asked), this::run);
-                            unsupported = failure != null && Futures.cause(failure) instanceof Unsupported;
-                            lastError = failure == null || unsupported ? null : Futures.message(failure);
+                            lastError = failure == null ? null : Futures.message(failure);
                             around.transactionLogs(startNanos + asked, failure == null ? take(beat, asked) : null);
                             advance();
                         },
@@ -190,16 +180,13 @@ public final class BeatFollower {
         return lags;
     }
 
-    /** Null while either cluster is too old for the stream. */
-    public @Nullable Progress progress() {
+    public Progress progress() {
         long beat = causes.tracks.latestNanos();
         long offsets = causes.offsets.safeUntil(beat);
-        return unsupported
-                ? null
-                : new Progress(
-                        beat < 0 ? null : millisSince(beat, now()),
-                        offsets < 0 ? null : millisSince(offsets, now()),
-                        lastError);
+        return new Progress(
+                beat < 0 ? null : millisSince(beat, now()),
+                offsets < 0 ? null : millisSince(offsets, now()),
+                lastError);
     }
 
     /** The partitions that have held offsets and log starts up for this long. */
@@ -239,7 +226,7 @@ public final class BeatFollower {
 
     private void advance() {
         Link link = standby.link();
-        if (link == null || !around.speaksBeats() || causes.tracks.latestNanos() < 0) {
+        if (link == null || causes.tracks.latestNanos() < 0) {
             return;
         }
         long until = causes.protectedUntil(commitsUntil());

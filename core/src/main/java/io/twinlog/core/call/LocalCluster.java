@@ -28,11 +28,6 @@ public interface LocalCluster {
     /** The protocol that every node of this cluster, the other cluster and the witness speak; 0 until all were heard. */
     int protocolWith(Link link);
 
-    /** The same, for what does not concern the witness. */
-    default int protocolWithPeer(Link link) {
-        return protocolWith(link);
-    }
-
     <T> Optional<T> attachment(String link, String key, Class<T> type);
 
     Set<String> attachmentNames(String link);

@@ -1,23 +1,24 @@
 package io.twinlog.core.call;
 
 import io.twinlog.core.Call;
+import io.twinlog.core.Refusal;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The protocol that a cluster or a witness speaks. A release keeps every call and field of earlier protocols, and uses
+ * The protocol that a cluster or a witness speaks. A release keeps every call and field that the release before it uses, and uses
  * its own only with those that speak it.
  *
  * @param release of a witness, from 0.3.0 on
  */
 public record ProtocolVersion(int version, @Nullable String release) {
+    /** The Kafka feature whose highest level is the latest protocol that a node speaks. */
+    public static final String FEATURE = "twinlog.version";
+
     /** Release 0.1.0, which does not serve {@link AskVersion}. */
     public static final int FIRST = 1;
 
-    /** Release 0.3.0. */
-    public static final int THIRD = 3;
-
-    /** Release 0.3.1. */
-    public static final int FOURTH = 4;
+    /** Release 0.3.1, the earliest that this one runs beside. */
+    public static final int OLDEST = 4;
 
     /** Release 0.5.0. */
     public static final int FIFTH = 5;
@@ -26,6 +27,11 @@ public record ProtocolVersion(int version, @Nullable String release) {
 
     public ProtocolVersion(int version) {
         this(version, null);
+    }
+
+    public static Refusal tooOld(String where) {
+        return new Refusal("A release of Twinlog before 0.3.1 runs on " + where
+                + ", and this one cannot run beside it; upgrade to 0.3.1 first.");
     }
 
     /** To a witness, or to any broker, which answers for its whole cluster. */

@@ -7,8 +7,6 @@ import io.twinlog.core.Futures;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Done;
-import io.twinlog.core.call.ProtocolVersion;
-import io.twinlog.core.call.Unsupported;
 import io.twinlog.core.link.Change;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkSpec;
@@ -18,7 +16,6 @@ import io.twinlog.core.store.Json;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 
 /**
  * Ends a stored change of settings, once the standby cannot be promoted: it is applied or withdrawn. A link gains names
@@ -63,33 +60,11 @@ final class Alteration {
     }
 
     private CompletableFuture<Done> askStandby() {
-        return askStandby(site, link, change, claim -> job.call(Address.peer(link.spec()), claim, Site.LONG))
+        return job.call(Address.peer(link.spec()), new DriverCalls.ClaimNames(link, change), Site.LONG)
                 .exceptionallyCompose(failure -> failedFuture(
                         job.contacts.peerLine.fails()
                                 ? new Refusal("The standby stopped answering; try again when it is back.")
                                 : failure));
-    }
-
-    static CompletableFuture<Done> askStandby(
-            Site site, Link link, Change change, Function<DriverCalls.ClaimNames, CompletableFuture<Done>> send) {
-        int protocol = site.cluster.protocolWithPeer(link);
-        if (protocol > 0 && protocol < ProtocolVersion.FOURTH) {
-            return withoutClaim(site);
-        }
-        return send.apply(new DriverCalls.ClaimNames(link, change))
-                .exceptionallyCompose(failure ->
-                        Futures.cause(failure) instanceof Unsupported ? withoutClaim(site) : failedFuture(failure));
-    }
-
-    /** An earlier release stores no claim. This cluster's controller still decides among the links that it writes. */
-    private static CompletableFuture<Done> withoutClaim(Site site) {
-        return site.cluster.links().stream()
-                .filter(other -> !other.state().inOffice())
-                .findFirst()
-                .<CompletableFuture<Done>>map(other -> failedFuture(new Refusal("Link " + other.name()
-                        + " has another writer, and a release before 0.3.1 could give it the same names;"
-                        + " finish the upgrade first.")))
-                .orElseGet(() -> completedFuture(Done.DONE));
     }
 
     private String summary() {

@@ -177,10 +177,8 @@ final class AutoFailover {
                     "only observing, and would have failed over, losing "
                             + (sight.order().lossless() ? "nothing" : "at most " + sight.lossMs() + " ms of writes"));
         }
-        CompletableFuture<?> stored = Hold.isUnderstood(job, sight.witness())
-                ? Hold.begin(job.site, link, link.spec().synchronous() ? sight.order() : null)
-                : failover.seal(sight.order());
-        return stored.thenApply(next -> RECHECK);
+        return Hold.begin(job.site, link, link.spec().synchronous() ? sight.order() : null)
+                .thenApply(next -> RECHECK);
     }
 
     private Order order() {

@@ -99,9 +99,7 @@ final class FlipProgress {
         if (call.kind() == Kind.REJOIN) {
             return "waiting for the writer to arm this standby";
         }
-        return pilot.contacts.peerIs(writer -> writer.phase() == Phase.DRAINING)
-                ? "letting open transactions end"
-                : "fencing the writer and catching up";
+        return "fencing the writer and catching up";
     }
 
     private FlipReport report(Link link, FollowFlip call) {

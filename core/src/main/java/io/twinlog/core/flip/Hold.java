@@ -5,7 +5,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.twinlog.core.call.LeaseCalls.Seal;
 import io.twinlog.core.call.LeaseCalls.Standing;
 import io.twinlog.core.call.LeaseCalls.Unbroken;
-import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.Order;
 import java.time.Duration;
@@ -35,15 +34,6 @@ final class Hold {
         this.job = job;
         link = job.link;
         id = Objects.requireNonNull(link.state().hold());
-    }
-
-    /** An earlier release goes on granting. A witness can go back to one at any time. */
-    static boolean isUnderstood(Job job, Standing witness) {
-        return witness.grants() != null && job.site.cluster.protocolWith(job.link) >= ProtocolVersion.FOURTH;
-    }
-
-    static boolean isUnderstoodByClusters(Job job) {
-        return job.site.cluster.protocolWithPeer(job.link) >= ProtocolVersion.FOURTH;
     }
 
     /** @param judged on a synchronous link, the failover with its verdict */

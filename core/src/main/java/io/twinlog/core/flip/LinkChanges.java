@@ -161,8 +161,7 @@ final class LinkChanges {
         if (!Alteration.gainsListeners(link, change)) {
             return store.get();
         }
-        return Alteration.askStandby(
-                        site, link, change, claim -> site.call(Address.peer(link.spec()), claim, Site.LONG))
+        return site.call(Address.peer(link.spec()), new DriverCalls.ClaimNames(link, change), Site.LONG)
                 .thenCompose(claimed -> store.get())
                 // A new revision of the same settings ends the claim.
                 .exceptionallyCompose(failure -> site.commit(Transitions.tune(link, link.spec(), change.orderedBy()))

@@ -47,7 +47,7 @@ final class PolicyChanges {
         String summary = "The failover policy was set to " + describe(next) + " by " + orderedBy + ".";
         CompletableFuture<Link> stored = next.equals(before)
                 ? completedFuture(link)
-                : upgraded(link, next.needsFifthProtocol() ? ProtocolVersion.FIFTH : ProtocolVersion.THIRD)
+                : upgraded(link, next)
                         .thenCompose(all -> site.commit(
                                 Transitions.tune(link, link.spec().with(next), orderedBy),
                                 Logbook.note(site, link, "link-altered", summary)));
@@ -55,13 +55,14 @@ final class PolicyChanges {
     }
 
     /** A new link has yet to hear from everyone. */
-    private CompletableFuture<Done> upgraded(Link link, int protocol) {
-        return site.await(() -> site.cluster.protocolWith(link) >= protocol, Site.LONG.dividedBy(3))
+    private CompletableFuture<Done> upgraded(Link link, FailoverPolicy policy) {
+        return site.await(
+                        () -> !policy.needsFifthProtocol() || site.cluster.protocolWith(link) >= ProtocolVersion.FIFTH,
+                        Site.LONG.dividedBy(3))
                 .thenApply(all -> {
                     if (!all) {
                         throw new Refusal(
-                                "These settings need release " + (protocol == ProtocolVersion.FIFTH ? "0.5.0" : "0.3.0")
-                                        + " or later on both clusters and the witness; "
+                                "These settings need release 0.5.0 or later on both clusters and the witness; "
                                         + "'twinlog status' shows which is older or silent.");
                     }
                     return Done.DONE;

@@ -5,7 +5,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.twinlog.core.NoAnswer;
 import io.twinlog.core.call.Done;
 import io.twinlog.core.call.LeaseCalls.Standing;
-import io.twinlog.core.lease.LeaseRules;
 import io.twinlog.core.link.Arming;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.Order;
@@ -45,9 +44,7 @@ final class TakeBack {
     }
 
     private void watch() {
-        look().thenCompose(look -> look.due() && Hold.isUnderstoodByClusters(job)
-                        ? Hold.begin(job.site, link, null)
-                        : completedFuture(link))
+        look().thenCompose(look -> look.due() ? Hold.begin(job.site, link, null) : completedFuture(link))
                 .whenComplete(
                         (next, failure) -> job.sleep(HEAD_START.dividedBy(2)).thenRun(this::watch));
     }
@@ -55,21 +52,9 @@ final class TakeBack {
     /** For a link that holds. */
     CompletableFuture<?> decide(Order switchover) {
         Hold hold = new Hold(job);
-        CompletableFuture<Boolean> sealed = look().thenCompose(look ->
-                look.due() && look.witness().grants() == null ? sealEarlierWitness(look.witness()) : hold.seal(look));
+        CompletableFuture<Boolean> sealed = look().thenCompose(hold::seal);
         Order ordered = link.state().awaited();
         return hold.end(sealed, failover, ordered != null ? ordered : switchover.takenBackBy(ORDERED_BY));
-    }
-
-    /**
-     * A witness of 0.3.0 seals on no condition, but its answer shows whether it had granted by then. If so, the new writer
-     * keeps what it wrote, and the operator ends the stalemate.
-     */
-    private CompletableFuture<Boolean> sealEarlierWitness(Standing seen) {
-        return job.contacts
-                .sealWitnessAtOnce(link)
-                .thenApply(witness -> witness.boot().equals(seen.boot())
-                        && wasQuietAtHandover(new Renewals(witness.quietMs(), LeaseRules.left(witness)), 0));
     }
 
     /** Whether the handover could be taken back now, with nothing written under it. */

@@ -4,7 +4,7 @@ package io.twinlog.core.link;
 public enum Phase {
     /** Takes writes while its brokers hold a lease. */
     WRITING,
-    /** A switchover has begun: writes go on, but no new transaction starts. */
+    /** A switchover has begun, and writes go on. Only earlier releases store it, on their way to FENCED. */
     DRAINING,
     /** Refuses writes for a switchover, and may still reopen. */
     FENCED,

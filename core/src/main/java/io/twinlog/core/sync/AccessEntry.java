@@ -56,10 +56,6 @@ public record AccessEntry(Kind kind, List<String> key, String value, boolean imp
                 && !key.get(0).equals("User:*");
     }
 
-    public AccessEntry asImported() {
-        return new AccessEntry(kind, key, value, true);
-    }
-
     /** Such a credential is only named. The standby leaves its own as it is, as it does for an imported one. */
     public AccessEntry withoutSecret() {
         return kind == Kind.SCRAM ? new AccessEntry(kind, key, "", true) : this;

@@ -44,10 +44,9 @@ class TransitionsTest {
     @Test
     void aStandbyStaysPromotableWhileItsWriterIsFencedAndOpensOnlyAfterTheHandover() {
         Link standby = link(Phase.FOLLOWING, 5, 0, Arming.ARMED);
-        Link fenced = Transitions.fence(Transitions.drain(link(Phase.WRITING, 5, 0, Arming.ARMED), ORDER)
-                        .to())
+        Link fenced = Transitions.fence(link(Phase.WRITING, 5, 0, Arming.ARMED), ORDER)
                 .to();
-        Link handedOver = Transitions.handOver(fenced, ORDER, true).to();
+        Link handedOver = Transitions.handOver(fenced, ORDER).to();
 
         assertThat(react(standby, fenced)).get().matches(state -> state.promotable() && state.term() == 1);
         assertThat(react(link(Phase.FOLLOWING, 5, 1, Arming.ARMED), handedOver))
@@ -104,10 +103,19 @@ class TransitionsTest {
 
     @Test
     void aLinkInTheMiddleOfAFlipSurvivesItsStoredForm() {
-        Link draining = Transitions.drain(link(Phase.WRITING, 5, 0, Arming.ARMED), ORDER)
+        Link fenced = Transitions.fence(link(Phase.WRITING, 5, 0, Arming.ARMED), ORDER)
                 .to();
 
-        assertThat(Json.read(Json.write(draining), Link.class)).isEqualTo(draining);
+        assertThat(Json.read(Json.write(fenced), Link.class)).isEqualTo(fenced);
+    }
+
+    @Test
+    void aSwitchoverThatAnEarlierReleaseLeftDrainingGoesOn() {
+        Link stored = Json.read(Json.write(link(Phase.DRAINING, 5, 0, Arming.ARMED)), Link.class);
+
+        assertThat(Transitions.fence(stored, ORDER).to())
+                .isEqualTo(Transitions.fence(link(Phase.WRITING, 5, 0, Arming.ARMED), ORDER)
+                        .to());
     }
 
     @Test

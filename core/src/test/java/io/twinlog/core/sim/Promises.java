@@ -4,7 +4,6 @@ import io.twinlog.core.Call;
 import io.twinlog.core.Futures;
 import io.twinlog.core.NoAnswer;
 import io.twinlog.core.Refusal;
-import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.core.call.Steps;
 import io.twinlog.core.call.Store;
 import io.twinlog.core.link.Cuts;
@@ -230,7 +229,7 @@ final class Promises {
         if (order.orderedBy().equals("the switchover's timeout") || unleased) {
             timedOut++;
             writtenAtSeal.put(now.generation(), 0L);
-        } else if (order.orderedBy().equals("automatic failover") && world.protocol >= ProtocolVersion.FOURTH) {
+        } else if (order.orderedBy().equals("automatic failover")) {
             writtenAtSeal.put(now.generation(), written(now.generation()));
             checkWriters();
         }

@@ -349,7 +349,7 @@ class SynchronousTest extends Stories {
 
     @Test
     void theModeNeedsTheFifthProtocol() {
-        world.protocol = ProtocolVersion.FOURTH;
+        world.protocol = ProtocolVersion.OLDEST;
 
         assertThat(refusal(world.east, new SetFailoverPolicy(null, null, null, null, LinkMode.SYNC, null)))
                 .contains("0.5.0");

@@ -2,7 +2,6 @@ package io.twinlog.core.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twinlog.core.call.Operator;
 import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.core.call.Steps;
 import io.twinlog.core.link.FailoverPolicy.Mode;
@@ -129,10 +128,14 @@ class UnattendedTest extends Stories {
     }
 
     @Test
-    void aWitnessThatHasGoneBackToAnEarlierReleaseStopsNoFailover() {
+    void aFailoverWaitsForAWitnessThatKnowsConditionalSeals() {
         setPolicy(Mode.ON, 10_000, 4000);
         world.witnesses.get(World.FIRST_WITNESS).earlier = true;
         world.faults.kill(world.east);
+        world.clock.runFor(6000);
+        assertThat(world.west.brokers).noneMatch(SimBroker::acceptsWrites);
+
+        world.witnesses.get(World.FIRST_WITNESS).earlier = false;
         world.clock.runFor(6000);
 
         assertThat(world.west.brokers).allMatch(SimBroker::acceptsWrites);
@@ -187,51 +190,15 @@ class UnattendedTest extends Stories {
         assertThat(world.west.brokers.get(0).acceptsWrites()).isTrue();
     }
 
-    /** The old writer hears nothing from the new one, which wakes at each moment around the timeout. */
     @Test
-    void aTakeBackAtAnEarlierWitnessDropsNoWrite() {
-        Set<Phase> ends = new HashSet<>();
-        for (int wakesAt = 2600; wakesAt < 3900; wakesAt += 10) {
-            world = World.atRest();
-            world.witnesses.get(World.FIRST_WITNESS).earlier = true;
-            long until = world.clock.millis() + wakesAt;
-            order(world.west, Kind.SWITCHOVER, 3000);
-            runUntil(() -> world.west.link().phase() == Phase.PROMOTING);
-            world.west.brokers.forEach(broker -> broker.pausedUntil = until);
-            world.network.cut("east", "west", 8000);
-            world.network.cut("west", "east", 8000);
-            int generation = world.east.link().generation();
-            world.clock.runFor(20_000);
-
-            assertThat(world.promises.violation).as("woken at %d", wakesAt).isNull();
-            assertThat(world.promises.written(generation) == 0)
-                    .as("woken at %d", wakesAt)
-                    .isEqualTo(world.east.link().phase() == Phase.WRITING);
-            ends.add(world.east.link().phase());
-            if (world.east.link().phase() == Phase.REJOINING) {
-                assertThat(ask(world.east, FAILOVER)).asString().contains("fail over there");
-                ask(world.west, new Operator.StartFlip(null, Kind.FAILOVER, false, 0, true));
-                runUntil(() -> world.west.brokers.stream().allMatch(SimBroker::acceptsWrites));
-            }
-        }
-        assertThat(ends).containsExactlyInAnyOrder(Phase.WRITING, Phase.REJOINING, Phase.FOLLOWING);
-    }
-
-    /** A known issue: a new writer of an earlier release has a lease before it opens, so nothing shows that it never wrote. */
-    @Test
-    void whileAClusterRunsAnEarlierReleaseAHandoverIsTakenBackOnlyByTheOperator() {
-        world.protocol = ProtocolVersion.THIRD;
+    void aHandoverIsTakenBackWithNoOperatorInTheMiddleOfAnUpgradeToo() {
+        world.protocol = ProtocolVersion.OLDEST;
         order(world.west, Kind.SWITCHOVER, 3000);
         runUntil(() -> world.east.link().phase() == Phase.REJOINING);
         world.faults.kill(world.west);
         world.clock.runFor(20_000);
 
-        assertThat(world.east.link().phase()).isEqualTo(Phase.REJOINING);
-        assertThat(ask(world.east, new Steps.DescribeProtocol("main")))
-                .asString()
-                .contains("fail over here");
-        ask(world.east, FAILOVER);
-        runUntil(() -> world.east.brokers.stream().allMatch(SimBroker::acceptsWrites));
+        assertThat(world.east.brokers).allMatch(SimBroker::acceptsWrites);
     }
 
     @Test

@@ -59,7 +59,7 @@ final class World {
     /** Whether the operator makes the link synchronous. */
     boolean synchronous;
 
-    /** As in the middle of an upgrade. Below the fourth nothing holds, and below the third a switchover drains. */
+    /** Lower in the middle of an upgrade. */
     int protocol = ProtocolVersion.LATEST;
 
     private boolean handoverIsFatal;
@@ -105,7 +105,7 @@ final class World {
     }
 
     Promises run() {
-        protocol -= random.nextInt(8) == 0 ? pick(1, 2) : 0;
+        protocol -= random.nextInt(8) == 0 ? 1 : 0;
 
         begin();
         operator.start();

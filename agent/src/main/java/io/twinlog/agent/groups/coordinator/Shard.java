@@ -1,7 +1,6 @@
 package io.twinlog.agent.groups.coordinator;
 
 import io.twinlog.agent.broker.LinkView;
-import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.core.groups.Commit;
 import io.twinlog.core.groups.GroupAccess;
 import io.twinlog.core.groups.GroupMark;
@@ -101,13 +100,8 @@ public final class Shard {
         return new Notes(this);
     }
 
-    /** An earlier release would not keep them up to date. */
-    public boolean knowsNotes() {
-        return view.protocol() >= ProtocolVersion.FOURTH;
-    }
-
     public boolean takesNotes() {
-        return knowsNotes() && access() == GroupAccess.OPEN;
+        return access() == GroupAccess.OPEN;
     }
 
     /** This coordinator as the link sees it that has the topic; null if none has. */

@@ -40,7 +40,7 @@ public final class CarriedMembers {
     public static void await(Shard shard, int generation, long lossMs, List<CoordinatorRecord> records) {
         long now = System.currentTimeMillis();
         Map<Note, Long> awaited = new HashMap<>();
-        for (String name : shard.knowsNotes() ? shard.names() : List.<String>of()) {
+        for (String name : shard.names()) {
             shard.holders(name).forEach((slot, id) -> {
                 Start start = startOf(shard, name, slot, generation, now);
                 boolean kept = start != null && start.state() == Start.State.KEPT;

@@ -28,9 +28,6 @@ public final class HeldPipelines {
 
     /** Any group may be a pipeline: a flip or a reset leaves its offsets as plain commits. */
     public static void hold(Shard shard, Set<String> earlier, List<CoordinatorRecord> records) {
-        if (!shard.knowsNotes()) {
-            return;
-        }
         shard.notes().put(LOST_TAIL, records);
         Set<String> names = new HashSet<>(earlier);
         names.addAll(shard.names());

@@ -12,7 +12,6 @@ import io.twinlog.core.Futures;
 import io.twinlog.core.NoAnswer;
 import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Done;
-import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.core.call.Quarantined;
 import io.twinlog.core.call.Unsupported;
 import io.twinlog.core.groups.Commit;
@@ -75,7 +74,7 @@ public final class LostReads {
 
     /** Blocks. For topics that a rejoin is about to remove, since Kafka removes their offsets with them. */
     public static void noteBeforeRemoval(Broker broker, Link link, Set<String> topics) {
-        if (!link.state().hasRejoinOrder() || broker.view().protocol() < ProtocolVersion.FOURTH) {
+        if (!link.state().hasRejoinOrder()) {
             return;
         }
         Set<Integer> missing =

@@ -11,7 +11,6 @@ import io.twinlog.agent.groups.lossy.AwayMembers.ListAwayMembers;
 import io.twinlog.agent.groups.lossy.AwayMembers.Reader;
 import io.twinlog.core.Futures;
 import io.twinlog.core.call.Address;
-import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.core.link.Cuts;
 import io.twinlog.core.link.EpochBands;
 import io.twinlog.core.link.Link;
@@ -65,7 +64,7 @@ public final class OldPositions implements Component {
 
     @Override
     public synchronized void beforeMetadata(LinkView previous, LinkView view) {
-        if (!failovers(previous).containsAll(failovers(view)) && view.protocol() >= ProtocolVersion.FOURTH) {
+        if (!failovers(previous).containsAll(failovers(view))) {
             latest = null;
             known = null;
             promotedNanos = System.nanoTime();

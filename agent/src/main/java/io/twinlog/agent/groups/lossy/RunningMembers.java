@@ -10,7 +10,6 @@ import io.twinlog.agent.groups.ends.LostStarts.End;
 import io.twinlog.core.Futures;
 import io.twinlog.core.NoAnswer;
 import io.twinlog.core.call.Address;
-import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.core.groups.Commit;
 import io.twinlog.core.groups.Note;
 import io.twinlog.core.groups.Start;
@@ -56,7 +55,7 @@ public final class RunningMembers {
         List<LinkSpec> links = view.links().stream().map(Link::spec).toList();
         for (Coordinator coordinator : coordinators) {
             Link link = coordinator.link(view);
-            if (link == null || view.protocol() < ProtocolVersion.FOURTH || links.equals(reviewed.get(coordinator))) {
+            if (link == null || links.equals(reviewed.get(coordinator))) {
                 continue;
             }
             if (link.phase().mirrors()) {

@@ -104,7 +104,7 @@ public final class StaleCommits {
                 && !Clients.commitsEpochOfLastRecord(client, epoch);
         CommitRequest.Entry entry = misleads ? sent.withoutEpoch() : sent;
         Commit present = StoredOffsets.served(shard, request.group(), entry.slot());
-        Commit unchecked = present == null && shard.knowsNotes() ? shard.offset(request.group(), entry.slot()) : null;
+        Commit unchecked = present == null ? shard.offset(request.group(), entry.slot()) : null;
         if (unchecked != null && entry.position().offset() <= unchecked.offset()) {
             // Its partition awaits the cut, and must not hold up the others.
             entry.lower()

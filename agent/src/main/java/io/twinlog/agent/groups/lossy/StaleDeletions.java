@@ -12,7 +12,6 @@ import io.twinlog.agent.groups.coordinator.Shard;
 import io.twinlog.core.Call;
 import io.twinlog.core.Futures;
 import io.twinlog.core.call.Address;
-import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.core.groups.Commit;
 import io.twinlog.core.groups.GroupMark;
 import io.twinlog.core.groups.Note;
@@ -137,7 +136,7 @@ public final class StaleDeletions implements Component {
 
     private boolean intercept(Request request) {
         LinkView view = broker.view();
-        if (admitted.remove(request) || noticedNanos.isEmpty() || view.protocol() < ProtocolVersion.FOURTH) {
+        if (admitted.remove(request) || noticedNanos.isEmpty()) {
             return false;
         }
         List<Deletion> doubted = doubted(request, view);

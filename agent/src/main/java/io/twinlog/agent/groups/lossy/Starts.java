@@ -13,7 +13,6 @@ import io.twinlog.core.NoAnswer;
 import io.twinlog.core.beat.KeptUntil;
 import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Done;
-import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.core.groups.Commit;
 import io.twinlog.core.groups.GroupMark;
 import io.twinlog.core.groups.Note;
@@ -103,7 +102,7 @@ public final class Starts {
         String group = asked.groupId();
         OffsetFetchResponseGroup answer = response.group(group);
         Link link = answer.errorCode() == Errors.NONE.code() ? view.linkOfGroup(group) : null;
-        if (link == null || !link.phase().writerSide() || view.protocol() < ProtocolVersion.FOURTH) {
+        if (link == null || !link.phase().writerSide()) {
             return CompletableFuture.completedFuture(Done.DONE);
         }
         List<Slot> slots = withoutOffset(view, link, answer);

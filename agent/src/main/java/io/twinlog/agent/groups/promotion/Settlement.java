@@ -120,9 +120,6 @@ public final class Settlement {
         }
         coordinator.run(unlessOpen(Done.DONE, (shard, records) -> {
             StoredOffsets.clampAll(shard, cuts, true, records);
-            if (!shard.knowsNotes()) {
-                shard.localGroups().forEach(group -> records.add(shard.unmarkingLocal(group)));
-            }
             CarriedMembers.await(
                     shard, cuts.generation(), coordinator.lossMs(shard.link(), cuts.generation()), records);
             records.add(shard.marking(GroupMark.settled(cuts, theirs, shard.mark(), System.currentTimeMillis())));
@@ -195,9 +192,7 @@ public final class Settlement {
             }
         });
         Copies.replaceAll(shard, clamped, Set.of(), records);
-        if (shard.knowsNotes()) {
-            shard.notes().replace(cuts, groups.get(GroupMark.group(shard.link().spec())), all, records);
-        }
+        shard.notes().replace(cuts, groups.get(GroupMark.group(shard.link().spec())), all, records);
         return all;
     }
 

@@ -99,10 +99,7 @@ final class ShareChanges {
     private boolean awaitOffsets(Request request, String group) {
         LinkView view = broker.view();
         Link link = view.linkOfGroup(group);
-        if (admitted.remove(request)
-                || link == null
-                || view.cuts(link).isEmpty()
-                || view.protocol() < ProtocolVersion.THIRD) {
+        if (admitted.remove(request) || link == null || view.cuts(link).isEmpty()) {
             return false;
         }
         return admitAfter(
@@ -116,7 +113,7 @@ final class ShareChanges {
     /** Until then Kafka lacks a share group that has crossed, or has it as in this cluster's last turn. */
     private boolean awaitGroups(Request request, List<String> groups) {
         LinkView view = broker.view();
-        if (admitted.remove(request) || view.protocol() < ProtocolVersion.THIRD) {
+        if (admitted.remove(request)) {
             return false;
         }
         List<CompletableFuture<Done>> ready = new ArrayList<>();
@@ -246,7 +243,7 @@ final class ShareChanges {
     private CompletableFuture<Done> carry(
             Request request, String group, Coordinator.Operation<Done> change, Consumer<Short> refuse) {
         Link link = began.getOrDefault(request, broker.view()).linkOfGroup(group);
-        if (link == null || !link.phase().writerSide() || broker.view().protocol() < ProtocolVersion.THIRD) {
+        if (link == null || !link.phase().writerSide()) {
             return CompletableFuture.completedFuture(Done.DONE);
         }
         Coordinator coordinator = coordinators.of(link, group);
@@ -293,19 +290,17 @@ final class ShareChanges {
 
     /** The group stays a returning one, since it may have begun unheard in another topic. */
     private static Done forget(Shard shard, String group, Set<String> topics, List<CoordinatorRecord> records) {
-        if (shard.knowsNotes()) {
-            String holder = ShareOffsets.holder(group);
-            shard.slots(holder).stream()
-                    .filter(slot -> topics.contains(slot.topic()))
-                    .forEach(slot -> records.add(GroupRecords.deletion(holder, slot)));
-            shard.notes().all().stream()
-                    .filter(note -> note.group().equals(holder)
-                            && topics.contains(note.subject().topic()))
-                    .forEach(note -> shard.notes().delete(note, records));
-            var failover = shard.failover();
-            if (failover != null) {
-                topics.forEach(topic -> shard.notes().put(Note.cleared(group, topic, failover.generation()), records));
-            }
+        String holder = ShareOffsets.holder(group);
+        shard.slots(holder).stream()
+                .filter(slot -> topics.contains(slot.topic()))
+                .forEach(slot -> records.add(GroupRecords.deletion(holder, slot)));
+        shard.notes().all().stream()
+                .filter(note -> note.group().equals(holder)
+                        && topics.contains(note.subject().topic()))
+                .forEach(note -> shard.notes().delete(note, records));
+        var failover = shard.failover();
+        if (failover != null) {
+            topics.forEach(topic -> shard.notes().put(Note.cleared(group, topic, failover.generation()), records));
         }
         return Done.DONE;
     }

@@ -6,7 +6,6 @@ import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.groups.coordinator.Shard;
 import io.twinlog.core.Call;
 import io.twinlog.core.call.Done;
-import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.producers.Recent;
 import java.time.Duration;
@@ -45,7 +44,7 @@ public final class ShareFetches {
         String group = request.body(ShareFetchRequest.class).data().groupId();
         LinkView view = broker.view();
         Link link = group == null ? null : view.linkOfGroup(group);
-        if (link == null || Shard.cuts(view, link) == null || view.protocol() < ProtocolVersion.THIRD) {
+        if (link == null || Shard.cuts(view, link) == null) {
             return false;
         }
         var question = new AwaitShareGroup(link.spec().id(), link.generation(), group);

@@ -357,7 +357,7 @@ public final class ShareGroups {
             Commit cut = StoredOffsets.served(shard, holder, slot);
             if (cut != null) {
                 crossed.cut().put(slot, cut);
-            } else if (shard.knowsNotes() && Note.start(holder, slot).fits()) {
+            } else if (Note.start(holder, slot).fits()) {
                 crossed.uncut().put(slot, stored);
             } else {
                 throw new NoAnswer(slot + " has not been cut yet");

@@ -11,7 +11,6 @@ import io.twinlog.agent.groups.ends.BandEnds;
 import io.twinlog.agent.groups.ends.LostStarts;
 import io.twinlog.core.Call;
 import io.twinlog.core.NoAnswer;
-import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.core.groups.Commit;
 import io.twinlog.core.groups.Note;
 import io.twinlog.core.groups.OwedResets;
@@ -76,7 +75,7 @@ final class ShareStarts {
         LinkView view = broker.view();
         Link link = view.linkOfGroup(group);
         Link topics = view.linkOfTopic(partition.topic());
-        if (link == null || topics == null || view.cuts(link).isEmpty() || view.protocol() < ProtocolVersion.FOURTH) {
+        if (link == null || topics == null || view.cuts(link).isEmpty()) {
             return byKafka;
         }
         PartitionId id = new PartitionId(LinkView.id(partition.topicId()), partition.partition());
@@ -162,7 +161,7 @@ final class ShareStarts {
     static void noteBeginning(
             Shard shard, String group, Slot slot, long offset, UUID topicId, List<CoordinatorRecord> records) {
         Shard topics = shard.ofTopic(slot.topic());
-        if (topics != null && shard.knowsNotes()) {
+        if (topics != null) {
             putIfAbsent(shard, group, slot, at(offset, topics.link().generation(), topicId), records);
         }
     }

@@ -44,7 +44,7 @@ public final class CopiedStarts {
             boolean whole,
             List<CoordinatorRecord> records) {
         long now = System.nanoTime();
-        if (writers != null && shard.knowsNotes()) {
+        if (writers != null) {
             Map<Note, Commit> own = starts(marks(shard), generation);
             Map<Note, Commit> present = starts(writers.offsets(), generation);
             present.forEach((note, start) -> {

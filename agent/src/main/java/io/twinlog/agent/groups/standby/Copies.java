@@ -120,10 +120,7 @@ public final class Copies {
                 records.add(GroupRecords.offset(name, slot, commit));
             }
         });
-        if (shard.knowsNotes()
-                && ShareOffsets.isHolder(name)
-                && !deleted.isEmpty()
-                && shard.isShareGroup(ShareOffsets.owner(name))) {
+        if (ShareOffsets.isHolder(name) && !deleted.isEmpty() && shard.isShareGroup(ShareOffsets.owner(name))) {
             shard.notes().put(Note.on(Note.Kind.OUTLIVED, ShareOffsets.owner(name)), records);
         }
         if (group.offsets().isEmpty() && !deleted.isEmpty() && deleted.size() == present.size()) {

@@ -26,7 +26,6 @@ import io.twinlog.agent.mirror.writer.SourceLogs;
 import io.twinlog.core.Futures;
 import io.twinlog.core.NoAnswer;
 import io.twinlog.core.Refusal;
-import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.core.link.EpochBands;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.PartitionId;
@@ -287,12 +286,10 @@ public final class Aligner {
 
     /** A follower that misses a truncation must not bring back what it dropped, nor what an empty leader had deleted and the writer has lost. */
     private void noteForFollowers(Link link, List<Plan> plans) {
-        if (broker.protocolWith(link) >= ProtocolVersion.THIRD) {
-            Map<Leader, Plan.Past> sources = plans.stream()
-                    .filter(plan -> plan.hasSuffix() ? !plan.isNotedByRejoin(link) : plan.goesBackEmpty())
-                    .collect(Collectors.toMap(plan -> plan.copy().leader, Plan::sourcesPast));
-            broker.service(Absences.class).noteTruncated(link, sources);
-        }
+        Map<Leader, Plan.Past> sources = plans.stream()
+                .filter(plan -> plan.hasSuffix() ? !plan.isNotedByRejoin(link) : plan.goesBackEmpty())
+                .collect(Collectors.toMap(plan -> plan.copy().leader, Plan::sourcesPast));
+        broker.service(Absences.class).noteTruncated(link, sources);
     }
 
     /** An absent replica may hold more than its leader, under epochs that a restored writer uses again. Nothing would show that. */

@@ -8,7 +8,6 @@ import io.twinlog.core.Futures;
 import io.twinlog.core.NoAnswer;
 import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Done;
-import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkVersion;
 import io.twinlog.core.link.PartitionId;
@@ -41,7 +40,7 @@ public final class DiscardedOffsets {
     /** Fails unless every coordinator has done it, since nothing shows the cut once the log has grown again. */
     public void beforeTruncation() {
         var coordinators = GroupCoordinators.all(broker.view());
-        if (ends.isEmpty() || coordinators.isEmpty() || broker.view().protocol() < ProtocolVersion.FOURTH) {
+        if (ends.isEmpty() || coordinators.isEmpty()) {
             return;
         }
         Futures.await(Futures.all(coordinators.entrySet().stream()

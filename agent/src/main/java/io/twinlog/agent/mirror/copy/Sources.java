@@ -13,7 +13,6 @@ import io.twinlog.core.Call;
 import io.twinlog.core.NoAnswer;
 import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Envelope;
-import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkSpec;
 import io.twinlog.core.link.PartitionId;
@@ -156,7 +155,7 @@ public final class Sources {
     private static SourceLogs.@Nullable Followed followed(Broker broker, LinkSpec spec) {
         LinkView view = broker.view();
         Link link = view.link(spec.name());
-        return link == null || broker.protocolWith(link) < ProtocolVersion.FOURTH
+        return link == null
                 ? null
                 : new SourceLogs.Followed(
                         broker.service(Restores.class).knownStamp(link),

@@ -6,7 +6,6 @@ import io.twinlog.agent.log.Attachments;
 import io.twinlog.agent.log.Losses;
 import io.twinlog.agent.mirror.copy.Plan;
 import io.twinlog.agent.mirror.writer.NoteKeys;
-import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.core.link.Cuts;
 import io.twinlog.core.link.EpochBands;
 import io.twinlog.core.link.Link;
@@ -91,9 +90,7 @@ public final class DroppedSuffixes {
 
     /** Blocks. The driver folds the notes of earlier generations together, with what this cluster's own failover has cut. */
     public void tidy(Link link) {
-        if (!broker.isDriver()
-                || link.at().equals(folded.get(link.name()))
-                || broker.protocolWith(link) < ProtocolVersion.FOURTH) {
+        if (!broker.isDriver() || link.at().equals(folded.get(link.name()))) {
             return;
         }
         Map<String, Stored> past = stored(link);

@@ -9,7 +9,6 @@ import io.twinlog.agent.mirror.copy.Plan;
 import io.twinlog.agent.mirror.writer.Restores;
 import io.twinlog.agent.mirror.writer.SourceLogs;
 import io.twinlog.core.Futures;
-import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.core.link.Cuts;
 import io.twinlog.core.link.EpochBands;
 import io.twinlog.core.link.Link;
@@ -42,7 +41,7 @@ public final class OldWriters {
      */
     public Set<Plan> compare(Link link, SourceLogs.Described writers, List<Plan> plans) {
         // A backup may end at or beyond the cut, and still lack what was written after it.
-        boolean restored = broker.service(Restores.class).isOldWriterRestored(link, writers) && !stampWasReplaced(link);
+        boolean restored = broker.service(Restores.class).isOldWriterRestored(link, writers);
         List<Plan> lacking = plans.stream()
                 .filter(plan -> plan.copy().shadow == null && link.state().hasRejoinOrder())
                 .filter(plan -> isShort(link, plan)
@@ -69,13 +68,6 @@ public final class OldWriters {
         }
         ranges.forEach((kind, gone) -> Futures.await(Losses.record(broker, link, kind, gone, List.of())));
         return lacking.stream().filter(plan -> isShort(link, plan)).collect(Collectors.toSet());
-    }
-
-    /** A driver of release 0.3.0 removes the last generation's stamp when it stores the first of this one. */
-    private boolean stampWasReplaced(Link link) {
-        return broker.view().protocol() < ProtocolVersion.FOURTH
-                && Restores.stamp(broker.view(), link) > 0
-                && Restores.stamp(broker.view(), link, link.generation() - 1) == 0;
     }
 
     /** Blocks. The same for logs that have no source to be compared with, each with its cut. */

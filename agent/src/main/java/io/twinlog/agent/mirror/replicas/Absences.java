@@ -9,7 +9,6 @@ import io.twinlog.agent.log.Moves;
 import io.twinlog.agent.mirror.copy.Plan.Past;
 import io.twinlog.agent.mirror.copy.Tap;
 import io.twinlog.core.call.Address;
-import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.core.call.Store;
 import io.twinlog.core.link.EpochBands;
 import io.twinlog.core.link.Link;
@@ -149,9 +148,7 @@ public final class Absences {
 
     /** The absent followers that have no note of the history which the writer has in an epoch. */
     public List<Integer> unseenFollowers(Leader leader, int sourceEpoch) {
-        Link link = broker.view().linkOfTopic(leader.name().topic());
         return leader.absentFollowers().stream()
-                .filter(follower -> link != null && broker.protocolWith(link) >= ProtocolVersion.FOURTH)
                 .filter(follower -> unseenBelow(follower, leader.id()).noneMatch(epoch -> epoch == sourceEpoch))
                 .toList();
     }

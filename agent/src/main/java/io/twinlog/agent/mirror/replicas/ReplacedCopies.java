@@ -13,7 +13,6 @@ import io.twinlog.core.Futures;
 import io.twinlog.core.NoAnswer;
 import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Done;
-import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.core.call.Store;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.PartitionId;
@@ -96,13 +95,11 @@ public final class ReplacedCopies {
         Map<Leader, Kept> all = new HashMap<>();
         Map<Integer, List<Offer>> byFollower = new TreeMap<>();
         leaders.forEach(leader -> keep(leader.log()).ifPresent(kept -> all.put(leader, kept)));
-        if (broker.protocolWith(link) >= ProtocolVersion.FOURTH) {
-            all.forEach((leader, kept) -> leader.followers().stream()
-                    .filter(Predicate.not(leader.absentFollowers()::contains))
-                    .forEach(follower -> byFollower
-                            .computeIfAbsent(follower, id -> new ArrayList<>())
-                            .add(new Offer(leader.name().topic(), leader.id(), kept))));
-        }
+        all.forEach((leader, kept) -> leader.followers().stream()
+                .filter(Predicate.not(leader.absentFollowers()::contains))
+                .forEach(follower -> byFollower
+                        .computeIfAbsent(follower, id -> new ArrayList<>())
+                        .add(new Offer(leader.name().topic(), leader.id(), kept))));
         Futures.await(Futures.all(byFollower.entrySet().stream()
                 .map(offers -> broker.network()
                         .call(

@@ -3,7 +3,6 @@ package io.twinlog.agent.mirror.writer;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.History;
 import io.twinlog.agent.log.Attachments;
-import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.Phase;
 import java.util.Map;
@@ -27,8 +26,7 @@ public final class EarlierAcceptances {
     public void store(Link link) {
         if (!broker.isDriver()
                 || link.phase() != Phase.WRITING
-                || read.getOrDefault(link.spec().id(), -1) == link.generation()
-                || broker.protocolWith(link) < ProtocolVersion.FOURTH) {
+                || read.getOrDefault(link.spec().id(), -1) == link.generation()) {
             return;
         }
         String prefix = Acceptance.eventPrefix(link);

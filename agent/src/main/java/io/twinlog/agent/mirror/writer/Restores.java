@@ -12,7 +12,6 @@ import io.twinlog.core.Futures;
 import io.twinlog.core.NoAnswer;
 import io.twinlog.core.beat.SafeOffsets;
 import io.twinlog.core.call.Address;
-import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.core.call.Store;
 import io.twinlog.core.flip.AcceptedRestore;
 import io.twinlog.core.lease.NamedStamps;
@@ -143,7 +142,7 @@ public final class Restores {
 
     /** On the standby. Blocks. */
     public void advance(Link link) {
-        if (!broker.isDriver() || !link.phase().mirrors() || broker.protocolWith(link) < ProtocolVersion.THIRD) {
+        if (!broker.isDriver() || !link.phase().mirrors()) {
             restored.remove(link.spec().id());
             return;
         }
@@ -154,7 +153,7 @@ public final class Restores {
         } else {
             restored.remove(link.spec().id());
             store(link, writers.value(), Map.of());
-            if (!link.state().releasing() && !link.state().takingBack() && canStartAfresh(link)) {
+            if (!link.state().releasing() && !link.state().takingBack()) {
                 follow(link, writers.accepted());
             }
         }
@@ -165,7 +164,7 @@ public final class Restores {
      * rise without them. Blocks, but not for the controller.
      */
     public void standIn(Link link) {
-        if (!link.phase().mirrors() || broker.protocolWith(link) < ProtocolVersion.THIRD) {
+        if (!link.phase().mirrors()) {
             still.remove(link.spec().id());
             return;
         }
@@ -200,7 +199,7 @@ public final class Restores {
     private void follow(Link link, long accepted) {
         LinkView view = broker.view();
         Acceptance known = Acceptance.of(view, link);
-        if (accepted > known.stamp()) {
+        if (isNewlyAccepted(accepted, known)) {
             Acceptance next = new Acceptance(link.generation(), accepted, Acceptance.Stage.STOPPING);
             LOG.info("The restore of the writer of link {} is accepted, so this cluster rejoins", link.name());
             Attachments.store(broker, link, AcceptedRestore.rejoin(link), next.at(next.stage()));
@@ -214,10 +213,6 @@ public final class Restores {
         } else if (known.stage() == Acceptance.Stage.COMPARING && link.phase() == Phase.FOLLOWING) {
             Attachments.store(broker, link, known.at(Acceptance.Stage.DONE));
         }
-    }
-
-    private boolean canStartAfresh(Link link) {
-        return broker.protocolWith(link) >= ProtocolVersion.FOURTH;
     }
 
     /**
@@ -234,7 +229,11 @@ public final class Restores {
         Acceptance known = Acceptance.of(broker.view(), link);
         return writers.value() >= own
                 && known.stage() != Acceptance.Stage.STOPPING
-                && (writers.accepted() <= known.stamp() || !canStartAfresh(link));
+                && !isNewlyAccepted(writers.accepted(), known);
+    }
+
+    private static boolean isNewlyAccepted(long accepted, Acceptance known) {
+        return accepted > known.stamp();
     }
 
     /**

@@ -10,38 +10,9 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-class AccessPlanTest {
+class AccessEntryTest {
     private static final AccessEntry ALICE = credential("first-secret");
     private static final AccessEntry ROTATED = credential("second-secret");
-    private static final Set<String> SHARED = Set.of(ALICE.fingerprint());
-
-    @Test
-    void aSharedEntryIsAddedChangedAndRevoked() {
-        assertThat(AccessPlan.between(List.of(ALICE), List.of(), Set.of()))
-                .isEqualTo(new AccessPlan(List.of(ALICE), List.of(), List.of(), SHARED));
-        assertThat(AccessPlan.between(List.of(ROTATED), List.of(ALICE), SHARED).put())
-                .containsExactly(ROTATED);
-        assertThat(AccessPlan.between(List.of(), List.of(ALICE), SHARED))
-                .isEqualTo(new AccessPlan(List.of(), List.of(ALICE), List.of(), Set.of()));
-    }
-
-    @Test
-    void theStandbysOwnEntriesAreNeitherOverwrittenNorRemoved() {
-        assertThat(AccessPlan.between(List.of(ROTATED), List.of(ALICE), Set.of()))
-                .isEqualTo(new AccessPlan(List.of(), List.of(), List.of(ROTATED), Set.of()));
-        assertThat(AccessPlan.between(List.of(), List.of(ALICE), Set.of()).remove())
-                .isEmpty();
-    }
-
-    @Test
-    void aRevokedEntryDoesNotComeBackThroughALinkInTheOtherDirection() {
-        assertThat(AccessPlan.between(List.of(ALICE.asImported()), List.of(), SHARED)
-                        .put())
-                .isEmpty();
-        assertThat(AccessPlan.between(List.of(ALICE.asImported()), List.of(ALICE), SHARED)
-                        .remove())
-                .isEmpty();
-    }
 
     @Test
     void neitherTheTextNorTheFingerprintDependsOnTheSecret() {
