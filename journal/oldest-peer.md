@@ -29,6 +29,9 @@ What earlier releases stored is still read: the phase `DRAINING`, which now goes
 | A take-back at an older witness; a failover at one | `aFailoverWaitsForAWitnessThatKnowsConditionalSeals` |
 | No take-back beside 0.3.0 | A take-back beside 0.3.1 |
 
+`system-tests/by-hand/upgrade_stopped.py` passed once on a real pair of 0.3.0: the command's refusal, a controller that stops, the peer named in `status`, and a switchover after both were upgraded.
+An older witness was not staged on processes.
+
 ## What is left
 
 The rounds that a node of 0.1.0 needed (`old_node`), and some handlers of `Unsupported` for calls that 0.3.1 has.
