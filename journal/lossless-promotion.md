@@ -39,4 +39,4 @@ An open transaction is stored as `PREPARE_ABORT` with the mark of an interrupted
 
 - A dry run lists decided transactions as aborted too, until their markers have crossed.
 - Unheard members of streams groups keep their whole session.
-- A degraded writer does not return while a coordinator has yet to settle, since transactions that are only in its shadow would never end. Once a switchover hands over without degrading, it needs the same rule.
+- A degraded writer does not return while a coordinator has yet to settle, since transactions that are only in its shadow would never end. After a switchover, [its log does not cross](stale-shadows.md) until then.

@@ -30,8 +30,7 @@ coordinators, and its shadows may lack them. It is now a doubt.
 
 ## Left to do
 
-1. **The seconds after a switchover.** The old writer is LEVEL but its failover needs `--accept-loss`, and then cuts at the recovery point, which can drop receipted commits.
-   It needs both coordinator logs copied back before the fence, and a promotion that finishes the raise of epochs.
+1. The seconds after a switchover are [lossless now](stale-shadows.md), unless it aborted transactions.
 2. **Levelling goes by `KeptUntil`,** twice, and `ReconcileTopics`. So a stalled recovery point prolongs a degraded period. Taking each log's local mark would not wait for it.
 3. The hold costs a commit and two trips to the witness before the seal. That was not timed. The look could reuse the order's.
 4. A copy that goes offline after the verdict is cut late, and the report still says lossless.

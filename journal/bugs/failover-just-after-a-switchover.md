@@ -1,6 +1,6 @@
 # On a synchronous link, a failover just after a switchover is not lossless
 
-State: open
+State: fixed, but after `--abort-open-transactions`
 Found by: a model reading the design of the synchronous mode
 
 ## Cause
@@ -10,8 +10,8 @@ transactions, and it has no recovery point. So the verdict is a doubt, and with 
 
 ## Fix
 
-None yet. See [what is left](../protection-states.md#left-to-do).
+A [stale shadow](../stale-shadows.md) gives no receipt, and its coordinator keeps its own state.
 
 ## Test
 
-`SynchronousTest.anOldWriterThatHasNotRejoinedCannotFailOverWithoutLoss` shows the refusal, and fails once it is mended. The dropped commits were reasoned, and not staged.
+`flips/failover_after_a_switchover.py` holds back either coordinator log, both, or the recovery point. `SynchronousTest` has the verdict, also of an automatic failover, and the refusal that is left.

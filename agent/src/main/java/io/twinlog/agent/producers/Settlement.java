@@ -11,6 +11,7 @@ import io.twinlog.core.link.Link;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Phase;
 import io.twinlog.core.link.Shadow;
+import io.twinlog.core.mirror.StaleShadows;
 import io.twinlog.core.point.StoredPoint;
 import io.twinlog.core.producers.Judge;
 import io.twinlog.core.producers.Judge.Stage;
@@ -70,6 +71,9 @@ final class Settlement {
 
     /** Returns the producer IDs whose transactions a lossless failover aborts. */
     Set<Long> run() {
+        if (terms.abortsOpen() && StaleShadows.include(broker, link, Shadow.TRANSACTIONS, shard.index)) {
+            return interruptOwn();
+        }
         ShadowedIds.Contents theirs = readUpToPoint(link);
         // Partitions refuse markers from a coordinator epoch below the last that they saw for the producer ID. A
         // failover's shadow may lack the last elections.
@@ -112,6 +116,21 @@ final class Settlement {
                 .filter(entry -> terms.abortsOpen()
                         && entry.unfinished() != null
                         && entry.interrupted().isAborting())
+                .map(entry -> entry.id().producerId())
+                .collect(Collectors.toSet());
+    }
+
+    /** The other cluster's coordinator has told nobody anything since the handover, so this one's entries stand. */
+    private Set<Long> interruptOwn() {
+        Predicate<Entry> ends = entry -> first && entry.unfinished() != null && entry.belongsTo(link, broker.view());
+        List<Entry> own = shard.entries();
+        shard.replace(
+                own.stream().filter(ends).map(Entry::name).toList(),
+                (name, ours) -> ours != null && ends.test(ours) ? ours.interrupted() : null);
+        // An earlier try may have ended some already.
+        return own.stream()
+                .filter(entry -> entry.id().interruption() != null
+                        || (ends.test(entry) && entry.interrupted().isAborting()))
                 .map(entry -> entry.id().producerId())
                 .collect(Collectors.toSet());
     }

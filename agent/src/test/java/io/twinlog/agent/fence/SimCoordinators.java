@@ -54,7 +54,11 @@ final class SimCoordinators implements CoordinatorLogs {
         OFFSETS_NOT_HELD(Answer.OFFSETS, Broken.TORN),
         DECISION_NOT_HELD(Answer.DECISION, Broken.COMMIT_LOST),
         OFFSETS_MARKER_NOT_HELD(Answer.OFFSETS_MARKER, Broken.LEFT_OPEN),
-        MARKERS_NOT_HELD(null, Broken.TORN);
+        MARKERS_NOT_HELD(null, Broken.TORN),
+        STALE_SHADOW_GIVES_RECEIPTS(null, Broken.COMMIT_LOST),
+        STALE_SHADOW_IS_READ(null, Broken.LEFT_OPEN),
+        RENEWED_BEFORE_THE_SETTLEMENT(null, Broken.LEFT_OPEN),
+        RETIRED_WHILE_STALE(null, Broken.LEFT_OPEN);
 
         final @Nullable Answer unheld;
         final Broken breaks;
@@ -127,6 +131,11 @@ final class SimCoordinators implements CoordinatorLogs {
             new MarkerGate<>(() -> 0, link -> MarkerGate.Passage.ALL, any -> true, this::isKept, (any, link) -> true);
     private BiFunction<Answer, Errors, CompletableFuture<?>> gate = (answer, error) -> new CompletableFuture<>();
 
+    /** The old writer's own transaction log, while its shadow is stale. */
+    private @Nullable List<Entry> handedOver;
+
+    private int settlementEnd;
+
     SimCoordinators(long seed, @Nullable Weakening weakening) {
         random = new Random(seed);
         this.weakening = weakening;
@@ -156,12 +165,18 @@ final class SimCoordinators implements CoordinatorLogs {
         List<Log> logs =
                 Stream.concat(written.stream(), Stream.of(transactions)).toList();
         for (int step = 0; step < STEPS; step++) {
+            if (step % (STEPS / 3) == STEPS / 6 && handedOver == null) {
+                switchOver(logs);
+            }
+            renew();
             Log log = logs.get(random.nextInt(logs.size()));
             if (!due.isEmpty() && random.nextBoolean()) {
                 due.remove(random.nextInt(due.size())).run();
             } else if (random.nextBoolean()) {
                 log.crossed += random.nextInt(log.entries.size() - log.crossed + 1);
-            } else {
+            } else if (log != transactions
+                    || handedOver == null
+                    || weakening == Weakening.STALE_SHADOW_GIVES_RECEIPTS) {
                 log.receipt = log.crossed;
                 log.release();
             }
@@ -169,6 +184,31 @@ final class SimCoordinators implements CoordinatorLogs {
             failOver(broken::add);
         }
         return broken;
+    }
+
+    /** The clusters change places. The shadow ends with what the new writer had long ago, and its settlement is yet to cross. */
+    private void switchOver(List<Log> logs) {
+        List<Entry> own = List.copyOf(transactions.entries);
+        transactions.entries.addAll(own.subList(0, random.nextInt(own.size())));
+        logs.forEach(log -> log.crossed = log.entries.size());
+        transactions.entries.addAll(own);
+        settlementEnd = weakening == Weakening.RENEWED_BEFORE_THE_SETTLEMENT ? 0 : transactions.entries.size();
+        handedOver = weakening == Weakening.RETIRED_WHILE_STALE
+                ? own.stream().filter(entry -> entry.of() == null).toList()
+                : own;
+    }
+
+    /** The note takes a while to be stored. */
+    private void renew() {
+        if (handedOver != null && transactions.crossed >= settlementEnd && random.nextInt(20) == 0) {
+            handedOver = null;
+        }
+    }
+
+    private Stream<Entry> knownOf(int producer) {
+        return handedOver == null || weakening == Weakening.STALE_SHADOW_IS_READ
+                ? transactions.kept(producer)
+                : handedOver.stream().filter(entry -> entry.producer() == producer);
     }
 
     private CompletableFuture<?> say(Answer answer, Errors error) {
@@ -263,7 +303,7 @@ final class SimCoordinators implements CoordinatorLogs {
     private void failOver(Consumer<Broken> broken) {
         Map<Transaction, Integer> committed = new HashMap<>();
         for (int producer = 0; producer < PRODUCERS; producer++) {
-            Entry last = transactions.kept(producer).reduce((one, next) -> next).orElse(null);
+            Entry last = knownOf(producer).reduce((one, next) -> next).orElse(null);
             if ((last == null ? 0 : last.epoch()) < toldEpochs[producer]) {
                 broken.accept(Broken.EPOCH_LOST);
             }

@@ -94,7 +94,7 @@ final class AutoFailover {
     private void watch() {
         Renewals last = job.contacts.renewals();
         boolean drives = job.site.cluster.isDriver();
-        boolean able = last != null && link.state().promotable();
+        boolean able = last != null && (link.state().promotable() || hasLostSuccessor());
         CompletableFuture<Duration> pause;
         if (drives
                 && last != null
@@ -111,6 +111,13 @@ final class AutoFailover {
             pause = completedFuture(RECHECK.dividedBy(4));
         }
         pause.exceptionally(failure -> RECHECK).thenCompose(job::sleep).thenRun(this::watch);
+    }
+
+    /** An old writer is level from its handover. A new writer that answers may only be slow to open. */
+    private boolean hasLostSuccessor() {
+        return link.state().justHandedOver()
+                && !link.state().protection().degraded()
+                && job.contacts.peerIsGone(policy.leaseMs());
     }
 
     /** Only a lossless failover is worth deposing a writer whose other partitions are well. */

@@ -5,7 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.twinlog.core.NoAnswer;
 import io.twinlog.core.call.LeaseCalls.Standing;
 import io.twinlog.core.link.Link;
-import io.twinlog.core.link.Phase;
+import io.twinlog.core.link.Order;
 import io.twinlog.core.link.Protection.Stage;
 import io.twinlog.core.link.Ticket;
 import io.twinlog.core.sync.Names;
@@ -61,7 +61,6 @@ final class Lossless {
             return Optional.of("the " + (standby == null ? "standby" : "witness") + " does not answer");
         }
         return standby.state().protection().stage() == Stage.LEVEL
-                        && standby.phase() == Phase.FOLLOWING
                         && standby.state().levelSince().equals(link.state().unbrokenSince())
                 ? Optional.ofNullable(contacts.peersDoubt())
                 : Optional.of("the standby is not level yet");
@@ -75,9 +74,10 @@ final class Lossless {
                             ? "the link is paused"
                             : "this cluster may lack what the writer acknowledged without waiting for it");
         }
-        if (standby.phase() != Phase.FOLLOWING) {
-            // Its shadows may lack open transactions, which a lossless promotion leaves to the coordinators to abort.
-            return Optional.of("this cluster has yet to rejoin after the switchover");
+        Order handover = standby.state().order();
+        if (handover != null && !handover.keepsTransactions()) {
+            // A commit that was decided beyond the final point stands here, and was aborted there.
+            return Optional.of("this cluster has yet to rejoin after a switchover that aborted transactions");
         }
         if (witness == null) {
             return Optional.of("only the witness could tell whether the writer went on without the standby");

@@ -136,6 +136,9 @@ final class Pilot {
                     .decide(awaited, FailoverOrder.unordered(site, this, next.link))
                     .thenApply(ended -> Done.DONE);
         }
+        if (awaited != null && AutoFailover.ordered(awaited)) {
+            return new AutoFailover(next, this, archive).decideAgain().thenApply(ended -> Done.DONE);
+        }
         if (next.link.phase().mirrors() && !next.link.state().takingBack()) {
             new AutoFailover(next, this, archive).start();
         }

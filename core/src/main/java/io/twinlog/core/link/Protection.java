@@ -30,6 +30,11 @@ public record Protection(Stage stage, int sinceTerm) {
         return stage == Stage.DEGRADED;
     }
 
+    /** Whether the last period of holding began with the generation, as only a switchover's does. */
+    public boolean beganWithHandover() {
+        return sinceTerm == 0;
+    }
+
     public Protection at(Stage next) {
         return new Protection(next, sinceTerm);
     }

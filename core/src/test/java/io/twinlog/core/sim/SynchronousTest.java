@@ -275,13 +275,60 @@ class SynchronousTest extends Stories {
     }
 
     @Test
-    void anOldWriterThatHasNotRejoinedCannotFailOverWithoutLoss() {
+    void anOldWriterFailsOverWithoutLossBeforeItHasRejoined() {
         protect(1000);
-        order(world.west, Kind.SWITCHOVER, 30_000);
+        switchOverUntilOpen();
+        world.faults.kill(world.west);
+
+        order(world.east, Kind.FAILOVER, 0);
+
+        awaitLosslessTakeBack();
+    }
+
+    @Test
+    void anOldWriterDoesSoByItself() {
+        protect(1000);
+        ask(world.east, new SetFailoverPolicy(null, Mode.ON, null, null));
+        awaitZeroLoss();
+        switchOverUntilOpen();
+        world.faults.kill(world.west);
+
+        awaitLosslessTakeBack();
+    }
+
+    @Test
+    void anOldWriterWhoseTransactionsWereAbortedMustRejoinFirst() {
+        protect(1000);
+        world.network.enter(
+                world.west,
+                new Operator.StartFlip(null, Kind.SWITCHOVER, false, 30_000, false).abortingOpenTransactions(true),
+                (ok, no) -> {});
         runUntil(() -> world.west.brokers.stream().anyMatch(SimBroker::acceptsWrites));
         world.faults.kill(world.west);
 
         assertThat(refusal(world.east, FAILOVER)).contains("yet to rejoin");
+    }
+
+    private void switchOverUntilOpen() {
+        order(world.west, Kind.SWITCHOVER, 30_000);
+        runUntil(() -> world.west.brokers.stream().anyMatch(SimBroker::acceptsWrites));
+    }
+
+    private void awaitLosslessTakeBack() {
+        runUntil(() -> world.east.link().phase() == Phase.PROMOTING);
+        assertThat(world.east.link().state().order()).matches(Order::abortsOpen).matches(Order::takesBack);
+        runUntil(() -> world.east.brokers.stream().allMatch(SimBroker::acceptsWrites));
+    }
+
+    @Test
+    void anOldWriterWhoseSuccessorDegradedAtOnceIsRefused() {
+        protect(1000);
+        switchOverUntilOpen();
+        cutLine(60_000);
+        runUntil(() -> world.west.brokers.stream().anyMatch(SimBroker::mayPass));
+        world.faults.kill(world.west);
+
+        assertThat(refusal(world.east, FAILOVER)).contains("went on without the standby");
     }
 
     @Test

@@ -147,7 +147,7 @@ public final class Coordinator {
                         TransactionVersion.TV_1.featureLevel());
     }
 
-    UnifiedLog log() {
+    public UnifiedLog log() {
         return broker.server().replicaManager().localLogOrException(partition);
     }
 

@@ -33,6 +33,11 @@ public final class EndingOffsets {
                 offset -> ending.put(transaction(offset.group(), offset.producerId(), offset.producerEpoch()), true));
     }
 
+    /** For offsets that this cluster has had open since before its handover. */
+    void kept(int log, long producerId, short producerEpoch) {
+        ending.put(new Transaction(log, producerId, producerEpoch), true);
+    }
+
     private boolean refuse(Request request) {
         var commit = request.body(TxnOffsetCommitRequest.class).data();
         Transaction asked = transaction(commit.groupId(), commit.producerId(), commit.producerEpoch());

@@ -35,6 +35,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -63,7 +64,14 @@ public final class Settlement {
 
     /** Returns the groups that had read lost records, or that a loss of power sets back or holds. */
     public Set<String> run(Link link) {
-        readToEnd(link);
+        if (reader.readsAll(link) && !showsSuccessor(link)) {
+            keepOwn();
+            mark(null);
+            return Set.of();
+        }
+        if (!reader.readsAll(link)) {
+            readToEnd(link);
+        }
         boolean isShort = cuts.lossy() && reader.isShortOfPoint(link);
         if (isShort) {
             LOG.warn(
@@ -111,13 +119,34 @@ public final class Settlement {
             rewound.addAll(coordinator.run(unlessOpen(
                     Set.of(), (shard, records) -> UnprovenOffsets.hold(shard, reader::provenOffset, records))));
         }
-        GroupMark theirs = reader.mark();
         if (holds) {
             coordinator.run(unlessOpen(Done.DONE, (shard, records) -> {
                 HeldPipelines.hold(shard, known, records);
                 return Done.DONE;
             }));
         }
+        mark(reader.mark());
+        return rewound;
+    }
+
+    private boolean showsSuccessor(Link link) {
+        if (reader.isStale(link)) {
+            return false;
+        }
+        reader.readAll(link);
+        return reader.describes(cuts.generation() - 1);
+    }
+
+    /** The other cluster's coordinator has told nobody anything since the handover, so this one's groups stand. */
+    private void keepOwn() {
+        Set<Long> producers = coordinator.run(unlessOpen(Set.of(), (shard, records) -> shard.openProducers()));
+        int log = coordinator.log().topicPartition().partition();
+        coordinator.log().activeProducers().stream()
+                .filter(producer -> producers.contains(producer.producerId()))
+                .forEach(producer -> ending.kept(log, producer.producerId(), (short) producer.producerEpoch()));
+    }
+
+    private void mark(@Nullable GroupMark theirs) {
         coordinator.run(unlessOpen(Done.DONE, (shard, records) -> {
             StoredOffsets.clampAll(shard, cuts, true, records);
             CarriedMembers.await(
@@ -126,7 +155,6 @@ public final class Settlement {
             shard.sessions().start();
             return Done.DONE;
         }));
-        return rewound;
     }
 
     /** The shadow's offsets, with those of the coordinator's earlier copies that may stand in for what it lacks. */
@@ -167,10 +195,6 @@ public final class Settlement {
     }
 
     private void readToEnd(Link link) {
-        if (reader.readsAll(link)) {
-            reader.readAll(link);
-            return;
-        }
         long deadline = System.nanoTime() + HIGH_WATERMARK_WAIT_NANOS;
         boolean atEnd = reader.read(link, Duration.ZERO);
         while (!atEnd

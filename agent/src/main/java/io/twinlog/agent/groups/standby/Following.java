@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 /** The standby's side of one coordinator: streams the writer's offsets into it for one generation. For one thread. */
 public final class Following {
     private static final Duration POLL = Duration.ofSeconds(1);
+    private static final Duration STALE_POLL = Duration.ofMillis(25);
     private static final long REVIEW_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private final Coordinator coordinator;
@@ -60,8 +61,9 @@ public final class Following {
     }
 
     public void step(Link link) {
-        boolean atEnd = reader.read(link, POLL);
-        if (reader.describes(generation)) {
+        boolean stale = reader.isStale(link);
+        boolean atEnd = reader.read(link, stale ? STALE_POLL : POLL);
+        if (reader.describes(generation) && !stale) {
             // Not before the new writer's mark: until it is promoted, it would mirror the dismissal.
             if (!dismissed) {
                 beforeFirstCopy.accept(link);

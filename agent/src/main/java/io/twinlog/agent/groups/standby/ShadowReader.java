@@ -27,6 +27,7 @@ import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Phase;
 import io.twinlog.core.link.Position;
 import io.twinlog.core.link.Shadow;
+import io.twinlog.core.mirror.StaleShadows;
 import io.twinlog.core.report.FlipReport;
 import java.time.Duration;
 import java.util.Comparator;
@@ -141,6 +142,11 @@ public final class ShadowReader {
     /** Whether every commit counts, as at a lossless failover. */
     public boolean readsAll(Link link) {
         return broker.service(Coverage.class).keepsAll(link);
+    }
+
+    /** See {@link StaleShadows}. */
+    public boolean isStale(Link link) {
+        return StaleShadows.include(broker, link, Shadow.OFFSETS, inPoint.index());
     }
 
     /** For such a failover. Fails until the shadow's end is known and can be read. */

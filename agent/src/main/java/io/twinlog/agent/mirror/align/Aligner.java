@@ -195,6 +195,7 @@ public final class Aligner {
         changes.removeIf(Aligner::awaitsCauses);
         List<TopicPartition> shrinking = changes.stream()
                 .filter(plan -> plan.alignment().keepBelow() < plan.own().end() || plan.copiesAgain())
+                .filter(plan -> !plan.copy().isStale(broker, link))
                 .map(plan -> plan.copy().leader.name())
                 .toList();
         broker.service(IntactCopies.class).drop(link, shrinking, () -> change(link, described, changes));

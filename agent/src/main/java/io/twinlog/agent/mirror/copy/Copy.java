@@ -5,6 +5,7 @@ import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.log.Leader;
 import io.twinlog.agent.log.Logs;
 import io.twinlog.agent.mirror.writer.Restores;
+import io.twinlog.core.call.LocalCluster;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Shadow;
@@ -13,6 +14,7 @@ import io.twinlog.core.mirror.Detour;
 import io.twinlog.core.mirror.Growth;
 import io.twinlog.core.mirror.LagClock;
 import io.twinlog.core.mirror.SourceCompaction;
+import io.twinlog.core.mirror.StaleShadows;
 import io.twinlog.core.report.PartitionLag;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
@@ -112,6 +114,12 @@ public final class Copy {
         return shadow == null
                 ? leader.id()
                 : new PartitionId(shadow.pointId(), leader.id().index());
+    }
+
+    /** See {@link StaleShadows}. It has given no receipt, so it may lose anything. */
+    public boolean isStale(LocalCluster cluster, Link link) {
+        return shadow != null
+                && StaleShadows.include(cluster, link, shadow, leader.id().index());
     }
 
     public boolean isCompacted() {

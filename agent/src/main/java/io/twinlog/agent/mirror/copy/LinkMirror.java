@@ -52,6 +52,7 @@ public final class LinkMirror {
     private final Aligning aligner;
     final RestingCopies resting;
     private final CopyReceipts receipts;
+    private final ShadowRenewals renewals;
     private final Thread thread = Threads.factory("mirror").newThread(this::run);
     private final Map<PartitionId, Copy> copies = new ConcurrentHashMap<>();
     private final Throttle throttle = new Throttle();
@@ -85,6 +86,7 @@ public final class LinkMirror {
         this.aligner = aligners.apply(this);
         this.resting = resting;
         this.receipts = new CopyReceipts(this::dialer, partial);
+        this.renewals = new ShadowRenewals(broker, broker.network(), this::wake);
     }
 
     public void start() {
@@ -123,6 +125,12 @@ public final class LinkMirror {
     public void leadersChanged() {
         leadersChanged.set(true);
         wake();
+    }
+
+    public void notesChanged() {
+        if (renewals.awaitsNotes()) {
+            wake();
+        }
     }
 
     public void wake() {
@@ -189,7 +197,7 @@ public final class LinkMirror {
                 claimed.add(copy);
             }
         }
-        receipts.tend(link, fetching);
+        receipts.tend(link, renewals.tend(link, fetching));
         firstCopies.sample(link, copies.values(), now);
         boolean calm = feeds.steer(fetching, now) && fetching.size() == copies.size() && unheard.isEmpty();
         if (!claimed.isEmpty()) {

@@ -16,9 +16,11 @@ import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkState;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Position;
+import io.twinlog.core.link.Shadow;
 import io.twinlog.core.mirror.Alignment;
 import io.twinlog.core.mirror.BatchId;
 import io.twinlog.core.mirror.Lineage;
+import io.twinlog.core.producers.Settled;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -195,6 +197,7 @@ public final class SourceLogs {
             }
             Position cut = cuts.map(made -> made.positions().get(wanted.id())).orElse(null);
             leader(wanted.id(), wanted.sourceEpoch())
+                    .filter(leader -> !awaitsSettlement(link, leader.name()))
                     .ifPresent(leader -> leader.shared(() -> true, () -> {
                         if (link.phase().writerSide()
                                 && awaitsCopy(wanted.end(), cleanedBelow.applyAsLong(leader.log()))) {
@@ -206,6 +209,13 @@ public final class SourceLogs {
         }
         return new Described(
                 link.state(), logs, own.stamp(), Restores.stamp(view, link, link.generation() - 1), own.accepted());
+    }
+
+    /** The old writer gives up its own transactions for a copy of this log, which must therefore hold them. */
+    private boolean awaitsSettlement(Link link, TopicPartition log) {
+        return log.topic().equals(Shadow.TRANSACTIONS.sourceTopic())
+                && link.state().protection().beganWithHandover()
+                && Settled.isOwed(broker, link, log.partition());
     }
 
     private SourceLog describe(
