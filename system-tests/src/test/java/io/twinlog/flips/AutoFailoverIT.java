@@ -6,6 +6,7 @@ import static io.twinlog.lab.sandbox.Sandbox.WEST;
 import static io.twinlog.lab.sandbox.Sandbox.WITNESS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinlog.Checks;
 import io.twinlog.lab.sandbox.CommandRun;
 import io.twinlog.lab.sandbox.Sandbox;
 import io.twinlog.lab.sandbox.SandboxOptions;
@@ -62,7 +63,7 @@ class AutoFailoverIT {
         standby = Sandbox.other(writer);
         on(writer).awaitAccepted();
         sandbox.awaitPromotable(standby);
-        soon().until(() -> sandbox.run(standby, "check").exitCode() == 0);
+        soon().untilAsserted(() -> Checks.assertPasses(sandbox, standby));
     }
 
     @Test
@@ -90,7 +91,7 @@ class AutoFailoverIT {
         sandbox.kill(WITNESS);
         on(writer).assertLeaseIsRenewed();
         sandbox.start(WITNESS);
-        soon().until(() -> sandbox.run(standby, "check").exitCode() == 0);
+        soon().untilAsserted(() -> Checks.assertPasses(sandbox, standby));
         sandbox.cut(writer, standby);
         sandbox.cut(standby, writer);
         on(writer).assertLeaseIsRenewed();

@@ -4,6 +4,7 @@ import static io.twinlog.flips.Writes.soon;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.twinlog.Checks;
 import io.twinlog.core.lease.LeaseRules;
 import io.twinlog.core.report.Problem;
 import io.twinlog.lab.sandbox.CommandRun;
@@ -61,7 +62,7 @@ class LinkDriverIT {
         standby = Sandbox.other(writer);
         generation = east.path("generation").asInt();
         on(writer).awaitAccepted();
-        soon().until(() -> sandbox.run(standby, "check").exitCode() == 0);
+        soon().untilAsserted(() -> Checks.assertPasses(sandbox, standby));
     }
 
     @Test
@@ -113,7 +114,7 @@ class LinkDriverIT {
         on(standby).assertGoesOnAfter(last);
         assertNoWayBackWithTooFewReplicas();
         sandbox.start(dead.name());
-        soon().until(() -> sandbox.run(writer, "check").exitCode() == 0);
+        soon().untilAsserted(() -> Checks.assertPasses(sandbox, writer));
     }
 
     /** The old writer, which lacks a broker, is now the standby. */
@@ -200,14 +201,14 @@ class LinkDriverIT {
                     witness.url(),
                     "--exclude",
                     "scratch.*");
-            soon().until(() -> sandbox.run(standby, "check").exitCode() == 0);
+            soon().untilAsserted(() -> Checks.assertPasses(sandbox, standby));
             assertThat(sandbox.twinlog(writer, "link", "describe").toString()).contains(witness.url(), "scratch.*");
 
             sandbox.cut(writer, standby);
             on(writer).assertLeaseIsRenewed();
             assertRefused("--vouch-peer-dead", writer, "link", "delete");
             sandbox.heal(writer);
-            soon().until(() -> sandbox.run(writer, "check").exitCode() == 0);
+            soon().untilAsserted(() -> Checks.assertPasses(sandbox, writer));
             sandbox.twinlog(standby, "link", "delete");
         }
 

@@ -7,6 +7,7 @@ import static io.twinlog.lab.sandbox.Sandbox.WITNESS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.twinlog.Checks;
 import io.twinlog.lab.sandbox.CommandRun;
 import io.twinlog.lab.sandbox.Sandbox;
 import io.twinlog.lab.sandbox.SandboxOptions;
@@ -263,7 +264,7 @@ class LostRegionIT {
                 "--link=second",
                 "--writer=" + sandbox.cluster(writer).peer());
         sandbox.twinlog(standby, "rejoin", "--link=second");
-        soon().until(() -> sandbox.run(standby, "check").exitCode() == 0);
+        soon().untilAsserted(() -> Checks.assertPasses(sandbox, standby));
 
         sandbox.isolate(standby);
         sandbox.twinlog(standby, "link", "delete", "--link=second", "--vouch-peer-dead");

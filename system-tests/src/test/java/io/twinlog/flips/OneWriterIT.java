@@ -5,6 +5,7 @@ import static io.twinlog.lab.sandbox.Sandbox.WITNESS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.twinlog.Checks;
 import io.twinlog.core.lease.LeaseRules;
 import io.twinlog.core.link.EpochBands;
 import io.twinlog.lab.sandbox.CommandRun;
@@ -139,7 +140,7 @@ class OneWriterIT {
         CommandRun failover = sandbox.run(standby, "failover");
         CommandRun vouched = sandbox.run(standby, "failover", "--vouch-peer-dead");
         sandbox.start(WITNESS);
-        soon().until(() -> sandbox.run(standby, "check").exitCode() == 0);
+        soon().untilAsserted(() -> Checks.assertPasses(sandbox, standby));
         sandbox.isolate(standby);
         on(writer).assertLeaseIsRenewed();
         sandbox.heal(standby);
@@ -165,7 +166,7 @@ class OneWriterIT {
         assertThat(whileAlive.stderr()).contains("answers");
         assertThat(sandbox.twinlog(writer, "history").toString()).contains("vouched that the standby was dead");
         sandbox.heal(standby);
-        soon().until(() -> sandbox.run(writer, "check").exitCode() == 0);
+        soon().untilAsserted(() -> Checks.assertPasses(sandbox, writer));
     }
 
     @Test

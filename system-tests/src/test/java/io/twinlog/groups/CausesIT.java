@@ -7,6 +7,7 @@ import static io.twinlog.lab.sandbox.Sandbox.WITNESS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.twinlog.Checks;
 import io.twinlog.lab.sandbox.CommandRun;
 import io.twinlog.lab.sandbox.Sandbox;
 import io.twinlog.lab.sandbox.SandboxOptions;
@@ -103,7 +104,7 @@ class CausesIT {
         sandbox.heal("west/203");
         west.awaitOffset(GROUP, INPUT, 100);
         soon().until(() -> start(west, INPUT) == 100 && start(west, OVERTAKEN) == 80);
-        soon().until(() -> sandbox.run(WEST, "check").exitCode() == 0);
+        soon().untilAsserted(() -> Checks.assertPasses(sandbox, WEST));
     }
 
     @Test

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.twinlog.Checks;
 import io.twinlog.core.call.DeletedTopics;
 import io.twinlog.lab.sandbox.Node;
 import io.twinlog.lab.sandbox.Sandbox;
@@ -99,7 +100,7 @@ class DeletedTopicsIT {
         assertThat(kept.path("expires_ms").asLong() - kept.path("deleted_ms").asLong())
                 .isEqualTo(7 * 86_400_000L);
         assertThat(west.reported("deletion", ORDERS)).containsExactly("10-51");
-        eventually().until(() -> sandbox.run("west", "check").exitCode() == 0);
+        eventually().untilAsserted(() -> Checks.assertPasses(sandbox, "west"));
     }
 
     @Test

@@ -5,6 +5,7 @@ import static io.twinlog.mirror.Site.numbered;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.twinlog.Checks;
 import io.twinlog.lab.sandbox.CommandRun;
 import io.twinlog.lab.sandbox.Sandbox;
 import io.twinlog.lab.sandbox.SandboxOptions;
@@ -97,7 +98,7 @@ class WritersDiskIT {
         east.write(reused, numbered("accepted", 1));
         awaitEqual(reused);
         assertThat(west.quarantined(reused)).containsExactly("10-30");
-        eventually().until(() -> sandbox.run(Sandbox.WEST, "check").exitCode() == 0);
+        eventually().untilAsserted(() -> Checks.assertPasses(sandbox, Sandbox.WEST));
     }
 
     @Test
@@ -126,7 +127,7 @@ class WritersDiskIT {
                 .isEqualTo(Stream.concat(numbered("base", 10).stream(), numbered("before", 20).stream())
                         .toList());
         assertThat(east.quarantined(shortened)).containsExactly("10-15");
-        eventually().until(() -> sandbox.run(Sandbox.EAST, "check").exitCode() == 0);
+        eventually().untilAsserted(() -> Checks.assertPasses(sandbox, Sandbox.EAST));
     }
 
     /** A witness that knows a later stamp than a backup's tells the backup what it is. */

@@ -4,6 +4,7 @@ import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.broker.Openings;
 import io.twinlog.agent.call.Access;
+import io.twinlog.agent.mirror.Mirror;
 import io.twinlog.core.NoAnswer;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.Mark;
@@ -139,7 +140,7 @@ final class LeaderCalls {
         Map<Integer, UnifiedLog> missing = new HashMap<>();
         for (int i = 0; i < targets.size(); i++) {
             UnifiedLog log = ledLog(layout, targets.get(i).partition());
-            if (log != null) {
+            if (log != null && !broker.service(Mirror.class).awaitsComparison(layout.link(), log)) {
                 missing.put(i, log);
             }
         }
