@@ -28,11 +28,14 @@ final class Schedule {
     private final Deque<Job> checks = new ArrayDeque<>();
     private final Deque<Job> systemTests = new ArrayDeque<>();
     private final int cores;
+    private final double coresWhenBusy;
     private final long memoryMib;
     private double nextSandboxAtSeconds;
 
-    Schedule(List<Job> jobs, int cores, long memoryMib) {
+    /** @param cores those of the machine's that this run plans for */
+    Schedule(List<Job> jobs, int cores, int machineCores, long memoryMib) {
         this.cores = cores;
+        this.coresWhenBusy = Math.min(CORES_GIVEN_OUT * cores, LEAST_SHARE * machineCores);
         this.memoryMib = memoryMib;
         jobs.stream()
                 .sorted(Comparator.comparingLong(job -> -job.cost().seconds()))
@@ -75,7 +78,7 @@ final class Schedule {
     private boolean fits(Job job, Collection<Job> running, double load, double nowSeconds) {
         long memoryTaken =
                 running.stream().mapToLong(one -> one.cost().memoryMib()).sum();
-        return cores(running) + job.cost().cores() <= (load < BUSY ? CORES_GIVEN_OUT : LEAST_SHARE) * cores
+        return cores(running) + job.cost().cores() <= (load < BUSY ? CORES_GIVEN_OUT * cores : coresWhenBusy)
                 && memoryTaken + job.cost().memoryMib() <= MEMORY_GIVEN_OUT * memoryMib
                 && (!job.kind().startsSandboxes() || nowSeconds >= nextSandboxAtSeconds);
     }

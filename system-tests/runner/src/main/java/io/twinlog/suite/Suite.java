@@ -98,7 +98,8 @@ public final class Suite implements Callable<Integer> {
                 jobs.add(job);
             }
         }
-        new Runner(new Schedule(jobs, cores, memoryMib), new Programs(checkout, properties), report).runAll();
+        Schedule schedule = new Schedule(jobs, cores, Runtime.getRuntime().availableProcessors(), memoryMib);
+        new Runner(schedule, new Programs(checkout, properties), report).runAll();
         return report.finish();
     }
 

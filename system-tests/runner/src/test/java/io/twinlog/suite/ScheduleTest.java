@@ -16,7 +16,7 @@ class ScheduleTest {
         List<Job> jobs = new ArrayList<>(many(Kind.UNIT, 20, 1));
         jobs.addAll(many(Kind.CLASS, 20, 2));
 
-        List<Job> started = fill(new Schedule(jobs, 20, PLENTY_MIB), 0);
+        List<Job> started = fill(new Schedule(jobs, 20, 20, PLENTY_MIB), 0);
 
         assertThat(started)
                 .extracting(Job::name)
@@ -27,7 +27,7 @@ class ScheduleTest {
 
     @Test
     void aJobLargerThanTheMachineRunsAlone() {
-        Schedule schedule = new Schedule(many(Kind.CLASS, 2, 6), 2, 100);
+        Schedule schedule = new Schedule(many(Kind.CLASS, 2, 6), 2, 2, 100);
 
         assertThat(fill(schedule, 1)).hasSize(1);
         assertThat(fill(schedule, 1)).hasSize(1);
@@ -36,20 +36,26 @@ class ScheduleTest {
 
     @Test
     void memoryLimitsAsCoresDo() {
-        assertThat(fill(new Schedule(many(Kind.CASE, 20, 1), 32, 4000), 0)).hasSize(3);
+        assertThat(fill(new Schedule(many(Kind.CASE, 20, 1), 32, 32, 4000), 0)).hasSize(3);
     }
 
     @Test
     void aBusyMachineGetsLessButNotNothing() {
-        assertThat(fill(new Schedule(many(Kind.CASE, 40, 1), 32, PLENTY_MIB), 0.5))
+        assertThat(fill(new Schedule(many(Kind.CASE, 40, 1), 32, 32, PLENTY_MIB), 0.5))
                 .hasSize(27);
-        assertThat(fill(new Schedule(many(Kind.CASE, 40, 1), 32, PLENTY_MIB), 1))
+        assertThat(fill(new Schedule(many(Kind.CASE, 40, 1), 32, 32, PLENTY_MIB), 1))
                 .hasSize(9);
     }
 
     @Test
+    void aSmallShareOfABusyMachineIsNotCutAgain() {
+        assertThat(fill(new Schedule(many(Kind.CASE, 40, 1), 10, 32, PLENTY_MIB), 1))
+                .hasSize(8);
+    }
+
+    @Test
     void sandboxesDoNotStartAtOnce() {
-        Schedule schedule = new Schedule(many(Kind.CASE, 2, 1), 32, PLENTY_MIB);
+        Schedule schedule = new Schedule(many(Kind.CASE, 2, 1), 32, 32, PLENTY_MIB);
         List<Job> running = List.of(schedule.next(List.of(), 0, 0).orElseThrow());
 
         assertThat(schedule.next(running, 0, 1)).isEmpty();
