@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.apache.kafka.common.Uuid;
@@ -126,6 +127,7 @@ final class Launcher {
             arguments.add("-javaagent:" + release.agentJar() + "=" + agentSettings(node));
         }
         arguments.addAll(options.jvmOptions);
+        Optional.ofNullable(System.getenv("TWINLOG_SANDBOX_JVM_OPTION")).ifPresent(arguments::add);
         arguments.addAll(kafka(node, "kafka.Kafka", kafkaSettings(node).toString()));
         return node.process().launch(arguments, environment(node), options.detached);
     }
@@ -186,6 +188,7 @@ final class Launcher {
         List<String> arguments = new ArrayList<>(SHARING_A_MACHINE);
         arguments.add("-Dlog4j2.configurationFile=" + logging());
         arguments.addAll(options.jvmOptions);
+        Optional.ofNullable(System.getenv("TWINLOG_SANDBOX_JVM_OPTION")).ifPresent(arguments::add);
         arguments.addAll(jvmArguments);
         arguments.add(Disk.writeSettings(program.dir().resolve("settings.properties"), settings)
                 .toString());
