@@ -1,5 +1,7 @@
 package io.twinlog.lab.sandbox;
 
+import java.util.function.Supplier;
+import java.util.function.Predicate;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.link.LinkMode;
@@ -158,7 +160,7 @@ public final class Sandbox implements AutoCloseable {
         return run(cluster, arguments).orThrow().json();
     }
 
-    /** Links all topics as {@code main}, east writing, and waits until west is promotable. */
+    /** Links all topics as {@code main}, east writing, and waits until west is promotable and not degraded. */
     public void link(String... moreArguments) {
         processes.of(WITNESS).forEach(JavaProcess::awaitServing);
         String[] arguments = concat(List.of("--follow-listener", Node.CLIENTS), moreArguments);
@@ -168,7 +170,7 @@ public final class Sandbox implements AutoCloseable {
             // On a busy machine, a new process can be too slow for its first call. A lasting cause refuses again.
             createLink(LINK, EAST, arguments);
         }
-        awaitPromotable(WEST);
+        awaitProtected(WEST);
     }
 
     /** Runs {@code link create} with this sandbox's addresses filled in. */
@@ -190,17 +192,24 @@ public final class Sandbox implements AutoCloseable {
     }
 
     public void awaitPromotable(String cluster) {
+        awaitStatus(cluster, "promotable", status -> status.path("promotable").asBoolean());
+    }
+
+    /** Waits until a failover to the cluster would need no flag. A synchronous link begins degraded. */
+    public void awaitProtected(String cluster) {
+        awaitStatus(
+                cluster,
+                "promotable with no flag",
+                status -> status.path("promotable").asBoolean() && !status.hasNonNull("doubt"));
+    }
+
+    private void awaitStatus(String cluster, String what, Predicate<JsonNode> wanted) {
+        Supplier<JsonNode> status = () -> run(cluster, "status", "--link", LINK).json();
         Await.until(
                 PROMOTABLE_LIMIT,
-                () -> run(cluster, "status", "--link", LINK)
-                        .json()
-                        .path("promotable")
-                        .asBoolean(),
-                () -> "%s did not become promotable; see the logs under %s. Its status: %s"
-                        .formatted(
-                                cluster,
-                                dir,
-                                run(cluster, "status", "--link", LINK).json()));
+                () -> wanted.test(status.get()),
+                () -> "%s did not become %s; see the logs under %s. Its status: %s"
+                        .formatted(cluster, what, dir, status.get()));
     }
 
     /** Ends the target's processes at once, as a crash does. */
