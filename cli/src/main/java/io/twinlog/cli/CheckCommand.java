@@ -1,5 +1,7 @@
 package io.twinlog.cli;
 
+import java.util.ArrayList;
+import java.util.List;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.twinlog.core.link.LinkStatus;
 import io.twinlog.core.link.Phase;
@@ -19,13 +21,28 @@ final class CheckCommand extends ClusterCommand {
                 output,
                 status -> {
                     ObjectNode json = Json.TEXT.valueToTree(status);
+                    json.set("problems", Json.TEXT.valueToTree(problems(status)));
                     return json.put("ready", isReady(status)).without("lags");
                 },
                 status -> StatusText.alarm(status)
                         + verdict(isReady(status), status)
                         + StatusText.summary(status)
-                        + StatusText.section(StatusText.problems(status.problems(), Integer.MAX_VALUE, "")));
+                        + StatusText.section(StatusText.problems(problems(status), Integer.MAX_VALUE, "")));
         failIf(!statuses.all().stream().allMatch(CheckCommand::isReady));
+    }
+
+    /** The mode may have been chosen with care, so neither status nor the alerts keep warning of it. */
+    private List<Problem> problems(LinkStatus status) {
+        List<Problem> problems = new ArrayList<>(status.problems());
+        if (status.protection().equals(LinkStatus.ASYNCHRONOUS)) {
+            problems.add(new Problem(
+                    LinkStatus.ASYNCHRONOUS,
+                    false,
+                    "The link is asynchronous, so its last acknowledged writes would be lost with the writer.",
+                    "To lose none, for a round trip on each write, run "
+                            + PolicyOptions.commandForSync(options.bootstrap, status.link()) + "."));
+        }
+        return problems;
     }
 
     /** A standby that is joining has a blocking problem, unless a failover would work. */

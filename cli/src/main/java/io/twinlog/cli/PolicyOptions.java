@@ -87,6 +87,11 @@ final class PolicyOptions {
         return changed;
     }
 
+    static String commandForSync(Addresses cluster, String link) {
+        return "'twinlog link alter --mode sync --link %s --bootstrap-server %s'"
+                .formatted(link, String.join(",", cluster.list()));
+    }
+
     static String describe(FailoverPolicy policy) {
         Long maxLossMs = policy.maxLossMs();
         return policy.automatic().name().toLowerCase(Locale.ROOT)

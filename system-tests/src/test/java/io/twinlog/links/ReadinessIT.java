@@ -92,8 +92,9 @@ class ReadinessIT {
 
     @BeforeEach
     void awaitReady() {
-        eventually(() ->
-                assertThat(sandbox.twinlog(WEST, "check").path("problems")).isEmpty());
+        eventually(
+                () -> assertThat(sandbox.twinlog(WEST, "check").path("problems").findValuesAsText("code"))
+                        .containsExactly("asynchronous"));
     }
 
     @Test

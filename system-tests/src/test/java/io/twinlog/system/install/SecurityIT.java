@@ -146,7 +146,7 @@ class SecurityIT {
         pair.mirrors(EAST, "first");
         eventually(
                 () -> assertThat(sandbox.twinlog(WEST, "check").path("problems").findValuesAsText("code"))
-                        .isEmpty());
+                        .containsExactly("asynchronous"));
     }
 
     @Test
