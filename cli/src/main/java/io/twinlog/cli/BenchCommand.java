@@ -36,7 +36,7 @@ final class BenchCommand extends Narrated {
             paramLabel = "NAME",
             split = ",",
             defaultValue = "stock,twinlog,mm2,mm2_batched",
-            description = "The pairs to run. There is also twinlog_batched.")
+            description = "The pairs to run. There are also twinlog_sync, stretched and twinlog_batched.")
     Set<Contender> contenders;
 
     @Option(
@@ -44,7 +44,7 @@ final class BenchCommand extends Narrated {
             paramLabel = "NAME",
             split = ",",
             defaultValue = "steady,commit,lag,catch_up,first_copy,failover",
-            description = "What to measure.")
+            description = "What to measure. There is also back_to_back.")
     Set<Plan.Step> steps;
 
     @Option(names = "--brokers", paramLabel = "N", defaultValue = "3", description = "Of each cluster.")
@@ -125,7 +125,7 @@ final class BenchCommand extends Narrated {
             names = "--base-port",
             paramLabel = "PORT",
             showDefaultValue = Visibility.NEVER,
-            description = "The first of 800 ports. Default: any free ranges.")
+            description = "The first of 1,120 ports. Default: any free ranges.")
     int basePort;
 
     @Override

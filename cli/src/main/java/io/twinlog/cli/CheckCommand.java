@@ -1,12 +1,12 @@
 package io.twinlog.cli;
 
-import java.util.ArrayList;
-import java.util.List;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.twinlog.core.link.LinkStatus;
 import io.twinlog.core.link.Phase;
 import io.twinlog.core.report.Problem;
 import io.twinlog.core.store.Json;
+import java.util.ArrayList;
+import java.util.List;
 import picocli.CommandLine.Command;
 
 @Command(

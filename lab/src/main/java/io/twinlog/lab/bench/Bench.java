@@ -11,7 +11,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
 
 /**
- * Twinlog beside MirrorMaker 2 and stock Kafka. Each contender has a pair of clusters of its own. All start and warm up
+ * Twinlog beside MirrorMaker 2, stock Kafka and a stretched cluster. Each contender has a pair of clusters of its own. All start and warm up
  * together on the same records, and are then measured in turn while the others idle.
  */
 public final class Bench {
@@ -37,7 +37,9 @@ public final class Bench {
             start();
             narrator.accept("Warming up");
             Threads.each(pairs.values(), Pair::warmUp);
+            Threads.each(pairs.values(), Pair::beginMeasuring);
             measure();
+            Threads.each(pairs.values(), Pair::endMeasuring);
             Pair twinlog = pairs.get(Contender.TWINLOG);
             if (twinlog != null && plan.steps().contains(Step.FIRST_COPY)) {
                 narrator.accept("Lag beside a first copy");
@@ -71,37 +73,31 @@ public final class Bench {
     }
 
     private void measure() {
-        for (int round = 1; round <= plan.rounds(Step.STEADY); round++) {
-            narrator.accept("Steady traffic, round " + round);
-            inTurn(round).forEach(pair -> pair.figures.steady().add(pair.steady()));
-        }
-        for (int round = 1; round <= plan.rounds(Step.COMMIT); round++) {
-            narrator.accept("Transactions, round " + round);
-            inTurn(round).stream()
-                    .filter(pair -> !pair.contender.isMirrorMaker())
-                    .forEach(pair -> pair.commits().ifPresent(pair.figures.commits()::add));
-        }
+        inTurn(Step.STEADY, "Steady traffic", pair -> pair.figures.steady().add(pair.steady()));
+        inTurn(Step.COMMIT, "Transactions", pair -> pair.commits().ifPresent(pair.figures.commits()::add));
+        inTurn(
+                Step.BACK_TO_BACK,
+                "Transactions back to back",
+                pair -> pair.backToBack().ifPresent(pair.figures.backToBack()::add));
         if (plan.steps().contains(Step.LAG)) {
             narrator.accept("Lag");
             mirrored().forEach(pair -> pair.figures.lag().add(pair.lag()));
         }
         Threads.each(pairs.values(), Pair::checkAndDiscard);
-        for (int round = 1; round <= plan.rounds(Step.CATCH_UP); round++) {
-            narrator.accept("Catch-up, round " + round);
-            inTurn(round).stream()
-                    .filter(pair -> pair.mirrors() && pair.contender != Contender.TWINLOG_BATCHED)
-                    .forEach(pair -> {
-                        pair.catchUp(plan.backlogMb()).ifPresent(pair.figures.catchUp()::add);
-                        pair.checkAndDiscard();
-                    });
-        }
+        inTurn(Step.CATCH_UP, "Catch-up", pair -> {
+            pair.catchUp(plan.backlogMb()).ifPresent(pair.figures.catchUp()::add);
+            pair.checkAndDiscard();
+        });
     }
 
     /** Each round begins with another contender. */
-    private List<Pair> inTurn(int round) {
-        List<Pair> order = new ArrayList<>(pairs.values());
-        Collections.rotate(order, round);
-        return order;
+    private void inTurn(Step step, String title, Consumer<Pair> measurement) {
+        for (int round = 1; round <= plan.rounds(step); round++) {
+            narrator.accept(title + ", round " + round);
+            List<Pair> order = new ArrayList<>(pairs.values());
+            Collections.rotate(order, round);
+            order.stream().filter(pair -> pair.takes(step)).forEach(measurement);
+        }
     }
 
     private List<Pair> mirrored() {

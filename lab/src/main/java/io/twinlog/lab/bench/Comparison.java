@@ -3,10 +3,13 @@ package io.twinlog.lab.bench;
 import static io.twinlog.lab.bench.Contender.MM2;
 import static io.twinlog.lab.bench.Contender.MM2_BATCHED;
 import static io.twinlog.lab.bench.Contender.STOCK;
+import static io.twinlog.lab.bench.Contender.STRETCHED;
 import static io.twinlog.lab.bench.Contender.TWINLOG;
 import static io.twinlog.lab.bench.Contender.TWINLOG_BATCHED;
+import static io.twinlog.lab.bench.Contender.TWINLOG_SYNC;
 import static java.util.stream.Collectors.joining;
 
+import io.twinlog.lab.bench.Figures.BackToBack;
 import io.twinlog.lab.bench.Figures.CatchUp;
 import io.twinlog.lab.bench.Figures.Commits;
 import io.twinlog.lab.bench.Figures.Steady;
@@ -15,6 +18,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.DoubleBinaryOperator;
 import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
 
@@ -52,8 +57,26 @@ public record Comparison(Map<Contender, Figures> contenders, Map<String, Double>
                     "steady_cpu_ratio_both_batched",
                     added.applyAsDouble(TWINLOG_BATCHED) / added.applyAsDouble(MM2_BATCHED));
         }
+        besideSync(all, STRETCHED, (sync, other) -> sync / other)
+                .forEach((name, ratio) -> ratios.put(name + "_over_stretched", ratio));
         ratios.values().removeIf(ratio -> ratio.isNaN());
         return new Comparison(all, ratios, growths(all));
+    }
+
+    /** A link that degraded did not wait for all its writes, so it is compared with nothing. */
+    private static Map<String, Double> besideSync(
+            Map<Contender, Figures> all, Contender other, DoubleBinaryOperator comparison) {
+        Figures sync = all.get(TWINLOG_SYNC);
+        Map<String, Double> results = new TreeMap<>();
+        if (sync != null && sync.degradings().isEmpty() && all.containsKey(other)) {
+            Map.of(
+                            "sync_produce_p99", medians(all, Figures::steady, Steady::produceP99Ms),
+                            "sync_transaction_p99", medians(all, Figures::backToBack, BackToBack::p99Ms))
+                    .forEach((name, figure) -> results.put(
+                            name,
+                            comparison.applyAsDouble(figure.applyAsDouble(TWINLOG_SYNC), figure.applyAsDouble(other))));
+        }
+        return results;
     }
 
     private static Map<String, Double> growths(Map<Contender, Figures> all) {
@@ -63,6 +86,8 @@ public record Comparison(Map<Contender, Figures> contenders, Map<String, Double>
             growths.put(
                     "transaction_p99_growth_ms", overStock(medians(all, Figures::commits, Commits::transactionP99Ms)));
         }
+        besideSync(all, STOCK, (sync, other) -> sync - other)
+                .forEach((name, growth) -> growths.put(name + "_growth_ms", growth));
         growths.values().removeIf(growth -> growth.isNaN());
         return growths;
     }
@@ -85,6 +110,12 @@ public record Comparison(Map<Contender, Figures> contenders, Map<String, Double>
                 "Commit ms, p50/p99/whole transaction's p99",
                 Figures::commits,
                 round -> "%.1f/%.1f/%.1f".formatted(round.p50Ms(), round.p99Ms(), round.transactionP99Ms()));
+        table(
+                lines,
+                "A transaction back to back, ms, p50/p99 (count)",
+                Figures::backToBack,
+                round -> "%.1f/%.1f (%d)".formatted(round.p50Ms(), round.p99Ms(), round.transactions()));
+        table(lines, "Degraded, so its figures do not count", Figures::degradings, reason -> reason);
         table(lines, "Lag ms, p50/p99/worst partition's p99 (produce p99)", Figures::lag, Comparison::text);
         table(lines, "The same beside a first copy", Figures::lagBesideFirstCopy, Comparison::text);
         table(lines, "The first copy, seconds", Figures::firstCopySeconds, "%.1f"::formatted);
@@ -99,8 +130,8 @@ public record Comparison(Map<Contender, Figures> contenders, Map<String, Double>
                 "Records re-read/skipped after a failover, by a group so far behind",
                 Figures::groups,
                 group -> "%d s: %d/%d".formatted(group.secondsBehind(), group.reread(), group.skipped()));
-        ratios.forEach((name, ratio) -> lines.add("%-30s %.2f".formatted(name, ratio)));
-        growths.forEach((name, growth) -> lines.add("%-30s %.1f".formatted(name, growth)));
+        ratios.forEach((name, ratio) -> lines.add("%-36s %.2f".formatted(name, ratio)));
+        growths.forEach((name, growth) -> lines.add("%-36s %.1f".formatted(name, growth)));
         return String.join("\n", lines);
     }
 

@@ -13,10 +13,18 @@ public enum Contender {
     /** MirrorMaker 2, tuned for low lag. */
     MM2,
     /** MirrorMaker 2, gathering records for 100 ms to save CPU. */
-    MM2_BATCHED;
+    MM2_BATCHED,
+    /** A synchronous link. The other two are asynchronous. */
+    TWINLOG_SYNC,
+    /** One cluster of stock Kafka: two replicas at each site, of which three must have a write, and leaders in east. */
+    STRETCHED;
 
     boolean isTwinlog() {
-        return this == TWINLOG || this == TWINLOG_BATCHED;
+        return this == TWINLOG || this == TWINLOG_BATCHED || this == TWINLOG_SYNC;
+    }
+
+    boolean waitsForWest() {
+        return this == TWINLOG_SYNC || this == STRETCHED;
     }
 
     boolean isMirrorMaker() {

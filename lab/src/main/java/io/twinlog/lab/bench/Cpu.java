@@ -31,7 +31,10 @@ public record Cpu(double writer, double standby, double mirror) {
     }
 
     private static List<String> names(Cluster cluster) {
-        return cluster.nodes().stream().map(Node::name).toList();
+        return cluster.nodes().stream()
+                .filter(node -> node.cluster().equals(cluster.name()))
+                .map(Node::name)
+                .toList();
     }
 
     private static double seconds(Sandbox sandbox, List<String> targets) {

@@ -5,15 +5,21 @@ import java.util.List;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.LongStream;
 
-/** What was measured of one contender, with one entry for each round. */
+/**
+ * What was measured of one contender, with one entry for each round.
+ *
+ * @param degradings why a synchronous link stopped waiting for its standby while it was measured, each time that it did
+ */
 public record Figures(
         List<Steady> steady,
         List<Commits> commits,
+        List<BackToBack> backToBack,
         List<Lag> lag,
         List<Lag> lagBesideFirstCopy,
         List<Double> firstCopySeconds,
         List<CatchUp> catchUp,
-        List<Resumption> groups) {
+        List<Resumption> groups,
+        List<String> degradings) {
     /** Produce latency runs from when a record was due until it was acknowledged. */
     public record Steady(Cpu cores, double produceP50Ms, double produceP99Ms) {}
 
@@ -23,6 +29,9 @@ public record Figures(
      * @param transactionP99Ms from when a transaction was due until it was committed
      */
     public record Commits(double p50Ms, double p99Ms, double transactionP99Ms) {}
+
+    /** Whole transactions, of producers that begin the next as soon as one has committed. */
+    public record BackToBack(double p50Ms, double p99Ms, long transactions) {}
 
     /**
      * From the writer's acknowledgement until a consumer on the standby has the record.
@@ -39,6 +48,8 @@ public record Figures(
 
     Figures() {
         this(
+                new ArrayList<>(),
+                new ArrayList<>(),
                 new ArrayList<>(),
                 new ArrayList<>(),
                 new ArrayList<>(),

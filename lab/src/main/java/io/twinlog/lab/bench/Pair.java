@@ -4,13 +4,15 @@ import static io.twinlog.lab.bench.Figures.percentileMs;
 
 import io.twinlog.core.Futures;
 import io.twinlog.core.Refusal;
+import io.twinlog.core.link.LinkMode;
+import io.twinlog.lab.bench.Figures.BackToBack;
 import io.twinlog.lab.bench.Figures.CatchUp;
 import io.twinlog.lab.bench.Figures.Commits;
 import io.twinlog.lab.bench.Figures.Lag;
 import io.twinlog.lab.bench.Figures.Resumption;
 import io.twinlog.lab.bench.Figures.Steady;
+import io.twinlog.lab.bench.Plan.Step;
 import io.twinlog.lab.bench.Producers.Sent;
-import io.twinlog.lab.bench.Site.Digest;
 import io.twinlog.lab.sandbox.Await;
 import io.twinlog.lab.sandbox.Sandbox;
 import io.twinlog.lab.sandbox.SandboxOptions;
@@ -22,6 +24,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.apache.kafka.common.TopicPartition;
@@ -55,7 +58,7 @@ final class Pair implements AutoCloseable {
     private final Groups groups;
     private @Nullable Mirror mirror;
     private @Nullable Transactions transactions;
-    private long discarded;
+    private int degradingsInWarmUp;
 
     Pair(Contender contender, Plan plan, Data data, Path dir, int basePort) {
         this.contender = contender;
@@ -90,8 +93,10 @@ final class Pair implements AutoCloseable {
     private static SandboxOptions options(Contender contender, Plan plan, int basePort) {
         SandboxOptions options = new SandboxOptions()
                 .withoutLink()
+                .mode(contender == Contender.TWINLOG_SYNC ? LinkMode.SYNC : LinkMode.ASYNC)
                 .brokers(plan.brokers())
                 .fullSpeed(true)
+                .internalPartitions(Placement.INTERNAL_PARTITIONS)
                 .heap("2g")
                 .rttMs(plan.rttMs())
                 .jvmOption("-Xms1g")
@@ -110,6 +115,9 @@ final class Pair implements AutoCloseable {
         if (contender == Contender.TWINLOG_BATCHED) {
             options.agentSetting("mirror.interval.ms", "150");
         }
+        if (contender == Contender.STRETCHED) {
+            options.stretched();
+        }
         plan.agentSettings().forEach(options::agentSetting);
         if (basePort != 0) {
             options.basePort(basePort);
@@ -119,23 +127,38 @@ final class Pair implements AutoCloseable {
 
     /** Creates the topics and groups, and starts the mirror. */
     void connect() {
-        writer.createTopics();
-        if (!contender.isTwinlog()) {
+        boolean stretched = contender == Contender.STRETCHED;
+        Placement placement = stretched ? Placement.stretch(sandbox) : Placement.ONE_SITE;
+        writer.createTopics(placement);
+        if (!contender.isTwinlog() && !stretched) {
             standby.createTopics();
         }
         producers.burst(plan.recordsPerS());
         groups.create();
         mirror = switch (contender) {
-            case STOCK -> null;
-            case TWINLOG, TWINLOG_BATCHED -> new TwinlogMirror(sandbox);
+            case STOCK, STRETCHED -> null;
+            case TWINLOG, TWINLOG_BATCHED, TWINLOG_SYNC -> new TwinlogMirror(sandbox);
             case MM2, MM2_BATCHED ->
                 new MirrorMaker(sandbox, plan.mirrorMakerLibs(), contender == Contender.MM2_BATCHED);
         };
         awaitCopied();
-        // MirrorMaker does not copy transactions as such.
-        if (plan.steps().contains(Plan.Step.COMMIT) && !contender.isMirrorMaker()) {
-            transactions = new Transactions(sandbox, applications());
+        if (takes(Step.COMMIT) || takes(Step.BACK_TO_BACK)) {
+            transactions = new Transactions(sandbox, applications(), placement);
         }
+    }
+
+    /** Whether the plan has a step, and it applies to this contender. */
+    boolean takes(Step step) {
+        return plan.steps().contains(step)
+                && switch (step) {
+                    case STEADY -> true;
+                    // MirrorMaker does not copy transactions as such, and this schedule has no room for round trips.
+                    case COMMIT -> !contender.isMirrorMaker() && !contender.waitsForWest();
+                    case BACK_TO_BACK -> !contender.isMirrorMaker();
+                    case LAG, FAILOVER -> mirrors();
+                    case CATCH_UP -> contender == Contender.TWINLOG || contender.isMirrorMaker();
+                    case FIRST_COPY -> contender == Contender.TWINLOG;
+                };
     }
 
     boolean mirrors() {
@@ -146,18 +169,41 @@ final class Pair implements AutoCloseable {
     void warmUp() {
         int turns = 3;
         for (int i = 0; i < turns; i++) {
-            if (plan.steps().contains(Plan.Step.CATCH_UP)) {
+            if (plan.steps().contains(Step.CATCH_UP) && !contender.waitsForWest()) {
                 catchUp(Math.min(WARM_UP_MB, plan.backlogMb()));
                 checkAndDiscard();
             }
-            withTransactions(Math.max(1, plan.warmUpSeconds() / turns));
+            int seconds = Math.max(1, plan.warmUpSeconds() / turns);
+            withTransactions(seconds, some -> takes(Step.BACK_TO_BACK) ? some.backToBack(seconds) : some.run(seconds));
         }
         // The readers, and the standby's code that serves them, are cold too.
-        if (mirrors() && plan.steps().contains(Plan.Step.LAG)) {
+        if (takes(Step.LAG)) {
             lag();
-        } else if (plan.steps().contains(Plan.Step.LAG)) {
+        } else if (plan.steps().contains(Step.LAG)) {
             producers.steady(plan.recordsPerS(), LEAD_IN_S + plan.seconds());
         }
+    }
+
+    /** Cold brokers may have degraded a synchronous link, whose writes then do not wait. */
+    void beginMeasuring() {
+        if (contender == Contender.TWINLOG_SYNC) {
+            sandbox.awaitProtected(Sandbox.WEST);
+            degradingsInWarmUp = degradings().size();
+        }
+    }
+
+    void endMeasuring() {
+        if (contender == Contender.TWINLOG_SYNC) {
+            sandbox.awaitProtected(Sandbox.WEST);
+            degradings().stream().skip(degradingsInWarmUp).forEach(figures.degradings()::add);
+        }
+    }
+
+    private List<String> degradings() {
+        return sandbox.twinlog(Sandbox.EAST, "history").path("events").findParents("kind").stream()
+                .filter(event -> event.path("kind").asText().equals("degraded"))
+                .map(event -> event.path("summary").asText())
+                .toList();
     }
 
     /** No consumer runs meanwhile. */
@@ -177,14 +223,18 @@ final class Pair implements AutoCloseable {
     }
 
     Optional<Commits> commits() {
-        return withTransactions(plan.seconds());
+        return withTransactions(plan.seconds(), some -> some.run(plan.seconds()));
+    }
+
+    Optional<BackToBack> backToBack() {
+        return withTransactions(plan.seconds(), some -> some.backToBack(plan.seconds()));
     }
 
     /** Steady traffic, and transactions beside it if this pair has them. */
-    private Optional<Commits> withTransactions(int seconds) {
+    private <T> Optional<T> withTransactions(int seconds, Function<Transactions, T> work) {
         CompletableFuture<Sent> sending =
                 Threads.start(() -> producers.steady(plan.recordsPerS(), LEAD_IN_S + seconds));
-        Optional<Commits> commits = Optional.ofNullable(transactions).map(some -> some.run(seconds));
+        Optional<T> commits = Optional.ofNullable(transactions).map(work);
         Futures.await(sending);
         awaitCopied();
         if (transactions != null && mirrors()) {
@@ -241,13 +291,10 @@ final class Pair implements AutoCloseable {
         awaitCopied();
     }
 
-    /** Refuses unless the writer holds all that was sent, and the standby the same records at the same offsets. */
+    /** Refuses unless the writer, and any standby, holds every record where its answer said. */
     void checkCopy() {
-        CompletableFuture<Map<TopicPartition, Digest>> reading = Threads.start(standby::digests);
-        Map<TopicPartition, Digest> written = writer.digests();
-        Map<TopicPartition, Digest> copied = Futures.await(reading);
-        if (written.values().stream().mapToLong(Digest::records).sum() != producers.sent() - discarded
-                || !written.equals(copied)) {
+        if (!producers.answers.areKeptBy(mirrors() ? List.of(writer, standby) : List.of(writer))
+                || (transactions != null && !transactions.areKept(mirrors()))) {
             throw new Refusal("The records of %s differ from those sent, so its figures do not count; see %s."
                     .formatted(contender, sandbox.dir()));
         }
@@ -255,12 +302,12 @@ final class Pair implements AutoCloseable {
 
     /** Frees only the segments that Kafka has rolled, so a run still needs room for most of what it writes. */
     void checkAndDiscard() {
+        checkCopy();
         if (mirrors()) {
-            checkCopy();
             standby.discard(contender.isMirrorMaker());
         }
         writer.discard(true);
-        discarded = producers.sent();
+        producers.answers.forget();
         Threads.sleep(DELETION);
     }
 

@@ -40,6 +40,7 @@ public record Plan(
     public enum Step {
         STEADY,
         COMMIT,
+        BACK_TO_BACK,
         LAG,
         CATCH_UP,
         FIRST_COPY,

@@ -33,6 +33,8 @@ final class Producers implements AutoCloseable {
             "buffer.memory",
             134_217_728L);
 
+    final Answers answers = new Answers();
+
     private final Data data;
     private final List<Producer<byte[], byte[]>> producers = new ArrayList<>();
     private long sent;
@@ -77,8 +79,9 @@ final class Producers implements AutoCloseable {
                 int index = i;
                 ProducerRecord<byte[], byte[]> record = data.record(times.firstNumber() + index);
                 Threads.sleepUntil(times.dueNanos(index));
-                producer.send(record, (unused, error) -> {
+                producer.send(record, (stored, error) -> {
                     times.acknowledgedNanos()[index] = System.nanoTime();
+                    answers.add(times.firstNumber() + index, stored.offset());
                     failure.compareAndSet(null, error);
                 });
             }

@@ -22,6 +22,7 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
@@ -37,8 +38,17 @@ final class Site implements AutoCloseable {
     private final Admin admin;
     private Map<TopicPartition, Long> starts = Map.of();
 
-    /** How many records a partition holds, and a hash of their offsets, times, keys and values in order. */
-    record Digest(long records, long hash) {}
+    /**
+     * The committed records of a partition.
+     *
+     * @param hash of their offsets, times, keys and values, in order
+     * @param places the sum of each one's {@link Answers#place}
+     */
+    record Digest(long records, long hash, long places) {
+        Digest then(Digest next) {
+            return new Digest(records + next.records, hash * 31 + next.hash, places + next.places);
+        }
+    }
 
     Site(Map<String, Object> connection, List<TopicPartition> partitions) {
         this.connection = connection;
@@ -47,10 +57,14 @@ final class Site implements AutoCloseable {
     }
 
     void createTopics() {
+        createTopics(Placement.ONE_SITE);
+    }
+
+    void createTopics(Placement placement) {
         List<NewTopic> topics =
                 partitions.stream().collect(groupingBy(TopicPartition::topic, counting())).entrySet().stream()
                         .map(topic ->
-                                new NewTopic(topic.getKey(), topic.getValue().intValue(), (short) 3))
+                                placement.of(topic.getKey(), topic.getValue().intValue()))
                         .toList();
         Threads.await(admin.createTopics(topics).all());
         // A new leader that refuses a producer's first batch and takes its second leaves that producer stuck.
@@ -90,7 +104,12 @@ final class Site implements AutoCloseable {
 
     /** A consumer that stands at the given offsets. */
     KafkaConsumer<byte[], byte[]> consumer(Map<TopicPartition, Long> from) {
+        return consumer(from, IsolationLevel.READ_UNCOMMITTED);
+    }
+
+    private KafkaConsumer<byte[], byte[]> consumer(Map<TopicPartition, Long> from, IsolationLevel isolation) {
         Map<String, Object> settings = new HashMap<>(connection);
+        settings.put("isolation.level", isolation.toString());
         settings.putAll(
                 Map.of("receive.buffer.bytes", -1, "max.poll.records", 5_000, "max.partition.fetch.bytes", 8 << 20));
         KafkaConsumer<byte[], byte[]> consumer =
@@ -100,17 +119,18 @@ final class Site implements AutoCloseable {
         return consumer;
     }
 
-    /** Hands on a number of records, and refuses if they stop coming. */
+    /** Hands on the records below the ends, and refuses if they stop coming. */
     private static void read(
-            KafkaConsumer<byte[], byte[]> consumer, long count, Consumer<ConsumerRecord<byte[], byte[]>> taker) {
+            KafkaConsumer<byte[], byte[]> consumer,
+            Map<TopicPartition, Long> ends,
+            Consumer<ConsumerRecord<byte[], byte[]>> taker) {
         long heardNanos = System.nanoTime();
-        for (long left = count; left > 0; ) {
+        while (consumer.assignment().stream().anyMatch(name -> consumer.position(name) < ends.getOrDefault(name, 0L))) {
             ConsumerRecords<byte[], byte[]> records = consumer.poll(POLL);
             records.forEach(taker);
-            left -= records.count();
             heardNanos = records.isEmpty() ? heardNanos : System.nanoTime();
             if (System.nanoTime() - heardNanos > SILENCE_LIMIT.toNanos()) {
-                throw new Refusal(left + " records never reached a reader; see the logs.");
+                throw new Refusal("Some records never reached a reader; see the logs.");
             }
         }
     }
@@ -125,7 +145,7 @@ final class Site implements AutoCloseable {
         }
     }
 
-    /** Reads every record that has not been discarded. */
+    /** Reads every committed record that has not been discarded. */
     Map<TopicPartition, Digest> digests() {
         Map<TopicPartition, Long> ends = ends();
         Map<TopicPartition, Digest> digests = new ConcurrentHashMap<>();
@@ -135,17 +155,16 @@ final class Site implements AutoCloseable {
                         .values(),
                 share -> {
                     try (KafkaConsumer<byte[], byte[]> consumer = consumer(
-                            share.stream().collect(toMap(name -> name, name -> starts.getOrDefault(name, 0L))))) {
+                            share.stream().collect(toMap(name -> name, name -> starts.getOrDefault(name, 0L))),
+                            IsolationLevel.READ_COMMITTED)) {
                         read(
                                 consumer,
-                                share.stream()
-                                        .mapToLong(name -> ends.getOrDefault(name, 0L) - starts.getOrDefault(name, 0L))
-                                        .sum(),
+                                ends,
                                 record -> digests.merge(
                                         new TopicPartition(record.topic(), record.partition()),
-                                        new Digest(1, hash(record)),
-                                        (before, next) ->
-                                                new Digest(before.records() + 1, before.hash() * 31 + next.hash())));
+                                        new Digest(
+                                                1, hash(record), Answers.place(Data.number(record), record.offset())),
+                                        Digest::then));
                     }
                 });
         return digests;

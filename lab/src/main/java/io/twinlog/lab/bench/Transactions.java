@@ -2,6 +2,7 @@ package io.twinlog.lab.bench;
 
 import static io.twinlog.lab.bench.Figures.percentileMs;
 
+import io.twinlog.lab.bench.Figures.BackToBack;
 import io.twinlog.lab.bench.Figures.Commits;
 import io.twinlog.lab.sandbox.Await;
 import io.twinlog.lab.sandbox.Sandbox;
@@ -9,7 +10,10 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -22,6 +26,8 @@ final class Transactions implements AutoCloseable {
     private static final int PRODUCERS = 40;
     private static final int EACH_A_SECOND = 5;
     private static final int RECORDS_EACH = 3;
+    private static final int BUSY_PRODUCERS = 16;
+    private static final int BUSY_RECORDS_EACH = 4;
     private static final int RECORD_BYTES = 1_000;
     private static final List<TopicPartition> PARTITIONS = IntStream.range(0, 30)
             .mapToObj(index -> new TopicPartition("transactions", index))
@@ -29,14 +35,16 @@ final class Transactions implements AutoCloseable {
     private static final Duration LIMIT = Duration.ofMinutes(1);
 
     private final Data data = new Data(PARTITIONS, RECORD_BYTES);
+    private final AtomicLong sent = new AtomicLong();
+    private final Answers answers = new Answers();
     private final Site writer;
     private final Site standby;
     private final List<Producer<byte[], byte[]>> producers;
 
-    Transactions(Sandbox sandbox, Map<String, Object> applications) {
+    Transactions(Sandbox sandbox, Map<String, Object> applications, Placement placement) {
         writer = new Site(Pair.connection(sandbox, sandbox.east().direct()), PARTITIONS);
         standby = new Site(Pair.connection(sandbox, sandbox.west().direct()), PARTITIONS);
-        writer.createTopics();
+        writer.createTopics(placement);
         producers = IntStream.range(0, PRODUCERS)
                 .mapToObj(number -> producer(applications, number))
                 .toList();
@@ -59,10 +67,7 @@ final class Transactions implements AutoCloseable {
             for (int i = producers.indexOf(producer); i < commitNanos.length; i += PRODUCERS) {
                 long dueNanos = startNanos + TimeUnit.SECONDS.toNanos(i) / aSecond;
                 Threads.sleepUntil(dueNanos);
-                producer.beginTransaction();
-                for (int record = 0; record < RECORDS_EACH; record++) {
-                    producer.send(data.record((long) i * RECORDS_EACH + record));
-                }
+                begin(producer, RECORDS_EACH);
                 producer.flush();
                 long flushedNanos = System.nanoTime();
                 producer.commitTransaction();
@@ -75,6 +80,39 @@ final class Transactions implements AutoCloseable {
                 percentileMs(LongStream.of(commitNanos).skip(leadIn), 50),
                 percentileMs(LongStream.of(commitNanos).skip(leadIn), 99),
                 percentileMs(LongStream.of(wholeNanos).skip(leadIn), 99));
+    }
+
+    /** Each transaction includes the wait for the markers of the one before it. */
+    BackToBack backToBack(int seconds) {
+        long fromNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(Pair.LEAD_IN_S);
+        long untilNanos = fromNanos + TimeUnit.SECONDS.toNanos(seconds);
+        Queue<Long> nanos = new ConcurrentLinkedQueue<>();
+        Threads.each(producers.subList(0, BUSY_PRODUCERS), producer -> {
+            for (long beganNanos = System.nanoTime(); beganNanos < untilNanos; ) {
+                begin(producer, BUSY_RECORDS_EACH);
+                producer.commitTransaction();
+                long endedNanos = System.nanoTime();
+                if (endedNanos > fromNanos) {
+                    nanos.add(endedNanos - beganNanos);
+                }
+                beganNanos = endedNanos;
+            }
+        });
+        long[] all = nanos.stream().mapToLong(Long::longValue).toArray();
+        return new BackToBack(percentileMs(LongStream.of(all), 50), percentileMs(LongStream.of(all), 99), all.length);
+    }
+
+    /** A record that fails makes the commit throw. */
+    private void begin(Producer<byte[], byte[]> producer, int records) {
+        producer.beginTransaction();
+        for (int i = 0; i < records; i++) {
+            long number = sent.getAndIncrement();
+            producer.send(data.record(number), (stored, error) -> answers.add(number, stored.offset()));
+        }
+    }
+
+    boolean areKept(boolean mirrored) {
+        return answers.areKeptBy(mirrored ? List.of(writer, standby) : List.of(writer));
     }
 
     /** The figures of a writer whose transactions are not mirrored would not count. */

@@ -40,6 +40,10 @@ public record Cluster(String name, String clusterId, String witnessUrl, List<Nod
         return new Cluster(name, Uuid.randomUuid().toString(), witnessUrl, brokers, controllers);
     }
 
+    Cluster asPartOf(Cluster other) {
+        return new Cluster(name, other.clusterId, witnessUrl, brokers, other.controllers);
+    }
+
     Cluster withBroker(Node broker) {
         List<Node> all = Stream.concat(brokers.stream(), Stream.of(broker)).toList();
         return new Cluster(name, clusterId, witnessUrl, all, controllers);

@@ -20,6 +20,9 @@ final class KafkaSettings {
             "socket.receive.buffer.bytes", "-1",
             "broker.heartbeat.interval.ms", "500");
 
+    /** In a stretched cluster east replicates by INTERNAL and west by PEER. So at each site, the other's is relayed. */
+    private static final Map<String, String> CROSSED = Map.of(Node.INTERNAL, Node.PEER, Node.PEER, Node.INTERNAL);
+
     private KafkaSettings() {}
 
     static Map<String, String> of(Node node, Cluster cluster, SandboxOptions options, Security security) {
@@ -27,7 +30,8 @@ final class KafkaSettings {
         settings.put("node.id", String.valueOf(node.id()));
         settings.put("process.roles", roles(node));
         settings.put("log.dirs", String.join(",", node.logDirs()));
-        settings.putAll(network(node, cluster));
+        settings.putAll(
+                network(node, cluster, options.stretched && node.cluster().equals(Sandbox.WEST) ? CROSSED : Map.of()));
         settings.putAll(replication(options));
         if (options.secured) {
             settings.putAll(security.kafkaSettings(cluster.name()));
@@ -44,7 +48,7 @@ final class KafkaSettings {
         return node.hasController() ? "broker,controller" : "broker";
     }
 
-    private static Map<String, String> network(Node node, Cluster cluster) {
+    private static Map<String, String> network(Node node, Cluster cluster, Map<String, String> renamed) {
         Map<String, String> settings = new TreeMap<>();
         settings.put(
                 "controller.quorum.voters",
@@ -57,20 +61,20 @@ final class KafkaSettings {
                 Node.BROKER_LISTENERS.stream()
                         .map(listener -> listener + ":PLAINTEXT")
                         .collect(joining(",", "CONTROLLER:PLAINTEXT,", "")));
-        settings.put("listeners", listeners(node, node::address));
+        settings.put("listeners", listeners(node, renamed, node::address));
         if (node.hasBroker()) {
             settings.put("inter.broker.listener.name", Node.INTERNAL);
             settings.put(
                     "advertised.listeners",
-                    listeners(node, name -> node.address(name.equals(Node.PEER) ? Node.RELAY : name)));
+                    listeners(node, renamed, name -> node.address(name.equals(Node.PEER) ? Node.RELAY : name)));
         }
         return settings;
     }
 
-    private static String listeners(Node node, Function<String, String> address) {
+    private static String listeners(Node node, Map<String, String> renamed, Function<String, String> address) {
         return node.ports().keySet().stream()
                 .filter(name -> !name.equals(Node.RELAY))
-                .map(name -> name + "://" + address.apply(name))
+                .map(name -> renamed.getOrDefault(name, name) + "://" + address.apply(name))
                 .collect(joining(","));
     }
 

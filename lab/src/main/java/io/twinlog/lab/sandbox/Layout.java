@@ -41,8 +41,10 @@ record Layout(Map<String, Cluster> clusters, int relayPort, int witnessPort, int
         int relayPort = ports.getAsInt();
         int witnessPort = ports.getAsInt();
         Map<String, Cluster> clusters = new TreeMap<>();
-        clusters.put(EAST, planCluster(dir, EAST, 100, options, ports));
-        clusters.put(WEST, planCluster(dir, WEST, options.sameNodeIds ? 100 : 200, options, ports));
+        Cluster east = planCluster(dir, EAST, 100, options, ports);
+        Cluster west = planCluster(dir, WEST, options.sameNodeIds ? 100 : 200, options, ports);
+        clusters.put(EAST, east);
+        clusters.put(WEST, options.stretched ? west.asPartOf(east) : west);
         return new Layout(clusters, relayPort, witnessPort, ports.getAsInt(), options);
     }
 

@@ -204,6 +204,8 @@ final class Processes {
     }
 
     private Stream<Node> allNodes() {
-        return layout.clusters().values().stream().flatMap(cluster -> cluster.nodes().stream());
+        return layout.clusters().values().stream()
+                .flatMap(cluster -> cluster.nodes().stream())
+                .distinct();
     }
 }

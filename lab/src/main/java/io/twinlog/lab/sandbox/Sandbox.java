@@ -1,7 +1,5 @@
 package io.twinlog.lab.sandbox;
 
-import java.util.function.Supplier;
-import java.util.function.Predicate;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.link.LinkMode;
@@ -16,6 +14,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.SplittableRandom;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;

@@ -31,6 +31,7 @@ public final class SandboxOptions {
     boolean agent = true;
     boolean sameNodeIds;
     boolean combined;
+    boolean stretched;
     boolean detached;
     boolean fullSpeed;
     boolean secured;
@@ -99,6 +100,15 @@ public final class SandboxOptions {
     public SandboxOptions withoutAgent() {
         agent = false;
         return withoutLink();
+    }
+
+    /**
+     * One cluster of stock Kafka with brokers at both sites, for comparisons. Their replication crosses the line, but
+     * west reaches east's controllers with no delay.
+     */
+    public SandboxOptions stretched() {
+        stretched = true;
+        return withoutAgent().setting(Sandbox.WEST, "inter.broker.listener.name", Node.PEER);
     }
 
     /** Numbers west's nodes like east's. */
