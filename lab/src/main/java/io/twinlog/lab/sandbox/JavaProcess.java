@@ -30,13 +30,14 @@ record JavaProcess(String name, Path dir, int port) {
     }
 
     /** Starts the process without waiting for it to serve, and returns its pid. */
-    long launch(List<String> arguments, boolean detached) {
-        return launch(arguments, Map.of(), detached);
+    long launch(List<String> arguments) {
+        return launch(arguments, Map.of());
     }
 
-    long launch(List<String> arguments, Map<String, String> environment, boolean detached) {
+    long launch(List<String> arguments, Map<String, String> environment) {
         List<String> command = new ArrayList<>();
-        if (detached && Files.isExecutable(SETSID)) {
+        // Linux shares a busy CPU out by session, so in ours all nodes together would get what one program does.
+        if (Files.isExecutable(SETSID)) {
             command.add(SETSID.toString());
         }
         command.addAll(List.of(Installation.java(), mark()));

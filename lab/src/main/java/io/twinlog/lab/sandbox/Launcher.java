@@ -129,7 +129,7 @@ final class Launcher {
         arguments.addAll(options.jvmOptions);
         Optional.ofNullable(System.getenv("TWINLOG_SANDBOX_JVM_OPTION")).ifPresent(arguments::add);
         arguments.addAll(kafka(node, "kafka.Kafka", kafkaSettings(node).toString()));
-        return node.process().launch(arguments, environment(node), options.detached);
+        return node.process().launch(arguments, environment(node));
     }
 
     private Map<String, String> environment(Node node) {
@@ -163,7 +163,7 @@ final class Launcher {
         List<String> arguments = new ArrayList<>(SHARING_A_MACHINE);
         arguments.addAll(release.commandClasses().jvmArguments());
         arguments.addAll(List.of("-Xmx1g", Relay.class.getName(), String.valueOf(relay.port())));
-        relay.launch(arguments, options.detached);
+        relay.launch(arguments);
     }
 
     void launchWitness(JavaProcess witness) {
@@ -175,7 +175,7 @@ final class Launcher {
         arguments.addAll(release.commandLine());
         arguments.addAll(List.of("witness", "--listen", Ports.address(witness.port())));
         arguments.addAll(List.of("--config", settings.toString()));
-        witness.launch(arguments, options.detached);
+        witness.launch(arguments);
     }
 
     private Map<String, String> secured(Supplier<Map<String, String>> ifSecured, Map<String, String> chosen) {
@@ -192,7 +192,7 @@ final class Launcher {
         arguments.addAll(jvmArguments);
         arguments.add(Disk.writeSettings(program.dir().resolve("settings.properties"), settings)
                 .toString());
-        program.launch(arguments, false);
+        program.launch(arguments);
     }
 
     private void formatController(Node node, Cluster cluster) {
