@@ -7,6 +7,7 @@ import io.twinlog.lab.drill.record.Clock;
 import io.twinlog.lab.drill.record.Event.Ended;
 import io.twinlog.lab.drill.record.Event.Failed;
 import io.twinlog.lab.drill.record.Event.Outcome;
+import io.twinlog.lab.drill.record.Event.Sent;
 import io.twinlog.lab.drill.record.Timeline;
 import io.twinlog.lab.drill.record.Timeline.Flip;
 import java.util.Comparator;
@@ -30,6 +31,7 @@ final class CrossingCheck implements Check {
     /** Of transactors, which flush before they choose to abort. A pipeline's rebalance fails its sends too. */
     private final Set<Long> withFailedSend = ConcurrentHashMap.newKeySet();
 
+    private final Set<Long> pastSequenceGap = ConcurrentHashMap.newKeySet();
     private final Set<Long> inDoubt = new HashSet<>();
 
     CrossingCheck(Evidence evidence) {
@@ -42,13 +44,28 @@ final class CrossingCheck implements Check {
         partition.sent.values().stream()
                 .filter(sent ->
                         !sent.acknowledged() && Client.ownerOf(sent.id()).role() == Client.Role.TRANSACTOR)
-                .forEach(sent -> withFailedSend.add(sent.transaction()));
+                .forEach(sent -> {
+                    withFailedSend.add(sent.transaction());
+                    if (followsDiscarded(partition, sent)) {
+                        pastSequenceGap.add(sent.transaction());
+                    }
+                });
         for (Flip flip : timeline.flips()) {
             Set<Long> aborted = flip.aborted().getOrDefault(partition.number, Set.of());
             if (!flip.failover() && !aborted.isEmpty()) {
                 partition.report(Rule.OPEN_TRANSACTION_GOES_ON, flip.describe() + " aborted those from " + aborted);
             }
         }
+    }
+
+    /** Whether an unclean election discarded the last record that this producer had got into the partition. */
+    private static boolean followsDiscarded(PartitionHistory partition, Sent sent) {
+        return partition.sent.values().stream()
+                .filter(earlier -> earlier.acknowledged() && earlier.sentUs() < sent.sentUs())
+                .filter(earlier -> Client.ownerOf(earlier.id()).equals(Client.ownerOf(sent.id())))
+                .max(Comparator.comparingLong(Sent::sentUs))
+                .filter(last -> partition.tears.discarded(last) && !partition.log.holds(last))
+                .isPresent();
     }
 
     @Override
@@ -68,6 +85,12 @@ final class CrossingCheck implements Check {
         during(end, flip -> !flip.failover())
                 .ifPresent(flip -> evidence.findings()
                         .add(Rule.OPEN_TRANSACTION_GOES_ON, describeEnd(end) + " met " + flip.describe()));
+        if (pastSequenceGap.contains(end.transaction())
+                && Client.ownerOf(end.transaction()).usesFirstTransactionProtocol()
+                && end.error().contains(".OutOfOrderSequenceException")) {
+            // It keeps its epoch, so Kafka refuses its next write there however much later that comes.
+            return;
+        }
         timeline.flips().stream()
                 .filter(flip -> flip.lossless() && flip.endUs() > sinceUs && flip.endUs() < end.beganUs())
                 .forEach(flip -> evidence.findings()

@@ -132,7 +132,10 @@ record CutCheck(Evidence evidence) implements Check {
                         Rule.SUFFIX_QUARANTINED,
                         describe(sent) + " was lost and is not in the export of " + flip.from());
             }
-            if (dropped.contains(sent.offset()) && partition.sharedBelow(flip) == cut && !savedByNew.contains(place)) {
+            if (dropped.contains(sent.offset())
+                    && partition.sharedBelow(flip) == cut
+                    && !savedByNew.contains(place)
+                    && !partition.tears.replaces(sent, dropped.end())) {
                 partition.report(
                         Rule.SUFFIX_QUARANTINED,
                         describe(sent) + " was cut off and is not in the export of " + flip.to());

@@ -64,6 +64,14 @@ final class Tears {
         return any(e -> e.discarded(sent));
     }
 
+    /** Whether the record was written over a discarded history, which a copy with this end may still have held instead. */
+    boolean replaces(Sent sent, long copyEnd) {
+        return any(e -> e.tear != UNSEEN
+                && e.tear.contains(sent.offset())
+                && e.tear.contains(copyEnd - 1)
+                && sent.doneUs() > e.fault.electedUs());
+    }
+
     /** Whether a reader may have been given this from a history that was discarded. */
     boolean discarded(Read read) {
         return any(e -> e.tear.contains(read.offset()) && e.felt(read.atUs()));

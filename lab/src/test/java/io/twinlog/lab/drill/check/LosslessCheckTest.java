@@ -24,10 +24,13 @@ import io.twinlog.lab.drill.record.Event.Outcome;
 import io.twinlog.lab.drill.record.Event.Read;
 import io.twinlog.lab.drill.record.Event.Sent;
 import io.twinlog.lab.drill.record.Event.Unanswered;
+import io.twinlog.lab.drill.record.Timeline.Fault;
 import io.twinlog.lab.drill.record.Timeline.Flip;
+import io.twinlog.lab.drill.record.Timeline.Tear;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -168,6 +171,24 @@ class LosslessCheckTest {
         story.events.add(new Ended(idle.id(1), 0, Outcome.COMMITTED, us(30), us(31), us(31)));
         story.events.add(new Ended(idle.id(2), 0, Outcome.REFUSED, us(50), us(51), us(51)));
         assertOnlyLossyFailoversMay(Rule.LOSSLESS_PRODUCER_KEPT, "transactor-2#2");
+    }
+
+    @Test
+    void letsAProducerAbortOnlyForTheGapThatAnUncleanElectionLeftInItsSequence() throws IOException {
+        Client old = new Client(Role.TRANSACTOR, 1);
+        story.faults.add(new Fault(
+                "unclean", us(21), us(25), us(24), Map.of(DEBITS, new Tear(2, 3, Set.of(old.id(1))))));
+        story.send(DEBITS, old, old.id(1), 2, 22);
+        story.events.add(new Ended(old.id(2), 0, Outcome.COMMITTED, us(30), us(31), us(31)));
+        story.events.add(
+                new Ended(old.id(3), 0, Outcome.REFUSED, us(50), us(51), us(51), "errors.OutOfOrderSequenceException"));
+        story.events.add(new Sent(Story.CREDITS, old.id(998), old.id(3), 1, false, -1, us(50), us(51)));
+        story.assertBroken(Rule.LOSSLESS_PRODUCER_KEPT, "transactor-1#3");
+        story.events.add(new Sent(DEBITS, old.id(999), old.id(3), 1, false, -1, us(50), us(51)));
+        story.assertPasses();
+        story.retell(
+                new Ended(old.id(3), 0, Outcome.REFUSED, us(50), us(51), us(51), "errors.UnknownProducerIdException"));
+        story.assertBroken(Rule.LOSSLESS_PRODUCER_KEPT, "transactor-1#3");
     }
 
     @Test

@@ -185,6 +185,24 @@ class TearsTest {
     }
 
     @Test
+    void aCutNeedNotSaveANewHistoryOnlyIfItsCopyEndedWithinTheOldOne() throws IOException {
+        story.faults.add(new Fault("unclean", us(39.1), us(39.5), us(39.3), Map.of(DEBITS, new Tear(4, 6, Set.of()))));
+        Sent shared = story.events.stream()
+                .filter(event -> event instanceof Sent sent && sent.partition() == DEBITS && sent.sentUs() == us(39))
+                .map(Sent.class::cast)
+                .findFirst()
+                .orElseThrow();
+        Sent unheard = story.send(DEBITS, PRODUCER, 0, 4, 39.4);
+        story.events.add(read(Role.QUARANTINE.at(Site.WEST), shared, 66));
+        story.events.add(read(Role.QUARANTINE.at(Site.EAST), unheard, 66));
+        story.suffixes.put(DEBITS, new Suffix(CUT, 5));
+        story.dropped.put(DEBITS, new Suffix(CUT, 6));
+        story.assertPasses();
+        story.dropped.put(DEBITS, new Suffix(CUT, 7));
+        story.assertBroken(Rule.SUFFIX_QUARANTINED, "not in the export of west");
+    }
+
+    @Test
     void onlyATransactionThatLostItsMarkerMayHang() throws IOException {
         long transaction = TRANSACTOR.id(9);
         story.store(story.send(DEBITS, TRANSACTOR, transaction, 5, 79));
