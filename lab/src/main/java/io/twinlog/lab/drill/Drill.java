@@ -167,10 +167,8 @@ public record Drill(Profile profile, long seed, Path dir, int basePort, boolean 
     }
 
     private SandboxOptions options() {
-        // Linux shares a busy machine among sessions, and only detached nodes have one each. The drill stops them
         // itself.
         SandboxOptions options = new SandboxOptions()
-                .detached()
                 .mode(profile.sync() ? LinkMode.SYNC : LinkMode.ASYNC)
                 .fullSpeed(profile.fullSpeed())
                 .brokers(profile.brokers())

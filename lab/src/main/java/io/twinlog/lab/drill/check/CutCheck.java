@@ -135,7 +135,7 @@ record CutCheck(Evidence evidence) implements Check {
             if (dropped.contains(sent.offset())
                     && partition.sharedBelow(flip) == cut
                     && !savedByNew.contains(place)
-                    && !partition.tears.replaces(sent, dropped.end())) {
+                    && !(savedByOld.contains(place) && partition.tears.replaces(sent, dropped.end()))) {
                 partition.report(
                         Rule.SUFFIX_QUARANTINED,
                         describe(sent) + " was cut off and is not in the export of " + flip.to());
