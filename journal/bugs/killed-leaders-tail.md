@@ -1,7 +1,7 @@
 # An acknowledged record was in no report and no quarantine
 
 IDs: none
-State: fixed; open for a broker that first starts while the rejoin is under way
+State: fixed
 Found by: a model testing 0.3.1
 
 ## How it showed
@@ -18,7 +18,7 @@ A restarted writer's replica keeps such batches in a file, and the rejoin puts t
 
 ## Test
 
-`cases/replay/unreplicated_tail.py`.
+`cases/replay/unreplicated_tail.py`, and `start_during_the_rejoin.py` beside it.
 
 ## Cost
 

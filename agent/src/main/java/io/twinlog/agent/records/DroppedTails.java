@@ -17,13 +17,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
@@ -41,11 +41,23 @@ final class DroppedTails {
     /** With the link of each. */
     private final Map<Path, UUID> files = new ConcurrentHashMap<>();
 
-    record Tail(UUID topicId, Suffix range, long records, byte[] batches) {
+    /** @param late whether it begins at its replica's high watermark, since the rejoin had truncated the leader already */
+    record Tail(UUID topicId, Suffix range, long records, byte[] batches, boolean late) {
+        /** What a late replica drops below its tail. Its leader had that too, unless the election was unclean. */
+        Optional<Suffix> replicated(Positions cuts) {
+            return late && cutIn(cuts) < range.suffixStart()
+                    ? Optional.of(new Suffix(range.topic(), range.partition(), cutIn(cuts), range.suffixStart()))
+                    : Optional.empty();
+        }
+
+        private long cutIn(Positions cuts) {
+            Position cut = cuts.get(new PartitionId(topicId, range.partition()));
+            return cut == null ? 0 : cut.offset();
+        }
+
         /** After a power failure the elected replica may lack records that had crossed, and those are not lost. */
         Optional<Tail> beyond(Positions cuts) {
-            Position cut = cuts.get(new PartitionId(topicId, range.partition()));
-            long from = Math.max(range.suffixStart(), cut == null ? 0 : cut.offset());
+            long from = Math.max(range.suffixStart(), cutIn(cuts));
             int crossedBytes = 0;
             long left = records;
             for (RecordBatch batch :
@@ -61,7 +73,8 @@ final class DroppedTails {
                             topicId,
                             new Suffix(range.topic(), range.partition(), from, range.suffixEnd()),
                             left,
-                            Arrays.copyOfRange(batches, crossedBytes, batches.length)));
+                            Arrays.copyOfRange(batches, crossedBytes, batches.length),
+                            late));
         }
     }
 
@@ -77,7 +90,7 @@ final class DroppedTails {
     }
 
     /** It does not sync, since a power failure raises a doubt by itself. Throws if they cannot be kept. */
-    void keep(Link link, UnifiedLog log, long from) throws IOException {
+    void keep(Link link, UnifiedLog log, long from, boolean late) throws IOException {
         long end = log.logEndOffset();
         ByteArrayOutputStream batches = new ByteArrayOutputStream();
         long[] records = {0};
@@ -92,13 +105,14 @@ final class DroppedTails {
                 records[0] += Attempt.count(batch);
             }
         });
-        if (records[0] > 0) {
+        if (records[0] > 0 || late) {
             var name = log.topicPartition();
             Tail tail = new Tail(
                     LinkView.id(log).topic(),
                     new Suffix(name.topic(), name.partition(), from, end),
                     records[0],
-                    batches.toByteArray());
+                    batches.toByteArray(),
+                    late);
             String stem = PREFIX + link.spec().id() + "." + UUID.randomUUID();
             Path file = Path.of(log.parentDir(), stem + ".kept");
             Files.move(
@@ -109,16 +123,29 @@ final class DroppedTails {
         }
     }
 
+    boolean hasAny(Link link) {
+        return files.containsValue(link.spec().id());
+    }
+
+    /** See {@link Tail#replicated}. */
+    List<Suffix> replicated(Link link, Positions cuts) {
+        return files.entrySet().stream()
+                .filter(file -> file.getValue().equals(link.spec().id()))
+                .flatMap(file -> read(file.getKey()).replicated(cuts).stream())
+                .toList();
+    }
+
     /** Gives what each has beyond its cut. It goes once the action has taken that. */
-    void drain(Link link, Supplier<Positions> failoversCuts, Consumer<Tail> action) {
-        Positions cuts = files.containsValue(link.spec().id()) ? failoversCuts.get() : Positions.NONE;
-        remove(link.spec().id()::equals, file -> {
-            try {
-                Packet.read(Files.readAllBytes(file), Tail.class).beyond(cuts).ifPresent(action);
-            } catch (IOException e) {
-                throw new UncheckedIOException(e);
-            }
-        });
+    void drain(Link link, Positions cuts, Consumer<Tail> action) {
+        remove(link.spec().id()::equals, file -> read(file).beyond(cuts).ifPresent(action));
+    }
+
+    private static Tail read(Path file) {
+        try {
+            return Packet.read(Files.readAllBytes(file), Tail.class);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     void forget(Predicate<UUID> links) {

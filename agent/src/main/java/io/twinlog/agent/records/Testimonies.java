@@ -2,8 +2,12 @@ package io.twinlog.agent.records;
 
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
+import io.twinlog.agent.log.Logs;
+import io.twinlog.core.NoAnswer;
 import io.twinlog.core.call.Quarantined.Testimony;
+import io.twinlog.core.link.EpochBands;
 import io.twinlog.core.link.Link;
+import io.twinlog.core.link.Positions;
 import io.twinlog.core.report.Custody;
 import io.twinlog.core.report.Event;
 import io.twinlog.core.report.Suffix;
@@ -12,6 +16,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -21,8 +26,10 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.internals.Topic;
 import org.apache.kafka.image.TopicImage;
+import org.apache.kafka.metadata.LeaderRecoveryState;
 import org.apache.kafka.metadata.Replicas;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
 import org.slf4j.Logger;
@@ -49,6 +56,9 @@ final class Testimonies {
     /** By link, the last generation for which this run has given one. */
     private final Map<UUID, Integer> given = new HashMap<>();
 
+    /** The replicas whose tails this run has kept because they were late for the rejoin. */
+    private final Set<TopicPartition> late = new HashSet<>();
+
     Testimonies(
             Broker broker, Journal journal, Reboots reboots, CatchUps catchUps, Verdicts verdicts, DroppedTails tails) {
         this.tails = tails;
@@ -73,6 +83,9 @@ final class Testimonies {
 
     /** Before Kafka truncates a replica of a writer. */
     void beforeTruncation(Link link, UnifiedLog log, long offset) {
+        if (link.state().hasRejoinOrder()) {
+            keepIfLate(link, log);
+        }
         if (!link.phase().writerSide() || !reboots.isAhead(link.spec().id()) || offset >= log.logEndOffset()) {
             return;
         }
@@ -80,8 +93,51 @@ final class Testimonies {
         if (offset < log.highWatermark()) {
             reboots.custody(link).doubt();
         }
+        keep(link, log, offset, false);
+    }
+
+    /** A replica that has not followed its leader since the restart will lose its tail together with the suffix. */
+    private void keepIfLate(Link link, UnifiedLog log) {
+        if (isLate(link, log.topicPartition())) {
+            // A truncation waits here for the testimony's copy.
+            synchronized (late) {
+                if (EpochBands.bandOf(log.latestEpoch().orElse(0)) < link.generation()
+                        && late.add(log.topicPartition())) {
+                    keep(link, log, log.highWatermark(), true);
+                }
+            }
+        }
+    }
+
+    private boolean isLate(Link link, TopicPartition name) {
+        var state = Logs.registration(broker, name);
+        return reboots.isAhead(link.spec().id())
+                && state != null
+                && broker.view().linkOfShadow(name.topic()) == null
+                && !(Replicas.contains(state.isr, broker.brokerId())
+                        && state.leaderRecoveryState == LeaderRecoveryState.RECOVERED);
+    }
+
+    /** Kafka may truncate these only after the testimony. */
+    private void keepLateTails(Link link) {
+        if (!broker.isCurrent(broker.view())) {
+            throw new NoAnswer("this broker is still starting");
+        }
+        for (Suffix replica : ownReplicas(broker.view(), link)) {
+            TopicPartition name = new TopicPartition(replica.topic(), replica.partition());
+            if (isLate(link, name)) {
+                keepIfLate(
+                        link,
+                        Logs.partition(broker, name)
+                                .orElseThrow(() -> new NoAnswer(name + " is not loaded yet"))
+                                .localLogOrException());
+            }
+        }
+    }
+
+    private void keep(Link link, UnifiedLog log, long from, boolean isLate) {
         try {
-            tails.keep(link, log, offset);
+            tails.keep(link, log, from, isLate);
         } catch (IOException | RuntimeException e) {
             LOG.warn("Could not keep the end of {} before Kafka drops it", log.topicPartition(), e);
             reboots.custody(link).doubt();
@@ -92,6 +148,9 @@ final class Testimonies {
     synchronized void give(Link link) {
         if (!link.state().hasRejoinOrder() || given.getOrDefault(link.spec().id(), -1) == link.generation()) {
             return;
+        }
+        if (hasAllDisks()) {
+            keepLateTails(link);
         }
         LinkView view = broker.view();
         if (!isProven(reboots.custody(link))) {
@@ -104,7 +163,28 @@ final class Testimonies {
                             .formatted(broker.brokerId()),
                     ownReplicas(view, link));
         }
-        tails.drain(link, () -> verdicts.cuts(link), tail -> {
+        if (tails.hasAny(link)) {
+            saveTails(link, verdicts.cuts(link));
+        }
+        String key = KEY + link.name() + "/" + link.generation() + "/" + broker.brokerId();
+        journal.put(key, new Testimony(link.name(), link.generation(), broker.brokerId(), holders(view, link)));
+        verdicts.note(link);
+        given.put(link.spec().id(), link.generation());
+    }
+
+    private void saveTails(Link link, Positions cuts) {
+        List<Suffix> replicated = tails.replicated(link, cuts);
+        if (!replicated.isEmpty()) {
+            record(
+                    link,
+                    Event.LATE,
+                    link.spec().id() + "-" + link.generation() + "-" + broker.brokerId() + "-"
+                            + Integer.toHexString(Set.copyOf(replicated).hashCode()),
+                    "Broker %d was not back in sync when the rejoin began. It had these records beyond the cuts."
+                            .formatted(broker.brokerId()),
+                    replicated);
+        }
+        tails.drain(link, cuts, tail -> {
             String id = broker.service(QuarantineStore.class).save(link, tail);
             record(
                     link,
@@ -113,10 +193,6 @@ final class Testimonies {
                     "Quarantined records that only a killed leader had, and that Kafka's election dropped, in 1 partition.",
                     List.of(tail.range()));
         });
-        String key = KEY + link.name() + "/" + link.generation() + "/" + broker.brokerId();
-        journal.put(key, new Testimony(link.name(), link.generation(), broker.brokerId(), holders(view, link)));
-        verdicts.note(link);
-        given.put(link.spec().id(), link.generation());
     }
 
     private boolean isProven(Custody custody) {
@@ -124,10 +200,12 @@ final class Testimonies {
         while (custody.awaitsWitness() && deadline - catchUps.now() > 0) {
             LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(50));
         }
-        return custody.isProven()
-                && broker.server().config().logDirs().stream()
-                        .allMatch(
-                                disk -> !broker.server().logDirFailureChannel().hasOfflineLogDir(absolute(disk)));
+        return custody.isProven() && hasAllDisks();
+    }
+
+    private boolean hasAllDisks() {
+        return broker.server().config().logDirs().stream()
+                .allMatch(disk -> !broker.server().logDirFailureChannel().hasOfflineLogDir(absolute(disk)));
     }
 
     private static String absolute(String disk) {

@@ -19,7 +19,7 @@ final class Trimmer {
 
     /** The kinds of event without which a testimony would prove too much, or nothing. */
     private static final Set<String> TESTIFIED =
-            Set.of("rejoin", "unsynced", "expired", "missing", "tail", Event.UNACKNOWLEDGED);
+            Set.of("rejoin", "unsynced", "expired", "missing", "tail", Event.LATE, Event.UNACKNOWLEDGED);
 
     private final Broker broker;
     private final Journal journal;

@@ -36,6 +36,13 @@ class DroppedTailsTest {
         assertThat(tail(10, 14).beyond(Positions.NONE).orElseThrow().records()).isEqualTo(4);
     }
 
+    @Test
+    void aLateReplicaSaysWhatItHadBetweenTheCutAndItsTail() {
+        assertThat(tail(10, 14).replicated(cutAt(3))).contains(new Suffix("pay", 0, 3, 10));
+        assertThat(tail(10, 14).replicated(cutAt(10))).isEmpty();
+        assertThat(tail(10, 10).beyond(cutAt(3))).isEmpty();
+    }
+
     private static Positions cutAt(long offset) {
         return new Positions(Map.of(new PartitionId(TOPIC, 0), new Position(offset, 0)));
     }
@@ -46,6 +53,6 @@ class DroppedTailsTest {
                 .mapToObj(
                         offset -> MemoryRecords.withRecords(offset, Compression.NONE, new SimpleRecord(1, new byte[1])))
                 .forEach(batch -> batches.writeBytes(Utils.toArray(batch.buffer())));
-        return new Tail(TOPIC, new Suffix("pay", 0, from, end), end - from, batches.toByteArray());
+        return new Tail(TOPIC, new Suffix("pay", 0, from, end), end - from, batches.toByteArray(), true);
     }
 }

@@ -219,6 +219,12 @@ final class Holdings {
         Ahead.each(some, this::reader, action.andThen(done -> progress.add(1)));
     }
 
+    /** The same, but a record that several of them hold is read only once. */
+    void eachOnce(List<Saved> some, Output output, Consumer<RangeReader> action) {
+        Overlaps overlaps = new Overlaps(some);
+        each(some, output, range -> action.accept(range.without(overlaps)));
+    }
+
     /** Refuses a link that this cluster neither has nor remembers. */
     List<Link> links() {
         List<Link> links = cluster.ask(new Operator.ListLinks()).links();

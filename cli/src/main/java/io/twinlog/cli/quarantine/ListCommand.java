@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -44,14 +45,20 @@ final class ListCommand extends ClusterCommand {
         }
         Map<String, Long> counts = new TreeMap<>();
         if (grouping == Grouping.TOPIC) {
-            ranges.forEach(saved -> counts.merge(saved.range().topic(), RangeReader.records(saved), Long::sum));
+            var sharing = ranges.stream().collect(Collectors.partitioningBy(new Overlaps(ranges)::mayShare));
+            sharing.getOrDefault(false, List.of())
+                    .forEach(saved -> counts.merge(saved.range().topic(), RangeReader.records(saved), Long::sum));
+            holdings.eachOnce(
+                    sharing.getOrDefault(true, List.of()),
+                    output,
+                    range -> range.forEach(record -> counts.merge(record.topic(), 1L, Long::sum)));
         } else if (grouping == Grouping.GROUP) {
             Readers readers = new Readers(holdings, ranges);
-            holdings.each(ranges, output, range -> readers.count(range, counts));
+            holdings.eachOnce(ranges, output, range -> readers.count(range, counts));
         } else {
             Function<LostRecord, String> name =
                     grouping == Grouping.PRODUCER ? LostRecord::sender : ListCommand::transaction;
-            holdings.each(
+            holdings.eachOnce(
                     ranges, output, range -> range.forEach(record -> counts.merge(name.apply(record), 1L, Long::sum)));
         }
         output.result(

@@ -9,6 +9,7 @@ import io.twinlog.core.report.Suffix;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
@@ -46,7 +47,17 @@ final class OldLogs {
     /** Whether it came back with less than it had written, or may have, as after a power failure. */
     boolean lostTails() {
         return events.stream().anyMatch(event -> event.kind().equals("unsynced"))
-                || !silentBrokers().isEmpty();
+                || !silentBrokers().isEmpty()
+                || !unsaved().isEmpty();
+    }
+
+    /** Where a replica that was late for the rejoin had more than its leader saved, as after an unclean election. */
+    private Set<TopicPartition> unsaved() {
+        Map<TopicPartition, Long> savedEnds = Stream.of("truncation", "rejoin")
+                .flatMap(this::rangesOf)
+                .collect(Collectors.toMap(OldLogs::partition, Suffix::suffixEnd, Math::max));
+        return partitionsOf(
+                rangesOf(Event.LATE).filter(range -> range.suffixEnd() > savedEnds.getOrDefault(partition(range), 0L)));
     }
 
     private Set<Integer> silentBrokers() {
@@ -92,8 +103,7 @@ final class OldLogs {
         if (unacknowledged()) {
             return reasons;
         }
-        BiConsumer<String, String> add = (kind, what) -> {
-            Set<TopicPartition> partitions = partitionsOf(kind);
+        BiConsumer<Set<TopicPartition>, String> add = (partitions, what) -> {
             if (!partitions.isEmpty()) {
                 reasons.add(("the old writer %s (in %s, such as %s), so records may be gone that neither cluster"
                                 + " can list; only their producers know them")
@@ -104,10 +114,11 @@ final class OldLogs {
             }
         };
         add.accept(
-                "unsynced",
+                partitionsOf("unsynced"),
                 "lost the end of its logs, or may have, as in a power failure, a restore or the loss of a disk");
-        add.accept("expired", "had deleted or compacted records that never crossed");
-        add.accept("missing", "no longer had topics that it had written");
+        add.accept(partitionsOf("expired"), "had deleted or compacted records that never crossed");
+        add.accept(partitionsOf("missing"), "no longer had topics that it had written");
+        add.accept(unsaved(), "rejoined under leaders that lacked records of a replica which came back later");
         if (!seesPowerFailures()) {
             reasons.add("the old writer rejoined while it had a node of release 0.3.0, which does not note what a"
                     + " deletion or a power failure had taken");
@@ -127,8 +138,15 @@ final class OldLogs {
     }
 
     private Set<TopicPartition> partitionsOf(String kind) {
-        return rangesOf(kind)
-                .map(range -> new TopicPartition(range.topic(), range.partition()))
+        return partitionsOf(rangesOf(kind));
+    }
+
+    private static TopicPartition partition(Suffix range) {
+        return new TopicPartition(range.topic(), range.partition());
+    }
+
+    private static Set<TopicPartition> partitionsOf(Stream<Suffix> ranges) {
+        return ranges.map(OldLogs::partition)
                 .collect(Collectors.toCollection(() -> new TreeSet<>(Comparator.comparing(TopicPartition::toString))));
     }
 

@@ -41,7 +41,7 @@ public final class QuarantineCommands {
             Holdings holdings = new Holdings(cluster, options.link());
             List<Saved> ranges = selection.of(holdings, output);
             try (JsonLines lines = new JsonLines(output)) {
-                holdings.each(ranges, output, lines::print);
+                holdings.eachOnce(ranges, output, lines::print);
             }
         }
     }

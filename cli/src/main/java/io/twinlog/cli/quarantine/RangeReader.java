@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.record.internal.ControlRecordType;
@@ -38,6 +39,7 @@ final class RangeReader {
     private final Map<Long, Long> firstOffsets = new HashMap<>();
     private final Set<Long> fromFirstSequence = new HashSet<>();
     private @Nullable Map<Long, NavigableMap<Long, End>> markers;
+    private Predicate<RecordBatch> wanted = batch -> true;
 
     /**
      * How a transaction ended in this partition.
@@ -105,6 +107,12 @@ final class RangeReader {
 
     Saved saved() {
         return saved;
+    }
+
+    /** From now on, leaves out the batches that belong to another range. */
+    RangeReader without(Overlaps overlaps) {
+        wanted = batch -> overlaps.owns(saved, batch);
+        return this;
     }
 
     void forEach(Consumer<LostRecord> action) {
@@ -195,7 +203,11 @@ final class RangeReader {
     }
 
     void forEachBatch(Consumer<RecordBatch> action) {
-        Joiner joiner = new Joiner(action);
+        Joiner joiner = new Joiner(batch -> {
+            if (wanted.test(batch)) {
+                action.accept(batch);
+            }
+        });
         if (isSmall(saved)) {
             piecesOf(saved).forEach(piece -> joiner.add(pieces.apply(piece)));
         } else {

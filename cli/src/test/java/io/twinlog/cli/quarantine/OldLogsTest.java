@@ -47,6 +47,24 @@ class OldLogsTest {
     }
 
     @Test
+    void aLateReplicaLeavesADoubtOnlyIfItHadMoreThanItsLeaderSaved() {
+        Event saved = event("truncation", 10);
+
+        assertThat(logs(List.of(saved, event(Event.LATE, 10)), COORDINATOR, BOTH)
+                        .beyondQuarantine())
+                .isEmpty();
+        for (List<Event> history : List.of(List.of(saved, event(Event.LATE, 11)), List.of(event(Event.LATE, 4)))) {
+            OldLogs logs = logs(history, COORDINATOR, BOTH);
+            assertThat(logs.beyondQuarantine()).singleElement().asString().contains("came back later", "pay-0");
+            assertThat(logs.hasAllMarkers()).isFalse();
+        }
+    }
+
+    private static Event event(String kind, long end) {
+        return new Event(kind, 0, "main", GENERATION, kind, "", List.of(new Suffix("pay", 0, 3, end)), null);
+    }
+
+    @Test
     void aRejoinByRelease031ProvesNothingButItsTransactionsCanBeReplayed() {
         OldLogs logs = logs(List.of(), COORDINATOR, null);
 

@@ -26,6 +26,9 @@ public record Event(
     /** The kind that says that an old writer's suffixes were never acknowledged, since the failover was lossless. */
     public static final String UNACKNOWLEDGED = "unacknowledged";
 
+    /** Its ranges were on a replica that came back during a rejoin. Their leaders should have saved them. */
+    public static final String LATE = "late";
+
     public Event {
         abortedTransactions = Objects.requireNonNullElse(abortedTransactions, List.of());
     }
