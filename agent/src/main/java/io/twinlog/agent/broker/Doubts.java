@@ -10,7 +10,7 @@ import io.twinlog.core.link.Shadow;
  */
 public interface Doubts {
     /**
-     * Exact on the log's leader from before Kafka elects it. False unless this cluster is the link's writer.
+     * Exact on the log's leader from before Kafka elects it. On a standby, true only for an {@link Unconfirmed} link.
      *
      * @param id a coordinator's log goes by {@link Shadow#pointId}
      */

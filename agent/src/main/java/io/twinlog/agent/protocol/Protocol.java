@@ -9,6 +9,7 @@ import io.twinlog.agent.broker.Levels;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.broker.Protections;
 import io.twinlog.agent.broker.Receipts;
+import io.twinlog.agent.broker.Unconfirmed;
 import io.twinlog.agent.call.Access;
 import io.twinlog.agent.call.CallServer;
 import io.twinlog.agent.call.WitnessTransport;
@@ -54,6 +55,7 @@ public final class Protocol implements Component {
     private final LeaseKeeper leases;
     private final Loop driverLoop;
     private final Driver driver;
+    private final UnconfirmedLinks unconfirmed;
 
     /** Leases have a thread of their own, so that no work of the driver can delay one. */
     public Protocol(Broker broker) {
@@ -69,6 +71,8 @@ public final class Protocol implements Component {
         LeasedProtections protections = new LeasedProtections(broker::view, leases, driver, logs);
         broker.provide(Protections.class, protections);
         broker.provide(Levels.class, protections);
+        unconfirmed = new UnconfirmedLinks(broker, driver.oldMetadata(), driverLoop::nanos);
+        broker.provide(Unconfirmed.class, unconfirmed);
         broker.provide(WitnessTransport.class, witness::call);
         broker.provide(Leases.class, link -> leases.holds(link.spec().id(), link.generation()));
         broker.provide(LeaseTimes.class, link -> leases.left(link.spec().id(), link.generation()));
@@ -100,6 +104,7 @@ public final class Protocol implements Component {
     /** Kafka can take seconds over the leaders, and the protocol need not wait for that. */
     @Override
     public void beforeMetadata(LinkView previous, LinkView view) {
+        unconfirmed.see(view);
         leases.metadataChanged();
         driver.metadataChanged();
     }

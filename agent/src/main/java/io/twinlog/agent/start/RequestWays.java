@@ -52,7 +52,7 @@ final class RequestWays {
                     .before("CoordinatorGate")
                     .hold("Starts")
                     .gate("CoordinatorGate")
-                    .after("Starts", "Committers"),
+                    .after("UnconfirmedLinks", "Starts", "Committers"),
             Way.of(ApiKeys.JOIN_GROUP, ApiKeys.CONSUMER_GROUP_HEARTBEAT)
                     .before("CoordinatorGate", "AwayMembers")
                     .gate("CoordinatorGate"),

@@ -14,6 +14,7 @@ import io.twinlog.agent.broker.Private;
 import io.twinlog.agent.broker.Protections;
 import io.twinlog.agent.broker.Quarantine;
 import io.twinlog.agent.broker.TestBroker;
+import io.twinlog.agent.broker.Unconfirmed;
 import io.twinlog.agent.call.Caller;
 import io.twinlog.agent.log.LocalMarks;
 import io.twinlog.agent.mirror.copy.Copy;
@@ -197,6 +198,7 @@ final class SimBroker {
             }
             return method.equals("endLevel") ? CompletableFuture.completedFuture(Done.DONE) : null;
         }));
+        broker.provide(Unconfirmed.class, SimKafka.proxy(Unconfirmed.class, (method, all) -> false));
         broker.provide(LostTails.class, new LostTails(broker));
         broker.provide(Leases.class, SimKafka.proxy(Leases.class, (method, all) -> cluster.holdsLease));
         broker.provide(Coverage.class, SimKafka.proxy(Coverage.class, (method, arguments) -> switch (method) {

@@ -154,6 +154,8 @@ public interface LeaseCalls {
      *     until that peer has introduced itself, and before release 0.5.0
      * @param ageMs of this boot
      * @param peersPin the latest that the caller's peer has told in the caller's generation
+     * @param standbyStamp the least that a standby of the floor's generation has, unless it was restored; null until its writer
+     *     has introduced itself, and before release 0.5.0
      */
     record Standing(
             UUID boot,
@@ -166,5 +168,6 @@ public interface LeaseCalls {
             @Nullable UUID sealedFor,
             @Nullable Ticket unbrokenSince,
             long ageMs,
-            @Nullable WitnessPin peersPin) {}
+            @Nullable WitnessPin peersPin,
+            @Nullable Long standbyStamp) {}
 }

@@ -65,6 +65,7 @@ public final class WitnessLedger {
 
         final Map<String, ToldPin> pins = new HashMap<>();
 
+        final ExpectedStamp expected = new ExpectedStamp();
         Ticket floor = Ticket.LOWEST;
         Ticket aloneAt = Ticket.LOWEST;
 
@@ -191,6 +192,9 @@ public final class WitnessLedger {
         if (told.mirrors() && told.stamp() != null && told.floor().generation() == seat.floor.generation()) {
             seat.stampByGeneration = Map.of(told.floor().generation(), told.stamp());
         }
+        if (told.stamp() != null && seat.heard.containsKey(told.clusterId())) {
+            seat.expected.told(told.floor().generation(), told.stamp(), told.mirrors());
+        }
         if (seats.size() > MAX_SEATS) {
             seats.remove(seats.keySet().iterator().next());
         }
@@ -215,7 +219,8 @@ public final class WitnessLedger {
                 seat.sealedFor,
                 seat.peerUnbrokenSince(told.clusterId()),
                 seat.ageMs(now),
-                seat.peersPin(told));
+                seat.peersPin(told),
+                seat.expected.in(seat.floor.generation()));
     }
 
     private static boolean stands(LeaseCalls.Seal seal, Entry seat, String standby, LastGrant last, long now) {

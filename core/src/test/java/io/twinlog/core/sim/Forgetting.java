@@ -101,6 +101,7 @@ final class Forgetting {
         cluster.returnTo(backup);
         world.promises.forgot(cluster);
         world.stamps.restored(cluster);
+        world.permissions.restored(cluster);
         cluster.restoredAt = world.clock.millis() + SHORTEST_OUTAGE_MILLIS;
         world.clock.after(SHORTEST_OUTAGE_MILLIS + (world.calm ? 0 : world.random.nextInt(6000)), () -> {
             if (!world.calm && world.random.nextBoolean()) {

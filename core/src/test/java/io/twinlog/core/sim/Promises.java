@@ -45,6 +45,8 @@ final class Promises {
         RESUMES_ONLY_IF_UNTOUCHED,
         /** A restored writer takes no records if both grantors have seen a later stamp, until the operator has chosen. */
         KNOWN_BACKUP_TAKES_NO_RECORDS,
+        /** Nor does it serve readers. A restored standby serves none until it has the writer's permissions, or is promoted. */
+        OLD_METADATA_SERVES_NOBODY,
         /** Only a writer that was restored is taken for a backup, and not again once that is accepted. */
         ONE_CHOICE_A_RESTORE,
         /** P7: after a lossless failover the standby has all that its writer ever answered. */

@@ -12,6 +12,7 @@ import io.twinlog.core.call.Network;
 import io.twinlog.core.call.Store;
 import io.twinlog.core.flip.Driver;
 import io.twinlog.core.flip.DriverCalls;
+import io.twinlog.core.flip.OldMetadata;
 import io.twinlog.core.flip.PeerRoutes;
 import io.twinlog.core.lease.LeaseKeeper;
 import io.twinlog.core.lease.NamedStamps;
@@ -84,6 +85,7 @@ final class SimBroker implements LocalCluster, Loop, Driver.Archive, Driver.Logs
                 Driver.Audience.NODE_AT_ANY_BROKER,
                 (ask, by) -> leases.grant(ask)
                         .thenApply(grant -> world.stamps.weaken(grant, Weakening.STANDBY_NAMES_NO_STAMP)));
+        driver.oldMetadata().startedWith(view.links());
         peerRoutes.start();
         leases.start();
         driver.start();
@@ -193,6 +195,19 @@ final class SimBroker implements LocalCluster, Loop, Driver.Archive, Driver.Logs
         return view.link() != null && named.required(view.link()) > SimStamps.of(view);
     }
 
+    boolean servesReaders() {
+        Link link = view.link();
+        if (killed || link == null || lacksStamp()) {
+            return false;
+        }
+        return !driver.oldMetadata().includes(link)
+                || (link.state().inOffice() && world.weakened(Weakening.WRITER_SERVES_FROM_ITS_START));
+    }
+
+    void permissionsCopied() {
+        driver.oldMetadata().permissionsCopied(cluster.peer().clusterId);
+    }
+
     boolean sendsHeartbeats() {
         return !killed && world.clock.millis() >= Math.max(pausedUntil, strandedUntil);
     }
@@ -214,6 +229,9 @@ final class SimBroker implements LocalCluster, Loop, Driver.Archive, Driver.Logs
         Route route = routes.get(call.getClass());
         if (call instanceof DriverCalls.AskLogs && world.weakened(Weakening.LEVEL_OUTLIVES_A_RESTART)) {
             return completedFuture(new DriverCalls.LogsState(false, null, true));
+        }
+        if (call instanceof OldMetadata.AskIfConfirmed && world.weakened(Weakening.ANY_FELLOW_CONFIRMS)) {
+            return completedFuture(new OldMetadata.Confirmed(view.offset()));
         }
         return route != null ? route.handler().apply(call) : world.steps.run(this, call);
     }

@@ -50,6 +50,8 @@ final class SimStamps {
         SimCluster standby = writer.peer();
         boolean meet = follows(standby.image, link)
                 && standby.controllerAnswers()
+                && (standby.brokers.stream().anyMatch(SimBroker::servesReaders)
+                        || world.weakened(Weakening.UNCONFIRMED_STAMP_RISES))
                 && !world.network.isCut(standby.id, writer.id)
                 && !world.network.isCut(writer.id, standby.id);
         long own = of(writer.image);
@@ -131,6 +133,15 @@ final class SimStamps {
 
     Grant weaken(Grant grant, Weakening silent) {
         return world.weakened(silent) ? new Grant(grant.granted(), null, grant.boot()) : grant;
+    }
+
+    void checkReaders() {
+        exposed.forEach((cluster, backup) -> cluster.brokers.stream()
+                .filter(broker -> broker.servesReaders()
+                        && broker.view.link().state().inOffice()
+                        && backup.era().equals(Era.of(broker.view.link())))
+                .forEach(broker -> world.promises.fail(
+                        Promises.Invariant.OLD_METADATA_SERVES_NOBODY, broker + " is at " + backup)));
     }
 
     /** For a broker that holds a lease. */

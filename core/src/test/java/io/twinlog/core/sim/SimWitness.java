@@ -139,9 +139,10 @@ final class SimWitness {
                     null,
                     null,
                     0,
+                    null,
                     null);
         }
-        return hidingGrants(told, ledger.tell(told));
+        return hidingGrants(told, world.permissions.told(told, ledger.tell(told)));
     }
 
     private Standing hidingGrants(TellWitness told, Standing known) {
@@ -157,7 +158,8 @@ final class SimWitness {
                     hold(told),
                     known.unbrokenSince(),
                     known.ageMs(),
-                    known.peersPin());
+                    known.peersPin(),
+                    known.standbyStamp());
         }
         return world.weakened(Weakening.ONLY_STANDBY_WAITED_OUT)
                         || world.weakened(Weakening.RESUMES_BY_OWN_GRANTS)
@@ -173,7 +175,8 @@ final class SimWitness {
                         hold(told),
                         known.unbrokenSince(),
                         known.ageMs(),
-                        known.peersPin())
+                        known.peersPin(),
+                        known.standbyStamp())
                 : known;
     }
 

@@ -28,6 +28,14 @@ enum Weakening {
     STANDBY_NAMES_NO_STAMP,
     /** An acceptance goes on at the stamp that a grantor named, although the standby may be further. */
     ACCEPTS_AT_THE_NAMED_STAMP,
+    /** A writer's broker serves readers before its first lease. */
+    WRITER_SERVES_FROM_ITS_START,
+    /** The witness expects of a standby only the stamp that it last told. */
+    WITNESS_EXPECTS_THE_LAST_WORD,
+    /** A broker vouches for its cluster's metadata although nobody has confirmed its own. */
+    ANY_FELLOW_CONFIRMS,
+    /** A standby that is not confirmed takes the writer's stamp. */
+    UNCONFIRMED_STAMP_RISES,
     /** A failover waits out the lease of the standby's own settings, whatever the writer asked for. */
     STANDBYS_LEASE_WAITED_OUT,
     /** An automatic failover counts the loss until the last grant, and not until that lease ended. */
@@ -95,6 +103,10 @@ enum Weakening {
                     WITNESS_NAMES_NO_STAMP,
                     STANDBY_NAMES_NO_STAMP,
                     ACCEPTS_AT_THE_NAMED_STAMP,
+                    WRITER_SERVES_FROM_ITS_START,
+                    WITNESS_EXPECTS_THE_LAST_WORD,
+                    ANY_FELLOW_CONFIRMS,
+                    UNCONFIRMED_STAMP_RISES,
                     RESTORED_WRITER_STAYS -> World.Theme.FORGETTING;
             case LOSS_ENDS_AT_LAST_GRANT, CUT_LINE_IS_SILENCE, HOLD_GRANTS, WITNESS_SEALS_ANYWAY ->
                 World.Theme.UNATTENDED;
@@ -110,6 +122,10 @@ enum Weakening {
             case HOLD_GRANTS, WITNESS_SEALS_ANYWAY -> Promises.Invariant.UNORDERED_SEAL_STOPS_NO_WRITER;
             case WITNESS_NAMES_NO_STAMP, STANDBY_NAMES_NO_STAMP -> Promises.Invariant.KNOWN_BACKUP_TAKES_NO_RECORDS;
             case ACCEPTS_AT_THE_NAMED_STAMP -> Promises.Invariant.ONE_CHOICE_A_RESTORE;
+            case WRITER_SERVES_FROM_ITS_START,
+                    WITNESS_EXPECTS_THE_LAST_WORD,
+                    ANY_FELLOW_CONFIRMS,
+                    UNCONFIRMED_STAMP_RISES -> Promises.Invariant.OLD_METADATA_SERVES_NOBODY;
             case REHEARSAL_PASSES -> Promises.Invariant.SWITCHOVER_LOSES_NOTHING;
             case RESUMES_BY_OWN_GRANTS -> Promises.Invariant.RESUMES_ONLY_IF_UNTOUCHED;
             case DROPS_WHILE_LEVEL -> Promises.Invariant.NOT_LEVEL_BEFORE_A_DROP;

@@ -49,6 +49,7 @@ final class World {
     final Faults faults;
     final Forgetting forgetting = new Forgetting(this);
     final SimStamps stamps = new SimStamps(this);
+    final SimPermissions permissions = new SimPermissions(this);
     final SimReceipts receipts = new SimReceipts(this);
     final StrayWitnesses strays = new StrayWitnesses(this);
     final SimCluster east = new SimCluster(this, "east", true);
@@ -101,6 +102,7 @@ final class World {
         west.start();
         heartbeats();
         sample();
+        permissions.start();
         operator.create(east);
     }
 
@@ -185,7 +187,8 @@ final class World {
                 && !writer.image.attachments().containsKey("outbox")
                 && !writer.peer().image.attachments().containsKey("outbox")
                 && writer.brokers.stream().allMatch(SimBroker::acceptsWrites)
-                && writer.brokers.stream().noneMatch(SimBroker::lacksStamp)
+                && writer.brokers.stream().allMatch(SimBroker::servesReaders)
+                && writer.peer().brokers.stream().allMatch(SimBroker::servesReaders)
                 && writer.peer().brokers.stream().noneMatch(SimBroker::acceptsWrites);
     }
 
@@ -203,6 +206,8 @@ final class World {
     private void sample() {
         east.sample();
         west.sample();
+        stamps.checkReaders();
+        permissions.checkReaders();
         clock.after(200, this::sample);
     }
 

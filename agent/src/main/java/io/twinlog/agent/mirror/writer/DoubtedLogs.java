@@ -3,6 +3,7 @@ package io.twinlog.agent.mirror.writer;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Doubts;
 import io.twinlog.agent.broker.LinkView;
+import io.twinlog.agent.broker.Unconfirmed;
 import io.twinlog.agent.call.Access;
 import io.twinlog.agent.log.Leader;
 import io.twinlog.agent.log.Logs;
@@ -42,21 +43,24 @@ public final class DoubtedLogs implements Doubts {
     private final Broker broker;
     private final Standings standings;
     private final Restores restores;
+    private final Unconfirmed unconfirmed;
 
-    public DoubtedLogs(Broker broker, Standings standings, Restores restores) {
+    public DoubtedLogs(Broker broker, Standings standings, Restores restores, Unconfirmed unconfirmed) {
         this.broker = broker;
         this.standings = standings;
         this.restores = restores;
+        this.unconfirmed = unconfirmed;
         broker.calls().serve(ReportComparisons.class, Access.NODE, (call, caller) -> compared(call));
     }
 
     @Override
     public boolean isInDoubt(Link link, PartitionId id) {
-        return standings.closes(link, id) || restores.isClosed(link, id);
+        // The lease that confirms a link may name a stamp that it lacks, so this comes first.
+        return unconfirmed.includes(link) || standings.closes(link, id) || restores.isClosed(link, id);
     }
 
     boolean isAnyInDoubt() {
-        return standings.isAnyClosed() || restores.isAnyClosed();
+        return unconfirmed.includesAny() || standings.isAnyClosed() || restores.isAnyClosed();
     }
 
     /** Before Kafka makes this broker the leader, or tells it of a new ISR. */
