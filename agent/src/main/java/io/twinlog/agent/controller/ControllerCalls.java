@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** The calls by which a driver changes its own cluster's topics, producer IDs and permissions. */
@@ -76,7 +77,14 @@ public interface ControllerCalls {
      * @param inTheClear the links whose line has no TLS
      */
     record PassLeases(@Nullable ClockReading since, List<LeaseLeft> leases, Set<UUID> inTheClear)
-            implements Call<ClockReading> {}
+            implements Call<ClockReading> {
+        /** What the controller gets of a lease. That is nothing unless the earlier reading was of its own clock. */
+        public long leftNanos(LeaseLeft lease, ClockReading arrived) {
+            return since == null || !since.boot().equals(arrived.boot())
+                    ? 0
+                    : since.nanos() + TimeUnit.MILLISECONDS.toNanos(lease.leftMs()) - arrived.nanos();
+        }
+    }
 
     record LeaseLeft(UUID link, int generation, long leftMs) {}
 

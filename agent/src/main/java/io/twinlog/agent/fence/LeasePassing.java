@@ -8,6 +8,7 @@ import io.twinlog.core.call.Address;
 import io.twinlog.core.link.Link;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Collectors;
@@ -21,7 +22,8 @@ public final class LeasePassing implements Component {
     private final Broker broker;
     private ControllerCalls.@Nullable ClockReading reading;
 
-    private volatile Set<UUID> passed = Set.of();
+    /** By link, the generation. */
+    private volatile Map<UUID, Integer> passed = Map.of();
 
     public LeasePassing(Broker broker) {
         this.broker = broker;
@@ -34,7 +36,7 @@ public final class LeasePassing implements Component {
 
     /** Whether the controller has heard of the lease, which it does a moment after this broker. */
     boolean hasPassed(Link link) {
-        return passed.contains(link.spec().id());
+        return passed.getOrDefault(link.spec().id(), -1) == link.generation();
     }
 
     private void pass() {
@@ -52,11 +54,11 @@ public final class LeasePassing implements Component {
                         link.generation(),
                         broker.service(LeaseTimes.class).left(link).toMillis()))
                 .toList();
-        reading = broker.network()
-                .await(Address.CONTROLLER, new ControllerCalls.PassLeases(reading, leases, inTheClear), TIMEOUT);
+        ControllerCalls.PassLeases call = new ControllerCalls.PassLeases(reading, leases, inTheClear);
+        ControllerCalls.ClockReading arrived = broker.network().await(Address.CONTROLLER, call, TIMEOUT);
+        reading = arrived;
         passed = leases.stream()
-                .filter(lease -> lease.leftMs() > 0)
-                .map(ControllerCalls.LeaseLeft::link)
-                .collect(Collectors.toSet());
+                .filter(lease -> call.leftNanos(lease, arrived) > 0)
+                .collect(Collectors.toMap(ControllerCalls.LeaseLeft::link, ControllerCalls.LeaseLeft::generation));
     }
 }
