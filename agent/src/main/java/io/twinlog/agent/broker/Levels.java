@@ -12,6 +12,7 @@ public interface Levels {
     /**
      * Must have ended before a copy or a shadow drops a record. It has ended already on an asynchronous link, and fails
      * if it must be asked again, or the cluster is no longer a standby. The standby becomes level again by itself.
+     * For a log that a lossless failover has yet to take over, it puts the doubt in that failover's report.
      *
      * @param why completes "since ...", for the history
      */

@@ -203,6 +203,7 @@ final class SimBroker {
         broker.provide(Leases.class, SimKafka.proxy(Leases.class, (method, all) -> cluster.holdsLease));
         broker.provide(Coverage.class, SimKafka.proxy(Coverage.class, (method, arguments) -> switch (method) {
             case "keepBelow" -> ((UnifiedLog) arguments[1]).logEndOffset();
+            case "keepsAll" -> false;
             case "marked" -> cluster.world.point.mark(cluster);
             default -> true;
         }));

@@ -52,13 +52,19 @@ final class Degrading {
         }
     }
 
-    /** On the standby. This broker's own view may lack a LEVEL that is stored. */
-    CompletableFuture<Done> endLevel(UUID id, String why) {
-        return site.read(id).thenCompose(found -> {
+    /** On the standby, or for a log that its promotion has yet to take over. This broker's view may lack a LEVEL that is stored. */
+    CompletableFuture<Done> endLevel(Link seen, String why) {
+        return site.read(seen.spec().id()).thenCompose(found -> {
             Link link = found.orElseThrow(() -> new NoAnswer("the link is gone"));
             Order order = link.state().order();
             if (link.state().awaited() != null || (order != null && order.lossless())) {
                 throw new NoAnswer("a lossless failover is under way");
+            }
+            if (link.phase().writerSide() != seen.phase().writerSide()) {
+                throw new NoAnswer("the link has flipped");
+            }
+            if (link.phase() == Phase.WRITING) {
+                return retractVerdict(link, why);
             }
             if (!link.phase().mirrors() || link.state().protection().degraded()) {
                 return completedFuture(Done.DONE);
@@ -67,5 +73,17 @@ final class Degrading {
             return site.commit(Transitions.degrade(link, why), Logbook.note(site, link, "degraded", summary))
                     .thenApply(stored -> Done.DONE);
         });
+    }
+
+    private CompletableFuture<Done> retractVerdict(Link writer, String why) {
+        return Logbook.lastReport(site, writer)
+                .filter(report -> report.lossless() && report.generation() == writer.generation())
+                .map(report -> site.commit(
+                                Transitions.degrade(writer, why),
+                                new Logbook(site, writer)
+                                        .abridged(report.doubted(why))
+                                        .attachments())
+                        .thenApply(stored -> Done.DONE))
+                .orElse(completedFuture(Done.DONE));
     }
 }

@@ -65,8 +65,12 @@ final class Logbook {
 
     /** The report is stored without its list of cuts, which {@link Cuts} holds in less space. */
     Logbook report(FlipReport whole, ReportSlices slices) {
-        FlipReport report = slices.names().isEmpty() ? whole : Reports.withoutLists(whole);
         attachments.putAll(slices.attachments(site, link));
+        return abridged(slices.names().isEmpty() ? whole : Reports.withoutLists(whole));
+    }
+
+    /** The same for a report whose slices are stored. */
+    Logbook abridged(FlipReport report) {
         attachments.put(REPORT, Json.write(report));
         String kind = Words.of(report.kind());
         String summary = (report.kind() == FlipReport.Kind.REJOIN ? "Became the standby" : "Became the writer")

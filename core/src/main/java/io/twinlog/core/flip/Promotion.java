@@ -15,6 +15,7 @@ import io.twinlog.core.link.Order;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Position;
 import io.twinlog.core.link.Positions;
+import io.twinlog.core.link.ShrunkCopies;
 import io.twinlog.core.producers.Settled;
 import io.twinlog.core.report.Attention;
 import io.twinlog.core.report.FlipReport;
@@ -288,6 +289,12 @@ final class Promotion {
         return job.retry(() -> enough.isDone() ? enough : round.get()).applyToEither(job.sleep(LIMIT), done -> done);
     }
 
+    private FlipReport judgedAgain(FlipReport report) {
+        return ShrunkCopies.doubt(job.site.cluster.attachmentNames(link.name()), link)
+                .map(report::doubted)
+                .orElse(report);
+    }
+
     /** @param timed the phases, once the move is due */
     private CompletableFuture<Link> commit(
             Transitions.Move move, Cuts cuts, FlipReport report, CompletableFuture<Map<String, Long>> timed) {
@@ -299,7 +306,9 @@ final class Promotion {
                                 .unjudged(cuts, transactionsSettled ? Set.of() : found.unjudged)
                                 .settled(transactionsSettled, cuts.generation())
                                 .unsettled(transactionsWait, cuts.generation())
-                                .report(report.withTimes(phases, cuts.lossy() ? found.lossWindow() : null), slices)
+                                .report(
+                                        judgedAgain(report).withTimes(phases, cuts.lossy() ? found.lossWindow() : null),
+                                        slices)
                                 .attachments())));
     }
 }

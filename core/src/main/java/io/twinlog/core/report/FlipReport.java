@@ -50,6 +50,16 @@ public record FlipReport(
     }
 
     public FlipReport withTimes(Map<String, Long> timed, @Nullable LossWindow window) {
+        return with(timed, window, lossless, doubt);
+    }
+
+    /** For a verdict that has turned out to be unfounded. */
+    public FlipReport doubted(String why) {
+        return with(phaseMs, lossWindow, false, why);
+    }
+
+    private FlipReport with(
+            Map<String, Long> timed, @Nullable LossWindow window, boolean keptAll, @Nullable String why) {
         return new FlipReport(
                 link,
                 kind,
@@ -66,8 +76,8 @@ public record FlipReport(
                 gaps,
                 lostCommits,
                 window,
-                lossless,
-                doubt,
+                keptAll,
+                why,
                 needsAttention);
     }
 

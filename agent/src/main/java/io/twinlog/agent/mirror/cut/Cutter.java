@@ -17,6 +17,7 @@ import io.twinlog.agent.mirror.copy.LostMarks;
 import io.twinlog.agent.mirror.copy.Plan;
 import io.twinlog.agent.mirror.lossy.DroppedSuffixes;
 import io.twinlog.agent.mirror.replicas.Absences;
+import io.twinlog.agent.mirror.replicas.IntactCopies;
 import io.twinlog.agent.mirror.replicas.Refills;
 import io.twinlog.agent.mirror.replicas.ReplacedCopies;
 import io.twinlog.agent.mirror.writer.UncleanSettings;
@@ -261,6 +262,9 @@ public final class Cutter {
         // A log that lost covered records would tear transactions.
         if (!marks.isHeld(link, leader)) {
             return Optional.of("it ends at " + lineage.end() + ", short of the recovery point");
+        }
+        if (broker.service(IntactCopies.class).beliesVerdict(link, leader.name())) {
+            return Optional.of("its replica may have lost acknowledged records since the failover was judged lossless");
         }
         return broker.service(AddedTopics.class)
                 .mayTearWith(link, leader)

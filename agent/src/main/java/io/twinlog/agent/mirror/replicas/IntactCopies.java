@@ -1,20 +1,30 @@
 package io.twinlog.agent.mirror.replicas;
 
 import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.broker.Coverage;
 import io.twinlog.agent.broker.Levels;
 import io.twinlog.agent.broker.LinkView;
+import io.twinlog.agent.log.Attachments;
 import io.twinlog.agent.log.Logs;
 import io.twinlog.core.Futures;
 import io.twinlog.core.link.Link;
+import io.twinlog.core.link.PartitionId;
+import io.twinlog.core.link.Shadow;
+import io.twinlog.core.link.ShrunkCopies;
+import io.twinlog.core.producers.Settled;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.image.TopicImage;
 
 /** On the standby of a synchronous link: ends its claim to be level whenever a copy may lack what it had receipted. */
 public final class IntactCopies {
+
     private final Broker broker;
     private final Levels levels;
     private final Set<TopicPartition> dropping = ConcurrentHashMap.newKeySet();
@@ -41,9 +51,47 @@ public final class IntactCopies {
 
     /** As this broker begins to lead a log that may be shorter than the last leader's. */
     public void mayHaveShrunk(TopicPartition name) {
-        if (Logs.isCopy(broker.view(), name.topic())) {
+        LinkView view = broker.view();
+        Link link = Logs.linkOf(view, name.topic());
+        if (link != null && (!link.phase().writerSide() || awaitsPromotion(view, link, name))) {
             shrunk.add(name);
         }
+    }
+
+    private boolean awaitsPromotion(LinkView view, Link link, TopicPartition name) {
+        if (Logs.shadowNamed(link, name.topic()) == Shadow.TRANSACTIONS) {
+            return Settled.isOwed(broker, link, name.partition());
+        }
+        TopicImage topic = view.image().topics().getTopic(name.topic());
+        return topic != null
+                && view.cuts(link)
+                        .filter(cuts ->
+                                cuts.pending().contains(new PartitionId(LinkView.id(topic.id()), name.partition())))
+                        .isPresent();
+    }
+
+    /** Whether a copy may have lost records since the verdict of a lossless failover, which would cut it at its end. */
+    public boolean beliesVerdict(Link link, TopicPartition name) {
+        return (shrunk.contains(name)
+                        || broker.view().attachmentNames(link.name()).contains(ShrunkCopies.prefix(link) + name))
+                && isLossless(link);
+    }
+
+    private boolean isLossless(Link link) {
+        return !link.phase().mirrors() && broker.service(Coverage.class).keepsAll(link);
+    }
+
+    /** Blocks. Returns whether this broker's view has the notes, as the next leader's then will. */
+    private boolean note(LinkView view, Link link, List<TopicPartition> names) {
+        Set<String> stored = view.attachmentNames(link.name());
+        Map<String, String> changes = new HashMap<>();
+        names.forEach(name -> changes.put(ShrunkCopies.prefix(link) + name, "{}"));
+        changes.keySet().removeAll(stored);
+        stored.stream()
+                .filter(name -> name.startsWith(ShrunkCopies.PREFIX) && !name.startsWith(ShrunkCopies.prefix(link)))
+                .forEach(name -> changes.put(name, ""));
+        Attachments.store(broker, link, changes);
+        return changes.isEmpty();
     }
 
     /** Blocks. The standby becomes level again only by the writer's present ends, so the doubt need not last longer. */
@@ -51,7 +99,7 @@ public final class IntactCopies {
         LinkView view = broker.view();
         shrunk.removeIf(name -> Logs.linkOf(view, name.topic()) == null);
         List<TopicPartition> own = of(link, shrunk);
-        if (!own.isEmpty()) {
+        if (!own.isEmpty() && (!isLossless(link) || note(view, link, own))) {
             Futures.await(levels.endLevel(link, mayLack(own.get(0))));
             own.forEach(shrunk::remove);
         }
@@ -70,7 +118,7 @@ public final class IntactCopies {
     }
 
     private static String mayLack(TopicPartition name) {
-        return "its copy of " + name + " may lack records that it had";
+        return ShrunkCopies.doubt(name.toString());
     }
 
     private List<TopicPartition> of(Link link, Collection<TopicPartition> names) {
