@@ -89,6 +89,7 @@ class LogSimulationTest {
         "STANDBY_FOLLOWS_ANY_LOSS, last-replica-keeps, BURST ROUND ROUND ROUND ROUND LOSE_REGIONS_POWER",
         "NO_LEADER_IS_DOUBTED, no-offset-issued-twice, BURST ROUND ROUND ROUND ROUND LOSE_REGIONS_POWER BURST",
         "FOLLOWER_OUTRUNS_THE_DOUBT, no-offset-issued-twice, BURST ROUND ROUND ROUND ROUND HAND_A_DOUBT_ON BURST",
+        "DEPOSED_LEADER_VOUCHES, no-offset-issued-twice, ROUND ROUND WAKE_A_DEPOSED_LEADER BURST",
         "LOSS_BELOW_THE_CUT_IS_FOLLOWED, last-replica-keeps, BURST ROUND ROUND SWITCH_OVER LOSE_REGIONS_POWER"
     })
     void theStandbyIsTheLastReplicaOnlyWithEachPart(SimWeakening weakening, String promise, String steps)

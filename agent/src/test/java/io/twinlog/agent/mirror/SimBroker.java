@@ -69,6 +69,9 @@ final class SimBroker {
     final List<Runnable> chores = new ArrayList<>();
 
     boolean up;
+
+    /** Whether it has missed a change of the metadata. */
+    boolean behind;
     /** Whether it may lack records that it had in the ISR. */
     boolean lostRecords;
     /** Whether its disk shows that it may, which takes less. */
@@ -239,6 +242,7 @@ final class SimBroker {
 
     void crash(Optional<RandomGenerator> powerLoss) {
         up = false;
+        behind = false;
         fetcher = null;
         diskInDoubt |= powerLoss.isPresent();
         lostRecords |= call(() -> kafka.crash(powerLoss));

@@ -56,6 +56,22 @@ final class SimChoices {
         }
     }
 
+    /** The standby's leader sleeps while its successor copies on, and is the first to meet the writer after a loss of power. */
+    void wakeADeposedLeader(RandomGenerator random) {
+        SimBroker sleeper = world.standby.leader();
+        world.standby.freeze(sleeper);
+        for (int i = 0; i < 8; i++) {
+            world.produce(random);
+            world.round();
+        }
+        losePower(random);
+        sleeper.up = true;
+        sleeper.feed();
+        SimEdges.wallMillis += 3000;
+        sleeper.tend();
+        world.standby.crash(sleeper, Optional.empty());
+    }
+
     /** An operator who does not wait for the standby. A restore that nobody has noticed yet needs a word of its own. */
     void giveWord() {
         if (world.writerWasRestored) {

@@ -157,6 +157,7 @@ public final class SimSchedule implements BiFunction<Long, BitSet, List<String>>
             }
             case LOSE_A_RECEIPTED_TAIL -> world.lossless.loseAReceiptedTail(random);
             case GIVE_WORD -> world.choices.giveWord();
+            case WAKE_A_DEPOSED_LEADER -> world.choices.wakeADeposedLeader(random);
             case HAND_A_DOUBT_ON -> world.choices.handADoubtOn(random);
             case ACCEPT_RESTORE_AND_UPGRADE -> acceptRestoreAndUpgrade();
             case ELECT_A_HALF_COPIED_WRITER -> electAHalfCopiedWriter(random);

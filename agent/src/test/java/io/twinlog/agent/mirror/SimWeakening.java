@@ -50,6 +50,7 @@ enum SimWeakening {
     EARLIER_ACCEPTANCE_IS_UNKNOWN("EarlierAcceptances.store"),
     STANDBY_FOLLOWS_ANY_LOSS("LastReplica.keeps"),
     NO_LEADER_IS_DOUBTED("SuspectReplicas.contains"),
+    DEPOSED_LEADER_VOUCHES("LastReplica.confirmLeaders"),
     FOLLOWER_OUTRUNS_THE_DOUBT("ClosedReads.wouldLoseDoubt"),
     LOSS_BELOW_THE_CUT_IS_FOLLOWED("SourceLogs$SourceLog.lacksItsCut"),
     // The first is an asynchronous link whose failover is called lossless.

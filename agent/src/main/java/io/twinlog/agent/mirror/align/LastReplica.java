@@ -10,6 +10,8 @@ import io.twinlog.agent.mirror.copy.Sources;
 import io.twinlog.agent.mirror.writer.DoubtedLogs.Claim;
 import io.twinlog.agent.mirror.writer.DoubtedLogs.Comparison;
 import io.twinlog.agent.mirror.writer.DoubtedLogs.ReportComparisons;
+import io.twinlog.agent.mirror.writer.Restores;
+import io.twinlog.core.NoAnswer;
 import io.twinlog.core.link.EpochBands;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkState;
@@ -18,6 +20,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.apache.kafka.metadata.PartitionRegistration;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,6 +44,7 @@ final class LastReplica {
     Set<Copy> compare(Link link, List<Plan> plans, boolean restored) {
         Set<Copy> kept = new HashSet<>();
         List<Comparison> found = new ArrayList<>();
+        List<Leader> vouching = new ArrayList<>();
         for (Plan plan : plans) {
             Claim claim = plan.source().claim();
             if (claim == null) {
@@ -53,7 +57,11 @@ final class LastReplica {
                 }
             } else if (claim.closed()) {
                 found.add(comparison(plan, null));
+                vouching.add(plan.copy().leader);
             }
+        }
+        if (!vouching.isEmpty()) {
+            confirmLeaders(vouching);
         }
         if (!found.isEmpty()) {
             Sources.call(
@@ -63,6 +71,17 @@ final class LastReplica {
                     new ReportComparisons(link.spec().id(), link.generation(), found));
         }
         return kept;
+    }
+
+    /** A leader that was replaced while it slept would vouch for less than its successor holds. */
+    private void confirmLeaders(List<Leader> leaders) {
+        broker.service(Restores.class).awaitCommitted();
+        for (Leader leader : leaders) {
+            PartitionRegistration state = Logs.registration(broker, leader.name());
+            if (state == null || state.leaderEpoch != leader.localEpoch()) {
+                throw new NoAnswer("the leader of " + leader.name() + " has changed");
+            }
+        }
     }
 
     private static Comparison comparison(Plan plan, @Nullable Integer lackedEpoch) {

@@ -301,7 +301,7 @@ public final class Restores {
     }
 
     /** Waits until this broker has all that its controller had committed. */
-    void awaitCommitted() {
+    public void awaitCommitted() {
         long offset = broker.network()
                 .await(Address.CONTROLLER, new Store.ReadLinks(), Attachments.TIMEOUT)
                 .offset();
