@@ -21,11 +21,12 @@ def check():
         p.lag()
         p.act("restore", "west")
         p.act("start", "west")
-        read = reads(keys, "west", "alice", "eu.pay")
+        need(not reads(keys, "west", "alice", "eu.pay", silence=10), "the restored standby served a revoked user")
         p.act("heal", "east")
         until(lambda: not reads(keys, "west", "alice", "eu.pay"), "the revocation applies again")
-        need(not read, "the restored standby served a revoked user")
+        keys.grant("east", "alice", "TOPIC", "eu.pay", "READ")
+        until(lambda: reads(keys, "west", "alice", "eu.pay"), "the standby serves again")
         return "the revocation held"
 
 
-main(check, known="served a revoked user")
+main(check)

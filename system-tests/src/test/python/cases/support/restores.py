@@ -1,8 +1,12 @@
 """For cases in which the writer is restored, or loses the ends of its logs."""
 
 import time
+from contextlib import suppress
 
-from lib import attempt, named, need, pair, read, until, write
+from confluent_kafka import ConsumerGroupTopicPartitions, KafkaException, TopicPartition
+from confluent_kafka.admin import OffsetSpec
+
+from lib import admin, attempt, named, need, pair, read, until, write
 from nodes import checked
 
 
@@ -14,6 +18,20 @@ def await_problem(cluster, code, *logs):
         return any(all(log in text for log in logs) for text in texts)
 
     until(names_them, f"{code} for {logs}", 90)
+
+
+def shown(servers, group, topic):
+    """Whichever of the topic's end and the group's offset a cluster gives within 5 s, once the topic has a leader."""
+    client, partition = admin(servers), TopicPartition(topic, 0)
+    until(lambda: client.list_topics(timeout=30).topics[topic].partitions[0].leader >= 0, "a leader")
+    end = client.list_offsets({partition: OffsetSpec.latest()}, request_timeout=5)[partition]
+    offsets = client.list_consumer_group_offsets([ConsumerGroupTopicPartitions(group, [partition])], request_timeout=5)
+    found = {}
+    with suppress(KafkaException, TimeoutError):
+        found["end"] = end.result(10).offset
+    with suppress(KafkaException, TimeoutError):
+        found["offset"] = offsets[group].result(10).topic_partitions[0].offset
+    return found
 
 
 def accept_loss(p, *logs):

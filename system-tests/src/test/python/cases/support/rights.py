@@ -28,8 +28,8 @@ def topic(keys, cluster, name, values=()):
         write(f"127.0.0.1:{port}", name, values, **keys.operators_login())
 
 
-def reads(keys, cluster, user, name, password=PASSWORD):
-    """The topic's first value as that user gets it, or None if it is refused."""
+def reads(keys, cluster, user, name, password=PASSWORD, silence=None):
+    """The topic's first value as that user gets it, or None if it is refused, or withheld for `silence` seconds."""
     consumer = Consumer(
         {
             "bootstrap.servers": direct(keys, cluster),
@@ -43,13 +43,15 @@ def reads(keys, cluster, user, name, password=PASSWORD):
         if error and error.code() == KafkaError.TOPIC_AUTHORIZATION_FAILED:
             return None
         consumer.assign([TopicPartition(name, 0, 0)])
-        end = time.monotonic() + 30
+        end = time.monotonic() + (silence or 30)
         while time.monotonic() < end:
             message = consumer.poll(0.2)
             if message and message.error() is None:
                 return message.value().decode(errors="replace")
             if message and message.error().code() == KafkaError.TOPIC_AUTHORIZATION_FAILED:
                 return None
+        if silence:
+            return None
         raise Short(f"inconclusive: {user} got neither a record nor a refusal from {name} on {cluster}")
     finally:
         consumer.close()
