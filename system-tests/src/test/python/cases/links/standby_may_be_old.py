@@ -36,7 +36,7 @@ def check():
         until(lambda: shown(p.west, "locals", "local") == {"end": 1, "offset": 1}, "what is not linked is served")
         stale = shown(p.west, "g", "t")
         need(not stale, f"the restored standby answered {stale}")
-        await_problem(p.west, "standby-unconfirmed")
+        await_problem(p.west, "unconfirmed")
         stale = shown(p.west, "g", "t")
         need(not stale, f"the restored standby answered {stale} after a while")
 

@@ -67,7 +67,7 @@ final class UnconfirmedLinks implements Unconfirmed {
     }
 
     private boolean isClosedStandby(@Nullable Link link) {
-        return link != null && !link.phase().writerSide() && includes(link);
+        return link != null && !link.state().inOffice() && includes(link);
     }
 
     private AbstractResponse fetched(Request request, AbstractResponse response) {
@@ -95,9 +95,10 @@ final class UnconfirmedLinks implements Unconfirmed {
             report.problems()
                     .add(
                             new Problem(
-                                    "standby-unconfirmed",
+                                    "unconfirmed",
                                     false,
-                                    "The standby has restarted as a whole and may be a backup, so it serves none of the link's records or offsets.",
+                                    "Cluster " + broker.clusterId()
+                                            + " has restarted as a whole and may be a backup, so it serves none of the link's records or offsets.",
                                     "It opens by itself once it reaches the writer. A failover opens it too, with the permissions that it has."));
         }
     }

@@ -4,7 +4,6 @@ import io.twinlog.core.Call;
 import io.twinlog.core.call.LeaseCalls;
 import io.twinlog.core.lease.LeaseKeeper;
 import io.twinlog.core.link.Link;
-import io.twinlog.core.link.Phase;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
@@ -13,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Any start may be from a backup, so a broker serves the links that it starts with only once another party confirms them.
- * See journal/metadata-that-may-be-old.md.
+ * A deposed writer counts as a standby. See journal/metadata-that-may-be-old.md.
  *
  * <pre>
  * either side  its own lease: a grant names the standby's stamp, and a cluster that restarts as a whole gives itself none
@@ -48,13 +47,13 @@ public final class OldMetadata {
         }
     }
 
-    /** Cheap, and for any thread. A deposed writer shows what it had, as a record of the past. */
+    /** Cheap, and for any thread. */
     public boolean includes(Link link) {
         UUID id = link.spec().id();
         if (unconfirmed.contains(id) && leases.holds(id, link.state().ticket().generation())) {
             unconfirmed.remove(id);
         }
-        return (!started || unconfirmed.contains(id)) && link.phase() != Phase.DEPOSED;
+        return !started || unconfirmed.contains(id);
     }
 
     /** False if no link is included. Cheap, and for any thread. */
@@ -85,7 +84,7 @@ public final class OldMetadata {
             Link link = site.link(id).orElse(null);
             if (link == null) {
                 unconfirmed.remove(id);
-            } else if (includes(link) && !link.phase().writerSide()) {
+            } else if (includes(link) && !link.state().inOffice()) {
                 Rounds.ask(site, new AskIfConfirmed(id), Site.QUICK, said -> heard(id, said), () -> false);
             }
         }
@@ -106,7 +105,7 @@ public final class OldMetadata {
 
     /** A writer's broker learns only from its own lease whether its cluster lacks the standby's stamp. */
     private void confirmStandby(Link link) {
-        if (!link.phase().writerSide()) {
+        if (!link.state().inOffice()) {
             unconfirmed.remove(link.spec().id());
         }
     }
