@@ -4,6 +4,7 @@ import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Clients;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.core.link.Link;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
 import org.apache.kafka.common.message.ProduceResponseData.TopicProduceResponse;
@@ -11,6 +12,7 @@ import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.DeleteRecordsResponse;
+import org.apache.kafka.common.requests.ProduceRequest;
 import org.apache.kafka.common.requests.ProduceResponse;
 import org.apache.kafka.image.TopicImage;
 import org.apache.kafka.network.Request;
@@ -58,6 +60,9 @@ public final class Acknowledgements {
             Verdict verdict = verdict(link, request);
             for (PartitionProduceResponse partition : topic.partitionResponses()) {
                 short error = verdict.apply(partition.errorCode());
+                if (error == Errors.NONE.code() && escapedHold(link, request, topicName(view, topic), partition)) {
+                    error = Errors.NOT_ENOUGH_REPLICAS_AFTER_APPEND.code();
+                }
                 if (error != partition.errorCode()) {
                     partition.setErrorCode(error).setBaseOffset(-1).setLogAppendTimeMs(-1);
                     partition.setErrorMessage(verdict.isFinal() ? Fence.standbyMessage(link) : null);
@@ -72,6 +77,17 @@ public final class Acknowledgements {
             }
         }
         return response;
+    }
+
+    /** A write with {@code acks=1} that began before its topic was held may end after the standby has become level. */
+    private boolean escapedHold(Link link, Request request, String topic, PartitionProduceResponse answer) {
+        if (request.body(ProduceRequest.class).acks() != 1
+                || link.state().protection().degraded()
+                || link.spec().isJoining(topic)) {
+            return false;
+        }
+        var log = broker.server().replicaManager().localLog(new TopicPartition(topic, answer.index()));
+        return log.isEmpty() || log.get().highWatermark() <= answer.baseOffset();
     }
 
     private AbstractResponse deleted(Request request, AbstractResponse response) {
