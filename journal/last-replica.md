@@ -36,6 +36,9 @@ The two halves are independent. If the disks show nothing, the standby still kee
 The first draft protected only records of the generation's own band. That missed two cases: a new writer that loses what lay below its cut, and a topic whose records are older than the link.
 It also took a shadow to belong to one generation. Shadows stay across flips, so after a loss of power, a failover and the switch back, the old shadow would have closed the writer.
 
+A leader of the standby that was replaced while it slept could vouch for a log with its shorter copy, and the writer then issued offsets again. A leader now reads its controller after
+the comparison, and vouches only if it still leads. The log simulation's `DEPOSED_LEADER_VOUCHES` fails without that.
+
 ## Tests
 
 `LogSimulationTest` runs 1,000 more seeds with unclean elections off, and four scenes, each of which fails with one part taken out: the standby's refusal, the doubt,
@@ -68,5 +71,5 @@ takes the operator's path through the hold. Letting the writer give up its lease
 - `level_standby_loses_a_disk.py` and `flips/short_writer_gives_way.py` were never run without their fixes. The simulation's scene fails without the first.
 - The drill's `power-loss` and `chaos` profiles were not run for this change by its author.
 - The log simulation has no shadows. Only cases cover the coordinators' logs.
-- A deposed leader of the standby that wakes with a shorter copy could vouch for a log. The real leader then closes it again, but the writer may have forked by then.
+- A doubted log does not open by itself while the standby's controller is away, and the copies that are aligned with it wait too.
 - `accept-restore` takes the logs that are closed when it runs. A broker that comes back later needs the word again.

@@ -1,30 +1,51 @@
 # Metadata that may be old serves nobody
 
-A cluster that has restarted as a whole may be a backup. The aim: it serves no linked name and no linked login until the peer, or a witness that has heard the peer, confirms its stamp.
+## The problem
 
-## Where it stands
+A cluster that has restarted as a whole may be a backup. In 0.3.1 a restored standby behind a cut line [served a revoked user](bugs/restored-permissions.md), and a restored
+writer that could reach nobody gave clients old ends and offsets.
 
-| Part | State |
+## The rule
+
+A broker gives out no record or offset of a link that it started with until another party confirms that link (`OldMetadata`). Until then the link's logs count as
+[in doubt](last-replica.md), so the closure is the one that a short log has. Only a standby's offsets needed a new interceptor (`UnconfirmedLinks`).
+
+| Broker of | Confirmed by | Why that is enough |
+|---|---|---|
+| Either side | Its own lease | The standby's and the witness's grants name the stamp, and the cluster's own grants end when it restarts as a whole. A failover opens a standby in this way |
+| A standby | The witness's `standbyStamp` (`ExpectedStamp`) | The highest of the standby's own words and the writer's less one. It counts only once the writer has introduced itself to that boot |
+| A standby or deposed writer | A round of copying permissions | Its records may lag, as any standby's do. Only its permissions could do harm |
+| A standby or deposed writer | A fellow broker, once this one has reached its metadata | So a rolling restart asks no other site |
+
+A standby that is not confirmed raises no stamp. Otherwise first contact would bring it level with the writer's, and the witness would confirm it before its permissions had crossed.
+
+## Options
+
+| Option | Why not |
 |---|---|
-| A writer that knows it is a backup | Serves nothing (`Restores`, `ClosedReads`, `CoordinatorGate`) |
-| A backup from before the link | The node setting `link.id` |
-| A standby's stored LEVEL | Does not outlive a whole restart (`Continuity`) |
-| A writer that cannot know yet | Reasoned, not seen: its direct listeners may give old ends and offsets until a grantor answers |
-| [A restored standby's permissions](bugs/restored-permissions.md) | Open |
+| Detect that all controllers have restarted, as `OwnGrants` does | The brokers are what serves, and each must know before it leads. Their own memory does that with no change to the controller |
+| Let a fellow confirm a writer's broker too | A backup's broker that has a lease knows that it lacks the stamp, but its fellow would not. So one broker that restarts in an isolated writer serves nothing |
+| Confirm a standby by the writer's stamp | That says only whether it is a backup. The copy of permissions both tells and mends, and runs four times a second anyway |
+| Close only clusters that have an authorizer | A restored standby also gave a group offset 10 for 110 |
+| Exempt a deposed writer, whose records are old anyway | The first draft did. A backup of an old writer that heard only the witness then served revoked users |
+| Hang up on linked logins, as `ClosedCluster` does | Not built. The same users may serve unlinked topics and a link in the other direction, which an ordinary restart must not close |
 
-## The writer
+A promotion told the witness its old generation's stamp under the new generation's ticket. That was harmless while only a standby's word was kept, and is now 0.
 
-No new confirmation is needed. The standby's and the witness's grants name the stamp, and the cluster's own grants end when it restarts as a whole. So a broker can
-treat the link's logs as in doubt from its start until its first lease. That asks nothing about controllers, and a lone writer, which has no stamp, opens on its lease alone.
-The price: a writer that restarts out of reach of both grantors cannot be read until `continue-alone`.
+## Tests
 
-That was written (`Unconfirmed`) and not merged. Its case, `restored_in_isolation.py`, passed once with it and **once without it**, so it shows nothing yet. My guess is that the sandbox's
-restore looks like an old disk, whose logs are [in doubt](last-replica.md) already. It needs a snapshot of a cleanly stopped cluster that the broker cannot tell from its own disk.
+The simulation has the invariant `OLD_METADATA_SERVES_NOBODY`, and now converges only if every broker of both clusters serves. Four weakened rules each break it:
+`WRITER_SERVES_FROM_ITS_START`, `WITNESS_EXPECTS_THE_LAST_WORD`, `ANY_FELLOW_CONFIRMS` and `UNCONFIRMED_STAMP_RISES`.
 
-## The standby (reasoned, not built)
+The first case for the writer (d13066a8) passed without its fix. The sandbox's restore copies files, which a broker notices, so its logs were in doubt already.
+`links/restored_in_isolation.py` now rolls a cleanly stopped cluster back in place. `links/standby_may_be_old.py` has the standby.
 
-- The witness keeps the standby's last stamp, and a restored one overwrites it. It must also keep each cluster's highest, and return it in `Standing`.
-- A standby whose stamp is not below that is confirmed. One below it stays closed until it has copied the writer's permissions afresh: the stamp alone jumps at first contact.
-- Brokers can pass "confirmed" to each other as `Continuity` does, so that a rolling restart asks nobody.
-- Only requests for the link's names may be refused. Operators, the peer, unlinked topics and a link in the other direction must go on. A failover opens it, and should report the permissions' age.
-- The witness's stamp is up to 1.5 s old, so a backup from the standby's last moments passes.
+`permissions/restored_standby_grants.py` was an expected failure. It now takes silence for a refusal, and also requires that the standby serves again.
+
+## What is left
+
+- A revoked user can log in to an unconfirmed cluster, list its topics, describe its groups and use unlinked names.
+- A failover of a restored standby opens it with the backup's permissions. `check` warns beforehand, but the report does not give their age.
+- A backup from the standby's last two stamps passes for new. The stamp stands still behind a cut line, where revocations do not cross either.
+- A restored writer opens the logs that the standby finds unchanged, without waiting for the revocations to come back from it. Both take one round trip.
+- The rule begins with a broker's first start after its whole cluster has this release.

@@ -28,11 +28,19 @@ coordinators, and its shadows may lack them. It is now a doubt.
 
 `flips/only_lossless_unasked.py` runs the refusal, the return, a lossless failover and a rejoin on real processes, one broker a side.
 
+## Verdicts that turn out wrong
+
+| Case | Now |
+|---|---|
+| A copy goes offline after the verdict, and comes back on a disk that may have lost records | It stays closed until the operator opens it, and the report loses its verdict (`ShrunkCopies`). Opening it with only a changed report was the other way, but no offset is clamped after a lossless failover, so a group could skip new records. `flips/copy_shrinks_after_the_verdict.py` |
+| A false `continue-alone` | The old writer notes that it passed its receipts (`Passes`), and its rejoin overrules the verdict. `replay/false_lossless_verdict.py` |
+| A write with `acks=1` from before the link held | Levelling already covered those that had been answered (`EarlyAcks`). One that stalls until after that is now refused as its answer leaves. `FenceTest` |
+
 ## Left to do
 
 1. The seconds after a switchover are [lossless now](stale-shadows.md), unless it aborted transactions.
 2. **Levelling goes by `KeptUntil`,** twice, and `ReconcileTopics`. So a stalled recovery point prolongs a degraded period. Taking each log's local mark would not wait for it.
+   That costs time and no right answer. The standby's offsets, log starts and readers follow the point too, so they would need their own proof first.
 3. The hold costs a commit and two trips to the witness before the seal. That was not timed. The look could reuse the order's.
-4. A copy that goes offline after the verdict is cut late, and the report still says lossless.
-5. After a false `continue-alone`, the old writer knows that it went alone, and its suffix should not be called unacknowledged.
-6. The pause between returns is in the driver's memory, so a new driver starts at none.
+4. An offsets shadow that comes back short after the link has opened leaves the report lossless. Nothing stored says which group coordinators have yet to settle.
+5. The pause between returns is in the driver's memory, so a new driver starts at none.

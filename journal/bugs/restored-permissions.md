@@ -1,7 +1,7 @@
 # A restored cluster honours revoked users and grants
 
 IDs: K77
-State: open
+State: partly fixed
 Found by: a model testing release 0.3.0 by reading its code and journal
 
 ## How it showed
@@ -14,12 +14,13 @@ The revocation exists only on the other cluster, and a restore looks like a rest
 
 ## Fix
 
-None is possible that keeps the other promises. To refuse linked principals after each restart until the other cluster answers would lock them out of a standby whose writer is dead, and the failover that follows would have to admit them with the same stale copy. The witness stores nothing, so it cannot carry revocations.
+A cluster that has restarted gives out no linked record or offset [until another party confirms it](../metadata-that-may-be-old.md). The witness need not carry revocations for that,
+only the stamp, so the first verdict, that no fix was possible, was half wrong. A revoked user can still log in and list topics, and a failover opens the backup's permissions, which are then all that exist.
 
 ## Test
 
-`cases/permissions/restored_standby_grants.py`, expected to fail. It also requires that the revocation applies again once the line is back.
+`cases/permissions/restored_standby_grants.py`. It also requires that the revocation applies again once the line is back.
 
 ## Cost
 
-None.
+A standby that restarts as a whole, out of reach of both the writer and a witness that has heard the writer, cannot be read until a failover.

@@ -1,6 +1,6 @@
 # A writer that comes back short degrades its link, so the failover that mends it is not lossless
 
-State: open
+State: fixed
 Found by: a model's [independent check](../independent-check-0.5.md) of 4a8440a9
 
 ## How it showed
@@ -13,12 +13,17 @@ A plain crash of the region in the same run degraded the link in the same way, f
 
 ## Cause
 
-Not traced. A guess: a coordinator's wait for its log's receipt counts as late before the standby has found the new leader. Short logs then keep the link from returning.
+A starting broker applies metadata in which its last run still leads, for as long as that run's session lasts. Its transaction coordinator loads a decided commit, and waits for
+the decision's receipt before it sends the markers. That wait was timed, although the listeners were shut. The first guess, that a log in doubt was timed, was wrong: the doubt begins only with this run's election.
 
 ## Fix
 
-None yet. The refusal is safe, but a short log is meant to close without degrading the link. A wait on a log in doubt should not count as late.
+A log is not timed while its broker starts, as it was not while it is in doubt. The time for its first receipt, 10 s, now begins when it opens. Before, a long doubt used up a new leader's 3 s.
 
 ## Test
 
-None yet.
+`cases/logs/restart_stays_synchronous.py`, and `LatenessTest`.
+
+## Cost
+
+If the standby dies while the writer's region is down, writes wait 10 s after the start instead of 3 s.
