@@ -2,6 +2,7 @@
 and no offset of the link until a failover opens it, and must go on serving what is not linked."""
 
 from confluent_kafka.admin import NewTopic
+
 from lib import admin, create_topic, main, named, need, pair, read, until, write
 from logs import commit
 from restores import await_problem, shown

@@ -6,6 +6,7 @@ import signal
 from pathlib import Path
 
 from confluent_kafka import Producer
+
 from lib import QUIET, main, need, pair, read, until
 from nodes import nodes, pids
 from synchronous import Attempt, await_zero_loss, make_synchronous

@@ -1,13 +1,11 @@
 """For cases in which the writer is restored, or loses the ends of its logs."""
 
+import struct
 import time
-from contextlib import suppress
-
-from confluent_kafka import ConsumerGroupTopicPartitions, KafkaException, TopicPartition
-from confluent_kafka.admin import OffsetSpec
 
 from lib import admin, attempt, named, need, pair, read, until, write
 from nodes import checked
+from wire import Wire, text
 
 
 def await_problem(cluster, code, *logs):
@@ -21,16 +19,18 @@ def await_problem(cluster, code, *logs):
 
 
 def shown(servers, group, topic):
-    """Whichever of the topic's end and the group's offset a cluster gives within 5 s, once the topic has a leader."""
-    client, partition = admin(servers), TopicPartition(topic, 0)
+    """Whichever of the topic's end and the group's offset a cluster of one broker gives, once the topic has a leader."""
+    client, wire, found = admin(servers), Wire(servers), {}
     until(lambda: client.list_topics(timeout=30).topics[topic].partitions[0].leader >= 0, "a leader")
-    end = client.list_offsets({partition: OffsetSpec.latest()}, request_timeout=5)[partition]
-    offsets = client.list_consumer_group_offsets([ConsumerGroupTopicPartitions(group, [partition])], request_timeout=5)
-    found = {}
-    with suppress(KafkaException, TimeoutError):
-        found["end"] = end.result(10).offset
-    with suppress(KafkaException, TimeoutError):
-        found["offset"] = offsets[group].result(10).topic_partitions[0].offset
+    partition = struct.pack(">i", 1) + text(topic) + struct.pack(">ii", 1, 0)
+    if wire.error(2, 1, struct.pack(">i", -1) + partition + struct.pack(">q", -1), 14 + len(topic)) == 0:
+        found["end"] = struct.unpack_from(">q", wire.answer, -8)[0]
+    # From version 8, OffsetFetch takes a list of groups.
+    names = b"".join(bytes([2, len(name) + 1]) + name.encode() for name in (group, topic))
+    if wire.error(9, 8, b"\0" + names + b"\x02" + bytes(8), -4) == 0:
+        found["offset"] = struct.unpack_from(">q", wire.answer, 10 + len(names))[0]
+    if wire.error(9, 5, text(group) + partition, -2) == 0:
+        found["offset"] = struct.unpack_from(">q", wire.answer, 18 + len(topic))[0]
     return found
 
 
