@@ -43,7 +43,7 @@ An addition is stored as `LinkSpec.earlier`, the selections before it. A topic t
 | Recovery points and beats (`ImageLayout`) | Leave it out, so the loss of the rest has a bound |
 | Transactions | May not span it and the rest |
 | A failover | Keeps it closed. So the standby need not be disarmed while brokers learn of it |
-| A switchover | Is refused |
+| A switchover, or the rejoin after a failover | [Leaves it behind](#leaving-a-first-copy-behind) |
 
 `core.flip.Joining` announces the topics, waits until the standby reaches their ends within a second, and stores the join. A writer that holds answers then begins a new term, so the standby levels again.
 The standby notes the topics as `unjoined` in the commit that takes the join, and keeps them closed until its point has them all.
@@ -60,6 +60,33 @@ The standby notes the topics as `unjoined` in the commit that takes the join, an
 
 The first run of that case found the standby 10 s late with the new topic. Its sync had planned with the link from before the change, and counted that as settled; the rejoin used to hide this.
 
+## Leaving a first copy behind
+
+Only the writer has such a topic whole, so that cluster must never become its standby. `core.flip.Withdrawal` takes the addition back before a switchover, and before the old writer's rejoin.
+Nobody is disarmed: a standby that has not heard of it keeps the topic closed at a failover, and the writer's compare-and-set orders it with the join. The other cluster's controller
+deletes its part in the batch that changes the link.
+
+| Option | Verdict |
+|---|---|
+| The command line runs an ordinary `link alter` first | Built first (697a96c6). It disarmed and made the standby rejoin, cost every switchover one more call, and no simulation could see it |
+| The topic stays in the link, with the other writer | A link would have two writers. Not built |
+| Delete or set aside the part in a step of its own | Between the steps a waiting producer can create the name again, and the old writer would take its own copy for a deleted one. By reasoning |
+| Withdraw inside the rejoin's job | By then the old writer has overwritten the topic's open transactions and taken the new writer's offsets. By reasoning |
+
+The part on a new writer may be the last replica, so it goes only once the old writer has shown as many offsets. Topics that had joined on the old writer are not withdrawn,
+since a lost transaction may have written them.
+
+An addition that also removes names, or brings a topic that the standby has, still disarms for a rejoin, which compares the copies. It now sets `earlier` too, so the first copy is outside the promise.
+It sets no `earlier_groups`, and so is never withdrawn: the standby's copy may be all that is left of its own records, and no one pattern says what would remain.
+
+`Promises` has two more invariants, and `SynchronousTest` a weakened form for each: a rejoin that keeps the first copy, and a withdrawal after the join. The seeded simulation at first made no withdrawal in 3,000 seeds.
+One seed in 16 now starts a first copy that outlasts the storm, which gave 16. It found one fault: the deposed writer's own copying of the new selection overtook the order, whose second attempt then named no topic.
+
+## A transaction that outlasts a deletion
+
+It can commit after the topic is gone, as on stock Kafka, and no marker then reaches a kept copy. Aborting it would fence a producer in production for the sake of a copy that is seldom restored.
+So `restore-topic` names each transaction that is open in the copy, and needs `--accept-partial`. It used to abort them before it looked, which would have hidden them from a second attempt.
+
 ## Tests that were replaced
 
 | Test | Was | Is |
@@ -69,15 +96,12 @@ The first run of that case found the standby 10 s late with the new topic. Its s
 | `results_in_an_added_topic.py` | An expected failure: no input without its result | The input and the results are closed, and named |
 | `added_topics_are_not_torn.py` | A plain added topic opens, and the loss has no bound | It stays closed, and the rest's loss has a bound |
 | `AwkwardTopicsIT`, the failover in a first copy | The added topic opens short | It is pending, `check` names the way on, and it then opens as before |
+| `SynchronousTest.aFirstCopyLeavesTheRestArmedAndLevel` | A switchover's dry run is refused | It names the topic, and the rejoin returns the rest to zero loss |
 
 ## What is left
 
-- A switchover during a first copy needs the topics taken out again, which disarms. A switchover that does so by itself is built, and not in this release: the commit
-  "Let a switchover leave topics behind that are still in their first copy". It refuses if following clients use them, and has the standby delete its partial copies. Its case passed once; the simulations have not seen it.
-- `pending-cuts` advises starting brokers also for topics that were joining. `cut-stuck`, beside it, names the way on.
-- An addition of a topic that the standby already has, or one with other changes, takes the old way: it disarms, and degrades a synchronous link until the copy ends. Staging it needs the comparison of copies outside a rejoin.
-- A synchronous link is not level for a second or two at the join.
-- After a failover the rejoin waits for the closed topics, so the rest has no standby until they are opened or deleted. The old writer has their only whole copy meanwhile.
-- If the standby fails over before it has heard of an addition, the old writer's rejoin drops those topics from the link. It keeps them, but a transaction that was open there may hang. Not staged.
-- A transaction that stays open for 5 s into a deletion, and commits later, shows as aborted in both kept copies.
+- A flip wastes the first copy, and is refused while following clients use the topic.
+- An addition that also removes names, or that the standby has a copy of, disarms for a moment, and no flip leaves it behind.
+- A synchronous link is not level for a second or two at the join. A failover just then leaves the topics closed, and the rejoin waits until they are opened or deleted. So it does once only some are opened.
+- A standby that fails over before it has heard of an addition is staged only in the simulation. The old writer's side is that of `rejoin_after_a_first_copy.py`.
 - A deletion sent straight to a controller, or through a broker of 0.3.1, is not held.

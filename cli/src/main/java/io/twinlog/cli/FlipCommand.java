@@ -14,6 +14,7 @@ import io.twinlog.core.report.Problem;
 import io.twinlog.core.store.Json;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -38,6 +39,8 @@ abstract class FlipCommand extends ClusterCommand {
             description =
                     "For scripts: start and connect now, and give the order when the line 'yes' comes on standard input.")
     boolean awaitYes;
+
+    private final List<String> leftBehind = new CopyOnWriteArrayList<>();
 
     abstract StartFlip order(@Nullable String link);
 
@@ -78,7 +81,11 @@ abstract class FlipCommand extends ClusterCommand {
     }
 
     /** A switchover's dry run also names the changes that this standby refuses only until it is the writer. */
-    private void print(Remote cluster, ObjectNode json, Supplier<String> text) {
+    private void print(Remote cluster, ObjectNode json, Supplier<String> flips) {
+        if (!leftBehind.isEmpty()) {
+            json.set("left_behind", Json.TEXT.valueToTree(leftBehind));
+        }
+        Supplier<String> text = () -> flips.get() + FlipText.leftBehind(leftBehind);
         if (!dryRun || order(null).kind() != Kind.SWITCHOVER) {
             output.result(json, text);
             return;
@@ -118,6 +125,7 @@ abstract class FlipCommand extends ClusterCommand {
             }
         };
         Progress progress = new FlipStart(patient).order(order);
+        leftBehind.addAll(progress.leftBehind());
         String told = "";
         FlipReport done;
         while ((done = progress.report()) == null) {

@@ -10,6 +10,7 @@ import io.twinlog.core.report.FlipReport;
 import io.twinlog.core.report.FlipReport.Kind;
 import io.twinlog.core.report.Suffix;
 import io.twinlog.core.store.Json;
+import io.twinlog.core.sync.Names;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
@@ -177,5 +178,12 @@ final class FlipText {
         if (!names.isEmpty()) {
             text.append("\n%s: %s.\n".formatted(label, Text.some(names, ROWS)));
         }
+    }
+
+    static String leftBehind(List<String> topics) {
+        return topics.isEmpty()
+                ? ""
+                : "\nLEFT BEHIND, since their first copy had not ended: " + Names.some(topics)
+                        + ". They are in no link, and stay on the old writer with the groups that were added with them.";
     }
 }

@@ -8,7 +8,7 @@ import java.util.function.LongSupplier;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.resource.ResourceType;
 
-/** The topics and groups that clients use on each direct listener. They would lose them if it followed a link that lacks them. */
+/** The topics and groups that clients use on each direct listener, and on a following one while topics join. They would lose them if it followed a link that lacks them. */
 public final class ListenerUse {
     public static final Duration RECENT = Duration.ofMinutes(10);
 

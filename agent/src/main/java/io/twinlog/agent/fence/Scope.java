@@ -41,6 +41,9 @@ final class Scope {
         }
         Link link = listeners.followed(client.listenerName());
         if (link != null) {
+            if (link.spec().hasJoining() && isIn(broker.view(), link.spec(), type, name)) {
+                use.saw(client.listenerName(), operation, type, name);
+            }
             // Kafka checks no name for a client that may act as a broker.
             return operation != AclOperation.CLUSTER_ACTION && isIn(broker.view(), link.spec(), type, name);
         }

@@ -126,9 +126,13 @@ public final class LinkGuards implements Component {
     private LinkChecks.Use lockedOutHere(LinkSpec spec) {
         Set<String> gained = new TreeSet<>(ClosedListeners.following(spec));
         broker.links().forEach(link -> gained.removeAll(ClosedListeners.following(link.spec())));
+        return usedOutside(spec, gained);
+    }
+
+    private LinkChecks.Use usedOutside(LinkSpec spec, Set<String> listeners) {
         String cluster = broker.service(Naming.class).ownName();
         return new LinkChecks.Use(broker.service(ListenerUse.class).recent().stream()
-                .filter(use -> gained.contains(use.listener()))
+                .filter(use -> listeners.contains(use.listener()))
                 .filter(use -> !(use.type() == ResourceType.TOPIC
                         ? spec.coversTopic(use.name())
                         : spec.coversGroup(use.name())))
@@ -222,7 +226,25 @@ public final class LinkGuards implements Component {
         }
     }
 
+    /** Direct clients go on as they did before the addition. Nobody is served by a topic that a failover left closed. */
+    private LinkChecks.Use harmOfWithdrawal(LinkSpec now, LinkSpec next) {
+        boolean closed = broker.view()
+                .cuts(broker.view().chosen(now.name()))
+                .filter(cuts -> !cuts.pending().isEmpty())
+                .isPresent();
+        Set<String> reasons = new TreeSet<>(usedOutside(next, closed ? Set.of() : ClosedListeners.following(now))
+                .reasons());
+        LiveGroups.topicsByGroup(broker, now)
+                .forEach((group, topics) -> topics.stream()
+                        .filter(topic -> next.coversTopic(topic) && !next.coversGroup(group))
+                        .forEach(topic -> reasons.add("group " + group + " was added with them and reads " + topic)));
+        return new LinkChecks.Use(List.copyOf(reasons));
+    }
+
     private LinkChecks.Use findUse(LinkSpec now, LinkSpec next) {
+        if (now.isWithdrawnBy(next)) {
+            return harmOfWithdrawal(now, next);
+        }
         Predicate<String> dropped = topic -> now.coversTopic(topic) && !next.coversTopic(topic);
         Set<String> reasons = new TreeSet<>();
         for (TopicImage topic : broker.view().image().topics().topicsByName().values()) {

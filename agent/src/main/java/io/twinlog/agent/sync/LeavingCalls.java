@@ -30,6 +30,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
 
@@ -38,6 +39,7 @@ final class LeavingCalls {
     private static final Duration BROKER_TIMEOUT = Duration.ofSeconds(1);
     private static final Duration PEER_TIMEOUT = Duration.ofSeconds(3);
     private static final Duration NEAR = Duration.ofSeconds(1);
+    private static final Duration LEADERS_PATIENCE = Duration.ofSeconds(8);
     private static final Duration PAUSE = Duration.ofMillis(50);
 
     private final Broker broker;
@@ -50,6 +52,9 @@ final class LeavingCalls {
      * @param covered whether only what the recovery point covers counts, and not all that has arrived
      */
     record AskLacking(String link, UUID id, int generation, Marks ends, boolean covered) implements Call<Lacking> {}
+
+    /** The same to a deposed writer, of all that it has. */
+    record AskOldWritersLack(String link, Marks ends) implements Call<Lacking> {}
 
     record Lacking(long offsets) {}
 
@@ -66,24 +71,57 @@ final class LeavingCalls {
                         LinkChecks.AwaitJoiningTopics.class,
                         Access.NODE,
                         (call, caller) -> awaitJoining(broker.awaitLink(call.link())));
+        broker.calls()
+                .serve(
+                        AskOldWritersLack.class,
+                        Access.NODE,
+                        (call, caller) -> new Lacking(lacking(call.link(), call.ends(), false)));
+        broker.calls()
+                .serveOnDriver(
+                        LinkChecks.CheckOldWritersTopics.class,
+                        Access.NODE,
+                        (call, caller) -> checkOldWriter(broker.awaitLink(call.link())));
     }
 
     /** A standby that takes longer than this to reach the topics' ends would make a synchronous link late. */
     private Done awaitJoining(Link link) {
+        return awaitEnds(
+                link,
+                NEAR,
+                ends -> askStandby(link, ends, false).equals(OptionalLong.of(0)),
+                "the added topics are still being copied");
+    }
+
+    /** It may have lost its disks, and then this cluster's part of those topics is all that is left. */
+    private Done checkOldWriter(Link link) {
+        return awaitEnds(
+                link,
+                LEADERS_PATIENCE,
+                ends -> broker.network()
+                                .await(
+                                        Address.peer(link.spec()),
+                                        new AskOldWritersLack(link.name(), ends),
+                                        PEER_TIMEOUT)
+                                .offsets()
+                        == 0,
+                "it does not show all that the new one has of them");
+    }
+
+    private Done awaitEnds(Link link, Duration patience, Predicate<Marks> reached, String otherwise) {
         List<LocalCluster.Topic> joining = broker.topics(link.name()).stream()
                 .filter(topic -> link.spec().isJoining(topic.name()))
                 .toList();
         Leaving.Pair pair =
                 pair(link, joining.stream().map(LocalCluster.Topic::id).collect(Collectors.toSet()));
         Marks ends = pair.hold(Leaving.Stage.OPEN).marks();
-        long deadline = pair.nanos() + NEAR.toNanos();
+        long deadline = pair.nanos() + patience.toNanos();
         while (ends.byPartition().size() >= LinkSize.of(joining).partitions() && deadline - pair.nanos() > 0) {
-            if (askStandby(link, ends, false).equals(OptionalLong.of(0))) {
+            if (reached.test(ends)) {
                 return Done.DONE;
             }
             pair.pause();
         }
-        throw new NoAnswer("the added topics are still being copied");
+        throw new NoAnswer(otherwise);
     }
 
     /** One deletion of some topics of a link that this cluster writes. */
@@ -173,18 +211,22 @@ final class LeavingCalls {
                 || link.generation() != call.generation()) {
             throw new Refusal("This cluster does not mirror that generation of link " + call.link() + ".");
         }
-        Map<PartitionId, Mark> ends = call.ends().byPartition();
+        // Until it follows, a copy may still end with records that the writer does not have.
+        return new Lacking(
+                lacking(call.link(), call.ends(), call.covered()) + (link.phase() == Phase.FOLLOWING ? 0 : 1));
+    }
+
+    private long lacking(String link, Marks wanted, boolean covered) {
+        Map<PartitionId, Mark> ends = wanted.byPartition();
         Set<UUID> topics = ends.keySet().stream().map(PartitionId::topic).collect(Collectors.toSet());
-        Map<PartitionId, Mark> kept = joined(askAll(new ReadKeptEnds(call.link(), topics, call.covered())))
-                .byPartition();
-        long lacking = ends.entrySet().stream()
+        Map<PartitionId, Mark> kept =
+                joined(askAll(new ReadKeptEnds(link, topics, covered))).byPartition();
+        return ends.entrySet().stream()
                 .mapToLong(end -> Math.max(
                         0,
                         end.getValue().offset()
                                 - kept.getOrDefault(end.getKey(), Mark.START).offset()))
                 .sum();
-        // Until it follows, a copy may still end with records that the writer does not have.
-        return new Lacking(lacking + (link.phase() == Phase.FOLLOWING ? 0 : 1));
     }
 
     private Marks keptEnds(ReadKeptEnds call) {

@@ -78,4 +78,7 @@ public interface LinkChecks {
 
     /** To the writer's driver: fails unless the standby soon has all that the joining topics hold now. */
     record AwaitJoiningTopics(LinkVersion link) implements Call<Done> {}
+
+    /** To a new writer's driver: fails unless the old writer has at least as much of each joining topic. */
+    record CheckOldWritersTopics(LinkVersion link) implements Call<Done> {}
 }

@@ -7,6 +7,7 @@ import io.twinlog.core.link.NameFilter;
 import io.twinlog.core.report.Event;
 import io.twinlog.core.report.FlipReport;
 import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -205,12 +206,26 @@ public interface Operator {
     /**
      * @param generation the generation that the flip leads to
      * @param report null until it is done
+     * @param leftBehind in the answer to the order, the topics that it takes out of the link, since their first copy has not ended
      */
     record Progress(
             String link,
             int generation,
             String activity,
-            @Nullable FlipReport report) {}
+            @Nullable FlipReport report,
+            List<String> leftBehind) {
+        public Progress {
+            leftBehind = Objects.requireNonNullElse(leftBehind, List.of());
+        }
+
+        public Progress(String link, int generation, String activity, @Nullable FlipReport report) {
+            this(link, generation, activity, report, List.of());
+        }
+
+        public Progress leaving(List<String> topics) {
+            return new Progress(link, generation, activity, report, topics);
+        }
+    }
 
     record ContinueAlone(@Nullable String link) implements Call<LinkInfo> {}
 

@@ -78,10 +78,10 @@ final class AlterPreview {
                     .toList();
             boolean drops =
                     !dropped.isEmpty() || !next.groups().equals(link.spec().groups());
-            return (drops ? findUse(link, next) : completedFuture(List.<String>of())).thenApply(used -> {
+            return (drops ? findUse(site, link, next) : completedFuture(List.<String>of())).thenApply(used -> {
                 List<String> inUse = new ArrayList<>(used);
                 fit.ifPresent(both -> inUse.addAll(both.lockedOut()));
-                if (!dropped.isEmpty()) {
+                if (!dropped.isEmpty() && !link.spec().isWithdrawnBy(next)) {
                     inUse.addAll(0, hazards(link, next, dropped.size() == now.size() && added.isEmpty()));
                 }
                 return new Preview(
@@ -111,7 +111,7 @@ final class AlterPreview {
         return hazards;
     }
 
-    private CompletableFuture<List<String>> findUse(Link link, LinkSpec next) {
+    static CompletableFuture<List<String>> findUse(Site site, Link link, LinkSpec next) {
         var call = new LinkChecks.FindUse(link.spec(), next);
         return Futures.all(site.cluster.liveBrokers().stream()
                         .map(id -> site.call(new Address.Broker(id), call, Site.LONG))

@@ -255,7 +255,9 @@ final class Diagnosis {
                 .ifPresent(cuts -> blocking(
                         "pending-cuts",
                         cuts.pending().size() + " partitions have been closed since the last flip.",
-                        "Start their brokers; they then open by themselves."));
+                        link.spec().withdrawn().isPresent()
+                                ? "Topics that were joining stay on the old writer when it rejoins. If it is lost, open them as 'cut-stuck' says. For the others, start their brokers."
+                                : "Start their brokers; they then open by themselves."));
     }
 
     private void blocking(String code, String text, String remedy) {

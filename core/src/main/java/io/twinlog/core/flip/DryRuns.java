@@ -58,6 +58,9 @@ final class DryRuns {
                                 found.suffixes.addAll(answer.suffixes());
                                 found.aborted.addAll(answer.undone());
                             }
+                            found.suffixes.removeIf(suffix -> !writer.spec().coversTopic(suffix.topic()));
+                            found.aborted.removeIf(aborted -> link.spec().coversTopic(aborted.topic())
+                                    && !writer.spec().coversTopic(aborted.topic()));
                             return done(Reports.of(link, order, writer.generation(), true, found, Map.of()));
                         });
     }

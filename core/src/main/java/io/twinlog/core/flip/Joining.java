@@ -5,6 +5,7 @@ import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Done;
 import io.twinlog.core.call.LinkChecks;
 import io.twinlog.core.call.ProtocolVersion;
+import io.twinlog.core.call.Steps;
 import io.twinlog.core.call.Store;
 import io.twinlog.core.link.Change;
 import io.twinlog.core.link.Link;
@@ -35,27 +36,36 @@ final class Joining {
     }
 
     /**
-     * The change in that form, if it only adds names. A standby that already has one of the topics must compare it, which
-     * only a rejoin does.
+     * The change in that form. If it does more than add names, or the standby has one of the topics and must compare it, the
+     * standby is still disarmed for a rejoin. That does not wait for the first copy.
      */
     static Change staged(Site site, Link link, Change change, LinkCreation.Fit fit) {
         LinkSpec now = link.spec();
         LinkSpec next = change.spec();
+        boolean onlyAdds = !Specs.sameMembers(now, next)
+                && now.topics().isWithin(next.topics())
+                && now.groups().isWithin(next.groups())
+                && LinkChanges.keepsWitness(link, change)
+                && !hasOtherTopics(fit.standby(), now);
         if (site.cluster.protocolWith(link) < ProtocolVersion.FIFTH
-                || Specs.sameMembers(now, next)
-                || !now.topics().isWithin(next.topics())
-                || !now.groups().isWithin(next.groups())
-                || !next.witness().equals(now.witness())
-                || !change.peerWitness().equals(link.state().agreement().peerWitness())
-                || !fit.standby().topics().stream().allMatch(topic -> now.coversTopic(topic.name()))) {
+                || !(onlyAdds || hasOtherTopics(fit.writer(), now))) {
             return change;
         }
-        return new Change(change.kind(), next.withEarlier(earlierAfter(now)), change.peerWitness(), change.orderedBy());
+        NameFilter groups = now.hasJoining() ? now.earlierGroups() : now.groups();
+        return new Change(
+                change.kind(),
+                next.withEarlier(earlierAfter(now), onlyAdds ? groups : null),
+                change.peerWitness(),
+                change.orderedBy());
     }
 
-    /** Whether the one follows from the other by such a change. */
+    private static boolean hasOtherTopics(Steps.Inspection cluster, LinkSpec now) {
+        return !cluster.topics().stream().allMatch(topic -> now.coversTopic(topic.name()));
+    }
+
+    /** Whether the one follows from the other by a change that leaves the standby armed. */
     static boolean widens(LinkSpec from, LinkSpec to) {
-        return to.earlier().equals(earlierAfter(from));
+        return to.earlierGroups() != null && to.earlier().equals(earlierAfter(from));
     }
 
     private static List<NameFilter> earlierAfter(LinkSpec spec) {

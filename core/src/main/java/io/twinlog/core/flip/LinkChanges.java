@@ -85,7 +85,7 @@ final class LinkChanges {
         Change change = wanted(link, call, orderedBy);
         int revision = link.state().agreement().revision() + 1;
         return check(link, change)
-                .thenCompose(fit -> isHarmless(link, change)
+                .thenCompose(fit -> isHarmless(link, change) || link.spec().isWithdrawnBy(change.spec())
                         ? tune(link, change)
                         : change(link, Joining.staged(site, link, change, fit.orElseThrow())))
                 .thenCompose(done -> awaitCopy(link, revision))
@@ -110,13 +110,21 @@ final class LinkChanges {
         String before = link.state().agreement().peerWitness();
         String peerWitness = Objects.requireNonNullElse(
                 call.peerWitness(), spec.witness().equals(link.spec().witness()) ? before : spec.witness());
-        return new Change(Change.Kind.ALTER, spec, peerWitness, orderedBy);
+        Change withdrawal = new Change(Change.Kind.ALTER, spec.withEarlier(List.of(), null), peerWitness, orderedBy);
+        return !Specs.sameMembers(spec, link.spec())
+                        && link.spec().isWithdrawnBy(withdrawal.spec())
+                        && keepsWitness(link, withdrawal)
+                ? withdrawal
+                : new Change(Change.Kind.ALTER, spec, peerWitness, orderedBy);
     }
 
     /** Whether no promise rests on what changes. */
     private static boolean isHarmless(Link link, Change change) {
-        return Specs.sameMembers(change.spec(), link.spec())
-                && change.spec().witness().equals(link.spec().witness())
+        return Specs.sameMembers(change.spec(), link.spec()) && keepsWitness(link, change);
+    }
+
+    static boolean keepsWitness(Link link, Change change) {
+        return change.spec().witness().equals(link.spec().witness())
                 && change.peerWitness().equals(link.state().agreement().peerWitness());
     }
 

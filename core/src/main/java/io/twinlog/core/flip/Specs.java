@@ -31,7 +31,8 @@ final class Specs {
                 shared.throttleBytesPerSecond(),
                 shared.paused(),
                 shared.failover(),
-                shared.earlier());
+                shared.earlier(),
+                shared.earlierGroups());
     }
 
     static LinkSpec withPeer(LinkSpec spec, List<String> peerBootstrap) {
@@ -89,7 +90,8 @@ final class Specs {
                 throttle,
                 requireNonNullElse(alter.paused(), spec.paused()),
                 spec.failover(),
-                spec.earlier());
+                spec.earlier(),
+                spec.earlierGroups());
     }
 
     /** The same request as the other cluster must read it. One new witness address stands for both. */

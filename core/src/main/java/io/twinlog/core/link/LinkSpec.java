@@ -2,7 +2,9 @@ package io.twinlog.core.link;
 
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the operator chose for a link, as one cluster holds it. It holds no secret.
@@ -14,6 +16,7 @@ import java.util.UUID;
  * @param principals whose ACLs, quotas and SCRAM credentials cross over
  * @param throttleBytesPerSecond the limit of catching up, for each broker; 0 for none
  * @param earlier the selections of topics before each addition that has yet to join; empty if there is none
+ * @param earlierGroups the selection of groups before the first of those; null if one did more than add names that were new to the standby
  */
 public record LinkSpec(
         String name,
@@ -28,7 +31,8 @@ public record LinkSpec(
         long throttleBytesPerSecond,
         boolean paused,
         FailoverPolicy failover,
-        List<NameFilter> earlier) {
+        List<NameFilter> earlier,
+        @Nullable NameFilter earlierGroups) {
     public LinkSpec {
         earlier = Objects.requireNonNullElse(earlier, List.of());
         failover = Objects.requireNonNullElse(failover, FailoverPolicy.DEFAULT);
@@ -59,18 +63,19 @@ public record LinkSpec(
                 throttleBytesPerSecond,
                 paused,
                 FailoverPolicy.DEFAULT,
-                List.of());
+                List.of(),
+                null);
     }
 
     public LinkSpec with(FailoverPolicy policy) {
-        return with(policy, earlier);
+        return with(policy, earlier, earlierGroups);
     }
 
-    public LinkSpec withEarlier(List<NameFilter> selections) {
-        return with(failover, selections);
+    public LinkSpec withEarlier(List<NameFilter> selections, @Nullable NameFilter ofGroups) {
+        return with(failover, selections, ofGroups);
     }
 
-    private LinkSpec with(FailoverPolicy policy, List<NameFilter> selections) {
+    private LinkSpec with(FailoverPolicy policy, List<NameFilter> selections, @Nullable NameFilter ofGroups) {
         return new LinkSpec(
                 name,
                 id,
@@ -84,7 +89,8 @@ public record LinkSpec(
                 throttleBytesPerSecond,
                 paused,
                 policy,
-                selections);
+                selections,
+                ofGroups);
     }
 
     public boolean synchronous() {
@@ -106,6 +112,39 @@ public record LinkSpec(
     /** Whether a covered topic is still outside the promise, since its first copy has not ended. */
     public boolean isJoining(String topic) {
         return hasJoining() && coversTopic(topic) && !earlier.stream().allMatch(selection -> selection.matches(topic));
+    }
+
+    /** These settings without the topics and groups that are joining, if their addition can be taken back. */
+    public Optional<LinkSpec> withdrawn() {
+        return hasJoining()
+                        && earlierGroups != null
+                        && earlier.get(0).isWithin(topics)
+                        && earlierGroups.isWithin(groups)
+                        && earlier.stream().allMatch(earlier.get(0)::isWithin)
+                ? Optional.of(new LinkSpec(
+                        name,
+                        id,
+                        peerClusterId,
+                        peerBootstrap,
+                        witness,
+                        earlier.get(0),
+                        earlierGroups,
+                        principals,
+                        followingListeners,
+                        throttleBytesPerSecond,
+                        paused,
+                        failover,
+                        List.of(),
+                        null))
+                : Optional.empty();
+    }
+
+    /** Whether those settings have taken the addition back, and changed no other name. */
+    public boolean isWithdrawnBy(LinkSpec next) {
+        return !next.hasJoining()
+                && withdrawn()
+                        .filter(rest -> rest.topics.equals(next.topics) && rest.groups.equals(next.groups))
+                        .isPresent();
     }
 
     public boolean coversGroup(String group) {

@@ -11,7 +11,11 @@ public final class SpecChanges {
 
     public static List<String> between(LinkSpec before, LinkSpec after) {
         List<String> changes = new ArrayList<>();
-        compare("", Json.TEXT.valueToTree(before), Json.TEXT.valueToTree(after.withEarlier(before.earlier())), changes);
+        compare(
+                "",
+                Json.TEXT.valueToTree(before),
+                Json.TEXT.valueToTree(after.withEarlier(before.earlier(), before.earlierGroups())),
+                changes);
         return changes;
     }
 

@@ -55,6 +55,10 @@ final class Promises {
         LOSS_ONLY_IF_ACCEPTED,
         /** A standby has stored that it is not level before a copy drops a record. */
         NOT_LEVEL_BEFORE_A_DROP,
+        /** The cluster that has the only whole copy of a topic never becomes its standby. */
+        FIRST_COPY_DOES_NOT_FLIP,
+        /** P2: a writer lets go of a topic only if a failover would not open it. */
+        LEAVES_ONLY_IF_CLOSED_OR_DISARMED,
         /** A call fails only with a refusal or for want of an answer. */
         ONLY_CLEAR_ERRORS,
         /** Every promotion is in the history of the cluster that it made the writer. */
@@ -82,6 +86,7 @@ final class Promises {
     int resumed;
     int automatic;
     int timedOut;
+    int withdrawn;
     boolean backupHeldLease;
     private int doubtfulGeneration = -1;
     /** An operator's word that the other cluster is dead voids P2 if that cluster comes back able to write. */
@@ -198,6 +203,7 @@ final class Promises {
         }
         highestGeneration = Math.max(highestGeneration, now.generation());
         noteUnorderedSeal(was, now);
+        checkAddedTopic(cluster, was, now);
         world.receipts.stored(cluster, was, now);
         if (was.phase() == Phase.PROMOTING && now.phase() == Phase.WRITING) {
             opened(cluster, was, cuts(after));
@@ -217,6 +223,35 @@ final class Promises {
                         .entrySet()
                         .containsAll(cuts(before).positions().byPartition().entrySet())) {
             fail(Invariant.CUT_IS_FINAL, cuts(before) + " became " + cuts(after));
+        }
+    }
+
+    private void checkAddedTopic(SimCluster cluster, Link was, Link now) {
+        String topic = SimBroker.ADDED.name();
+        if (restores > 0 || oneWriterWaived) {
+            return;
+        }
+        if (was.phase().writerSide()
+                && now.phase().mirrors()
+                && !now.state().takingBack()
+                && !now.state().releasing()
+                && was.spec().withdrawn().isPresent()
+                && was.spec().isJoining(topic)
+                && now.spec().isJoining(topic)) {
+            fail(Invariant.FIRST_COPY_DOES_NOT_FLIP, cluster.id + " mirrors " + now.spec());
+        }
+        Link standby = cluster.peer().link();
+        if (now.state().inOffice()
+                && was.spec().coversTopic(topic)
+                && !now.spec().coversTopic(topic)) {
+            withdrawn += was.spec().isWithdrawnBy(now.spec()) ? 1 : 0;
+            if (standby != null
+                    && standby.state().promotable()
+                    && standby.generation() == now.generation()
+                    && standby.spec().coversTopic(topic)
+                    && !standby.spec().isJoining(topic)) {
+                fail(Invariant.LEAVES_ONLY_IF_CLOSED_OR_DISARMED, cluster.id + " let go of a topic of " + standby);
+            }
         }
     }
 

@@ -39,6 +39,7 @@ class ProtocolSimulationTest {
         LongAdder waived = new LongAdder();
         LongAdder leasedBackups = new LongAdder();
         LongAdder timedOut = new LongAdder();
+        LongAdder withdrawn = new LongAdder();
         LongAdder lossless = new LongAdder();
         LongAdder degradings = new LongAdder();
         List<String> broken = LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS)
@@ -54,6 +55,7 @@ class ProtocolSimulationTest {
                     restores.add(promises.restores);
                     automatic.add(promises.automatic);
                     resumed.add(promises.resumed);
+                    withdrawn.add(promises.withdrawn);
                     timedOut.add(promises.timedOut);
                     leasedBackups.add(promises.backupHeldLease ? 1 : 0);
                     waived.add(promises.oneWriterWaived ? 1 : 0);
@@ -81,6 +83,8 @@ class ProtocolSimulationTest {
         assertThat(automatic.sum()).isGreaterThan(SEEDS / 100);
         assertThat(takenBack.sum()).isGreaterThan(resumed.sum());
         assertThat(resumed.sum()).isPositive();
+        assertThat(withdrawn.sum()).isPositive();
+
         assertThat(lossless.sum()).isGreaterThan(SEEDS / 40);
         assertThat(degradings.sum()).isGreaterThan(SEEDS / 10);
         assertThat(leasedBackups.sum()).isGreaterThan(SEEDS / 200);

@@ -17,6 +17,7 @@ import io.twinlog.core.flip.PeerRoutes;
 import io.twinlog.core.lease.LeaseKeeper;
 import io.twinlog.core.lease.NamedStamps;
 import io.twinlog.core.link.Link;
+import io.twinlog.core.link.LinkSpec;
 import io.twinlog.core.producers.Settled;
 import io.twinlog.core.report.Event;
 import io.twinlog.core.store.Json;
@@ -34,6 +35,9 @@ import java.util.function.Function;
 /** One run of a broker's process, with the real lease keeper and the real driver in it. */
 final class SimBroker implements LocalCluster, Loop, Driver.Archive, Driver.Logs, Driver.Registry {
     static final LocalCluster.Topic TOPIC = new LocalCluster.Topic("orders", new UUID(1, 1), 3);
+
+    /** The operator adds and removes it. Only its membership is simulated. */
+    static final LocalCluster.Topic ADDED = new LocalCluster.Topic("x", new UUID(1, 2), 0);
 
     private static final Duration SETTLING_PAUSE = Duration.ofSeconds(1);
 
@@ -344,7 +348,11 @@ final class SimBroker implements LocalCluster, Loop, Driver.Archive, Driver.Logs
 
     @Override
     public List<Topic> topics(String link) {
-        return List.of(TOPIC);
+        return view.link() == null ? List.of(TOPIC) : topics(view.link().spec());
+    }
+
+    static List<LocalCluster.Topic> topics(LinkSpec spec) {
+        return spec.coversTopic(ADDED.name()) ? List.of(TOPIC, ADDED) : List.of(TOPIC);
     }
 
     @Override

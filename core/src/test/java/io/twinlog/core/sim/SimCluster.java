@@ -219,6 +219,10 @@ final class SimCluster {
                 && !next.spec().hasJoining()) {
             return new Store.CommitLink(commit.expected(), protectedAsBefore(next), commit.attachments());
         }
+        if (world.steps.rewrite != null && next != null && before != null && !next.equals(before)) {
+            return new Store.CommitLink(
+                    commit.expected(), world.steps.rewrite.apply(before, next), commit.attachments());
+        }
         if (next == null || before == null || next.phase() == before.phase()) {
             return commit;
         }

@@ -46,6 +46,13 @@ final class SimOperator {
     }
 
     void start() {
+        if (world.widens) {
+            world.clock.after(
+                    3000,
+                    () -> send(
+                            world.east,
+                            new Operator.AlterLink(LINK, topics(0), null, null, null, null, null, null, null, null)));
+        }
         if (world.synchronous) {
             world.clock.after(1500, () -> setMode(world.east));
         }
@@ -144,7 +151,20 @@ final class SimOperator {
             send(
                     cluster,
                     new Operator.CreateLink(
-                            LINK, peer, peer, url, url, all, all, all, List.of(), false, 0, false, false, false));
+                            LINK,
+                            peer,
+                            peer,
+                            url,
+                            url,
+                            world.widens ? topics(2) : all,
+                            all,
+                            all,
+                            List.of(),
+                            false,
+                            0,
+                            false,
+                            false,
+                            false));
         }
     }
 

@@ -69,10 +69,14 @@ final class World {
     private final Map<String, Object> decoded = new HashMap<>();
 
     /** @param trace takes each thing that happens; null to run faster */
+    /** Whether the storm meets the first copy of an added topic. */
+    final boolean widens;
+
     World(long seed, Weakening weakening, Consumer<String> trace) {
         this.weakening = weakening;
         this.trace = trace;
         random = new SplittableRandom(seed);
+        widens = weakening == Weakening.NONE && seed % 16 == 15;
         Theme drawn =
                 pick(Theme.FAULTS, Theme.FAULTS, Theme.FAULTS, Theme.FORGETTING, Theme.FORGETTING, Theme.UNATTENDED);
         theme = weakening == Weakening.NONE ? seed % 7 == 6 ? Theme.TWO_WITNESSES : drawn : weakening.theme();
