@@ -23,12 +23,33 @@ whatever the standby does.
 - **A writer that has moved on does not pass by default.** My first draft let the answer go once the link held nothing, which is also true of an old writer that
   has rejoined. Now it takes the new writer's word that it came by a switchover.
 
+## Reads
+
+The design's rule for changes speaks only of their answers. But P7 covers all that a client is told, and the harm is real: a reconciler whose revocation timed out describes the ACLs,
+finds it gone, and never repeats it. So reads wait too (`ReadGate`).
+
+Each broker has every change confirmed that reaches its metadata, and keeps the last image that has crossed (`UncrossedChanges`). A read waits only if what it asks for differs from that image.
+This also covers topics that a producer created, and changes sent straight to a controller.
+
+| Option, by reasoning | Verdict |
+|---|---|
+| Confirm on every read | Two round trips for each, and nothing can be described behind a cut line |
+| Confirm only when a read finds a difference | A change that was answered an hour ago would hold a read once the line is cut |
+| Hold `Metadata` like the others | It shares its connection with writes, and is how clients find the other cluster |
+| Never hold `Metadata`, and only show the old state | Other brokers confirm a little later than the one that answered, so "create, then list" would fail where it works on stock Kafka |
+| Hold `Metadata` for 1 s, and then show the old state | Chosen |
+
+Twinlog's own connections are exempt, since the confirmation may queue behind them.
+
 ## What is not held
 
-Reading the metadata: a topic or setting can be seen before its change is answered, and a topic that a producer created automatically has no answer to hold
-(its records wait). Requests sent to a controller directly, and brokers' default settings.
+- Requests that are sent to a controller directly, reads too, and brokers' default settings.
+- A broker that starts takes its first metadata for crossed. Otherwise it could name no topic behind a cut line. This needs a restart within a change's wait, and then a failover.
+- Signs of a change in other answers: a login with the new password, a refusal under the new ACL, or the offsets of a new, empty partition.
+
+Each broker now calls the standby for each batch of changes. Calls that queue there share a round, but 48 brokers have not been run.
 
 ## Tests
 
-`ConfirmationsTest`, and `cases/links/changes_wait_for_the_standby.py`, which names the changes that were answered behind the cut line once the gate is taken out.
-ACLs and quotas take the same way as the user in that case, and were not run. The protocol's simulation has no topics, so this did not go through it.
+`ConfirmationsTest`, and `cases/links/changes_wait_for_the_standby.py`, which has topics, a setting, a user, an ACL, a quota and a log's start. It used to read the writer's metadata to see that the changes
+were made. It now reads the broker's files, and fails if a client is shown one. The protocol's simulation has no topics, so this did not go through it.

@@ -5,6 +5,11 @@ from confluent_kafka.admin import NewTopic
 
 from lib import QUIET, admin, attempt, create_topic, until
 
+AUTHORIZER = (
+    *("--set", "authorizer.class.name=org.apache.kafka.metadata.authorizer.StandardAuthorizer"),
+    *("--set", "super.users=User:ANONYMOUS"),
+)
+
 
 def create_topics(p, *names):
     tool = admin(p.east)

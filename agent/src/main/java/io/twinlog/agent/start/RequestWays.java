@@ -37,7 +37,7 @@ final class RequestWays {
             Way.of(ApiKeys.OFFSET_FOR_LEADER_EPOCH)
                     .before("OldPositions", "LateStarts")
                     .after("UncutPartitions", "StandbyReaders", "ClosedReads", "OldBuffers"),
-            Way.of(ApiKeys.METADATA).after("Following", "LateAnswers", "Scope", "Groups"),
+            Way.of(ApiKeys.METADATA).gate("ReadGate").after("Following", "LateAnswers", "Scope", "Groups"),
 
             // Groups.
             Way.of(
@@ -135,10 +135,15 @@ final class RequestWays {
             Way.of(ApiKeys.ALTER_USER_SCRAM_CREDENTIALS).hold("NewPasswords").gate("ChangeGate"),
             Way.of(ApiKeys.ALTER_CLIENT_QUOTAS).gate("ChangeGate"),
             Way.of(
-                            ApiKeys.DESCRIBE_ACLS,
-                            ApiKeys.DESCRIBE_LOG_DIRS,
-                            ApiKeys.LIST_PARTITION_REASSIGNMENTS,
-                            ApiKeys.LIST_CONFIG_RESOURCES)
+                            ApiKeys.DESCRIBE_TOPIC_PARTITIONS,
+                            ApiKeys.DESCRIBE_CONFIGS,
+                            ApiKeys.DESCRIBE_CLIENT_QUOTAS,
+                            ApiKeys.DESCRIBE_USER_SCRAM_CREDENTIALS)
+                    .gate("ReadGate"),
+            Way.of(ApiKeys.DESCRIBE_ACLS, ApiKeys.LIST_CONFIG_RESOURCES)
+                    .gate("ReadGate")
+                    .after("ClusterRequests"),
+            Way.of(ApiKeys.DESCRIBE_LOG_DIRS, ApiKeys.LIST_PARTITION_REASSIGNMENTS)
                     .after("ClusterRequests"));
 
     private RequestWays() {}

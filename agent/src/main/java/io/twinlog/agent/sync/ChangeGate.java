@@ -1,8 +1,6 @@
 package io.twinlog.agent.sync;
 
 import io.twinlog.agent.broker.LinkView;
-import io.twinlog.agent.broker.Protections;
-import io.twinlog.agent.broker.Protections.Holding;
 import io.twinlog.agent.broker.Requests;
 import io.twinlog.agent.sync.Confirmations.Outcome;
 import io.twinlog.core.Futures;
@@ -55,12 +53,12 @@ final class ChangeGate {
             Errors.RESOURCE_NOT_FOUND);
 
     private final Supplier<LinkView> views;
-    private final Protections protections;
+
     private final Confirmations confirmations;
 
-    ChangeGate(Supplier<LinkView> views, Protections protections, Confirmations confirmations) {
+    ChangeGate(Supplier<LinkView> views, Confirmations confirmations) {
         this.views = views;
-        this.protections = protections;
+
         this.confirmations = confirmations;
     }
 
@@ -130,16 +128,12 @@ final class ChangeGate {
                 Errors.NOT_LEADER_OR_FOLLOWER);
     }
 
-    /** Also on a deposed writer, whose answer may be for a change that it made just before. */
     private boolean holds(@Nullable Link link) {
-        return link != null
-                && link.spec().synchronous()
-                && link.phase().writerSide()
-                && protections.holding(link) == Holding.EVERYTHING;
+        return link != null && confirmations.areNeeded(link);
     }
 
     /** @param moved has the client ask again, and so reach the new writer */
-    private static CompletableFuture<AbstractResponse> once(
+    static CompletableFuture<AbstractResponse> once(
             List<CompletableFuture<Outcome>> waits, AbstractResponse response, Errors moved) {
         return Futures.all(waits).thenApply(outcomes -> {
             if (outcomes.contains(Outcome.DEPOSED)) {

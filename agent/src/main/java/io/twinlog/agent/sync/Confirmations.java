@@ -74,6 +74,13 @@ final class Confirmations {
         this.loop = loop;
     }
 
+    /** Also on a deposed writer, whose answer may be for a change that it made just before. */
+    boolean areNeeded(Link link) {
+        return link.spec().synchronous()
+                && link.phase().writerSide()
+                && protections.holding(link) == Holding.EVERYTHING;
+    }
+
     /** For all that the controller has committed of the link's topics, settings and permissions. */
     CompletableFuture<Outcome> metadata(Link link) {
         return starts(link, Map.of());

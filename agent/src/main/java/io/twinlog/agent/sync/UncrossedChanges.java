@@ -1,0 +1,124 @@
+package io.twinlog.agent.sync;
+
+import io.twinlog.agent.broker.LinkView;
+import io.twinlog.agent.sync.Confirmations.Outcome;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.link.LinkSpec;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.image.MetadataDelta;
+import org.apache.kafka.image.MetadataImage;
+import org.apache.kafka.image.TopicDelta;
+import org.apache.kafka.image.TopicImage;
+import org.apache.kafka.image.TopicsDelta;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * On each broker of a synchronous link's writer: the last metadata whose topics, settings and permissions the standby is known
+ * to have. It has every change confirmed that it sees, also one that no client waits for.
+ */
+final class UncrossedChanges {
+    private final Confirmations confirmations;
+    private final Map<UUID, Uncrossed> byLink = new ConcurrentHashMap<>();
+    private volatile LinkView applied;
+
+    /** @param latest the confirmation of the last change */
+    private record Uncrossed(MetadataImage since, CompletableFuture<Outcome> latest) {}
+
+    UncrossedChanges(Confirmations confirmations, LinkView first) {
+        applied = first;
+        this.confirmations = confirmations;
+    }
+
+    /** On Kafka's metadata thread. */
+    void applied(LinkView view, MetadataDelta delta) {
+        List<Link> watched = view.links().stream()
+                .filter(link -> wroteBefore(link) && link.state().inOffice() && confirmations.areNeeded(link))
+                .toList();
+        byLink.keySet().retainAll(watched.stream().map(link -> link.spec().id()).toList());
+        for (Link link : watched) {
+            if (concerns(link.spec(), delta)) {
+                confirm(link, applied.image(), view.image());
+            }
+        }
+        applied = view;
+    }
+
+    /** Null if nothing of this link need wait. */
+    @Nullable
+    MetadataImage crossed(Link link) {
+        MetadataImage last = applied.image();
+        if (!wroteBefore(link) || !link.state().inOffice() || !confirmations.areNeeded(link)) {
+            return null;
+        }
+        Uncrossed changes = byLink.get(link.spec().id());
+        return changes == null ? last : changes.since();
+    }
+
+    /** For all that the view shows. Kafka serves from a view a moment before it is applied here. */
+    CompletableFuture<Outcome> crossing(Link link, LinkView view) {
+        Uncrossed changes = view == applied ? byLink.get(link.spec().id()) : null;
+        return changes == null ? confirmations.metadata(link) : changes.latest();
+    }
+
+    private boolean wroteBefore(Link link) {
+        Link before = applied.link(link.name());
+        return before != null && before.state().inOffice() && before.generation() == link.generation();
+    }
+
+    private synchronized void confirm(Link link, MetadataImage before, MetadataImage after) {
+        CompletableFuture<Outcome> wait = confirmations.metadata(link);
+        byLink.merge(
+                link.spec().id(), new Uncrossed(before, wait), (earlier, next) -> new Uncrossed(earlier.since(), wait));
+        wait.thenAccept(outcome -> ended(link, after, wait, outcome));
+    }
+
+    private synchronized void ended(Link link, MetadataImage after, CompletableFuture<Outcome> wait, Outcome outcome) {
+        UUID id = link.spec().id();
+        Uncrossed changes = byLink.get(id);
+        boolean last = changes != null && changes.latest() == wait;
+        if (outcome == Outcome.STANDS) {
+            byLink.computeIfPresent(id, (same, rest) -> last ? null : new Uncrossed(after, rest.latest()));
+        } else if (last && outcome == Outcome.UNKNOWN) {
+            confirm(link, after, after);
+        }
+    }
+
+    private static boolean concerns(LinkSpec link, MetadataDelta delta) {
+        return delta.aclsDelta() != null
+                || delta.clientQuotasDelta() != null
+                || delta.scramDelta() != null
+                || (delta.topicsDelta() != null && reshaped(delta.topicsDelta()).anyMatch(link::coversTopic))
+                || (delta.configsDelta() != null
+                        && delta.configsDelta().changes().keySet().stream()
+                                .anyMatch(resource -> covers(link, resource)));
+    }
+
+    private static Stream<String> reshaped(TopicsDelta topics) {
+        return Stream.concat(
+                topics.deletedTopicIds().stream()
+                        .map(topics.image()::getTopic)
+                        .filter(Objects::nonNull)
+                        .map(TopicImage::name),
+                topics.changedTopics().values().stream()
+                        .filter(topic -> !topic.image()
+                                .partitions()
+                                .keySet()
+                                .containsAll(topic.partitionChanges().keySet()))
+                        .map(TopicDelta::name));
+    }
+
+    static boolean covers(LinkSpec link, ConfigResource resource) {
+        return switch (resource.type()) {
+            case TOPIC -> link.coversTopic(resource.name());
+            case GROUP -> link.coversGroup(resource.name());
+            default -> false;
+        };
+    }
+}
