@@ -45,12 +45,25 @@ public record Tail(int partition, Map<Long, Integer> epochs, List<Partial> parti
             epochs.merge(producer, epoch, Math::max);
             Open ended = open.remove(producer);
             if (commitsBeyondPoint && ended != null && ended.epoch >= arrived.getOrDefault(producer, -1)) {
-                partial.merge(
-                        producer,
-                        new Partial(producer, partition, 1, ended.firstOffset, offset),
-                        (earlier, next) -> new Partial(
-                                producer, partition, earlier.transactions() + 1, earlier.firstOffset(), offset));
+                doubt(producer, ended.firstOffset, offset);
             }
+        }
+
+        /** One that is still open may have committed since, and no marker reaches a deleted topic. */
+        public void unfinished(long producer, long firstOffset, long lastOffset) {
+            doubt(producer, firstOffset, lastOffset);
+        }
+
+        private void doubt(long producer, long first, long last) {
+            partial.merge(
+                    producer,
+                    new Partial(producer, partition, 1, first, last),
+                    (other, next) -> new Partial(
+                            producer,
+                            partition,
+                            other.transactions() + 1,
+                            Math.min(other.firstOffset(), first),
+                            Math.max(other.lastOffset(), last)));
         }
 
         public Tail tail() {

@@ -44,6 +44,9 @@ import org.apache.kafka.storage.internals.log.UnifiedLog;
 public final class Cleaning {
     public static final Duration ANNOUNCE_EVERY = Duration.ofSeconds(3);
 
+    /** A deleted topic's offsets stay behind their tombstones until they are collected for its kept copy, which takes seconds. */
+    private static final long OFFSETS_HOLD_MS = Math.min(Copy.MIN_HOLD_MS, TimeUnit.MINUTES.toMillis(1));
+
     private final Broker broker;
     private final Map<UUID, Holds> holds = new ConcurrentHashMap<>();
 
@@ -63,11 +66,19 @@ public final class Cleaning {
 
     /** The offset from which a local log must not be compacted. */
     public long limit(UnifiedLog log) {
+        String topic = log.topicPartition().topic();
+        boolean offsets = broker.links().stream()
+                .anyMatch(link -> topic.equals(
+                        link.phase().writerSide() ? Shadow.OFFSETS.sourceTopic() : Shadow.OFFSETS.topic(link.spec())));
+        return Math.min(mirroredLimit(log), offsets ? aged(log, OFFSETS_HOLD_MS) : Long.MAX_VALUE);
+    }
+
+    private long mirroredLimit(UnifiedLog log) {
         LinkView view = broker.view();
         String topic = log.topicPartition().topic();
         Link link = Logs.linkOf(view, topic);
         if (link != null && Logs.isCopy(view, topic)) {
-            long aged = Logs.shadowNamed(link, topic) == null ? aged(log) : Long.MAX_VALUE;
+            long aged = Logs.shadowNamed(link, topic) == null ? aged(log, Copy.MIN_HOLD_MS) : Long.MAX_VALUE;
             return link.phase() == Phase.FOLLOWING ? Math.min(kept(link, log), aged) : 0;
         }
         if (link != null) {
@@ -95,8 +106,8 @@ public final class Cleaning {
      * Where a copy's recent segments begin. The writer's unclean election may yet drop those, and a copy that had compacted
      * with them would have to be emptied, just when its writer is in trouble.
      */
-    private static long aged(UnifiedLog log) {
-        long recent = System.currentTimeMillis() - Copy.MIN_HOLD_MS;
+    private static long aged(UnifiedLog log, long ageMs) {
+        long recent = System.currentTimeMillis() - ageMs;
         return log.logSegments().stream()
                 .filter(segment -> segment.lastModified() > recent)
                 .mapToLong(LogSegment::baseOffset)
