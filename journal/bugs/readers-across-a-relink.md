@@ -40,8 +40,18 @@ and a Java one asks again without a pause.
 
 ## Since 0.5.0
 
-[The standby is the last replica](../last-replica.md) removes the truncations that nobody chose. The two remainders were thought through again, and nothing was built.
+[The standby is the last replica](../last-replica.md) removes the truncations that nobody chose.
 
-A consumer that stands between an aborted transaction's records and its marker names the writer's epoch. So does one that read those records after the relink, once they were committed.
-A check of a position carries neither the position nor the isolation level, so sending the first back sends the second back too, at every later election, for as long as the writer's epoch lasts.
-What would work is to cut a leaving copy at its first open transaction instead of aborting it. That drops the plain records behind it from a copy that the operator may want to keep.
+A third hole was found and mended. A group that had stopped was set back only to the cut, and lost its epoch on the way, so it skipped the transaction that the copy had aborted. Its offset now goes where running consumers do.
+
+Two remain. A running consumer that stands between an aborted transaction's records and its marker names the writer's epoch. So does one that read those records after the relink, once they were committed.
+A check of a position carries neither the position nor the isolation level, so a leader that has just started gets the same request from both. `reader_short_of_a_marker.py` is the expected failure.
+
+| Option | Why not |
+|---|---|
+| Send both back | The second then reads again at every election and rebalance, for as long as the writer's epoch lasts. An exactly-once pipeline doubles its results |
+| The same, but the writer begins an epoch as the topic leaves | Narrower, but on an idle topic every consumer still names the old one |
+| Cut a leaving copy at its first open transaction | Other transactions' commit markers lie behind it, so the copy that the operator keeps is torn |
+| End the transactions first, as a deletion does | It stops writes to a topic that stays in use, cannot wait for a long transaction, and needs a living writer |
+
+Clients other than Java and librdkafka that check no position learn of a truncation only by being out of range, as after stock Kafka's unclean election. Holding that answer back would make them skip for certain.

@@ -1,15 +1,15 @@
 """Consumers read the standby while topics leave their link and come back. None may skip a record, or start over.
 
 `paid` leaves in mid-transaction, so its copy aborts what the writer then commits. The copy of `written` gets records of its
-own. That of `trimmed` loses its head, and is copied again.
+own. That of `trimmed` loses its head, and is copied again. A group that has stopped must go back too.
 """
 
 from confluent_kafka import Producer, TopicPartition
 
 from lib import QUIET, Java, main, missing, named, need, pair, read, until, write
-from linking import await_ready, create_topics, link
+from linking import await_ready, commit, create_topics, link
 from logs import extent, trim
-from polling import Polling
+from polling import Polling, stored
 
 TOPICS = ("paid", "written", "trimmed")
 
@@ -53,6 +53,7 @@ def check():
         for topic in ("paid", "written"):
             write(p.west, topic, named("own", 0, 5))
         await_readers("own4", "paid", "written")
+        commit(p.west, "stopped", "paid", extent(p.west, "paid")[1])
         trim(p.west, "trimmed", 10)
         payer.produce("paid", "credit", partition=0)
         payer.commit_transaction(60)
@@ -74,6 +75,8 @@ def check():
             for name, seen in readers.items()
         }
         need(not any(faults.values()), f"readers of the standby: {faults}")
+        place = stored(p.west, "stopped", "paid")
+        need(place == 20, f"the group that had stopped goes on at {place}, and the debit is at 20")
         return "every reader got all of the writer's records, and none started over"
 
 

@@ -240,7 +240,7 @@ public final class Aligner {
         offsets.afterTruncation();
     }
 
-    /** Where the logs are cut that this cluster wrote before they joined the link. A rejoin lowers offsets by itself. */
+    /** Where readers go on in the logs that this cluster wrote before they joined the link. A rejoin lowers offsets by itself. */
     private Map<PartitionId, Position> ownSuffixes(Link link, List<Plan> plans) {
         return plans.stream()
                 .filter(plan -> plan.hasSuffix()
@@ -248,8 +248,7 @@ public final class Aligner {
                         && !link.state().hasRejoinOrder())
                 .filter(plan -> isJoining(link, plan.copy().leader))
                 .collect(Collectors.toMap(
-                        plan -> plan.copy().leader.id(),
-                        plan -> new Position(plan.alignment().keepBelow(), -1)));
+                        plan -> plan.copy().leader.id(), plan -> new Position(ReaderRewinds.place(plan), -1)));
     }
 
     /** A topic that comes back to its link still has its old mark. */

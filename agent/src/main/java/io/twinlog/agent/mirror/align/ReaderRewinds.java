@@ -3,7 +3,6 @@ package io.twinlog.agent.mirror.align;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.log.Attachments;
 import io.twinlog.agent.log.Internals;
-import io.twinlog.agent.log.Leader;
 import io.twinlog.agent.mirror.copy.Plan;
 import io.twinlog.core.link.EpochBands;
 import io.twinlog.core.link.Link;
@@ -15,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import org.apache.kafka.storage.internals.log.UnifiedLog;
 
 /**
  * Remembers where consumers must go on that read what a copy got while it was out of its link. The writer's epoch goes on
@@ -40,18 +40,22 @@ public final class ReaderRewinds {
                     && plan.copy().shadow == null
                     && !link.state().hasRejoinOrder()
                     && EpochBands.bandOf(plan.lastEpoch()) != link.generation()) {
-                Leader leader = plan.copy().leader;
-                long keepBelow = plan.alignment().keepBelow();
-                // Consumers have passed over the transactions that the suffix aborts, which the writer may commit.
-                long offset = Internals.abortedAcross(leader.log(), keepBelow).values().stream()
-                        .reduce(keepBelow, Math::min);
-                places.put(leader.id(), new Position(offset, plan.lastEpoch()));
+                places.put(plan.copy().leader.id(), new Position(place(plan), plan.lastEpoch()));
             }
         }
         if (!places.isEmpty()) {
             Stored stored = new Stored(link.generation(), new Positions(places));
             Attachments.store(broker, link, Map.of(PREFIX + UUID.randomUUID(), Json.write(stored)));
         }
+    }
+
+    /** Consumers have passed over the transactions that the suffix aborts, which the writer may commit. */
+    public static long place(Plan plan) {
+        long keepBelow = plan.alignment().keepBelow();
+        UnifiedLog log = plan.copy().leader.log();
+        return Internals.abortedAcross(log, keepBelow).values().stream()
+                .map(first -> Math.max(first, log.logStartOffset()))
+                .reduce(keepBelow, Math::min);
     }
 
     /** For a consumer whose last record has an epoch that the log lacks; {@code Long.MAX_VALUE} if there is no such place. */
