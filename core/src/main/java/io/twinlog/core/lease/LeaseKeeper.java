@@ -26,6 +26,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
@@ -44,7 +45,13 @@ public final class LeaseKeeper {
     /** A lone writer asks its controller this often in any case, so that a rolling restart keeps {@link OwnGrants}. */
     private static final int TICKS_A_REMINDER = 2;
 
-    private record Lease(int generation, long untilNanos) {
+    /** It ends by either clock, since a suspended machine's monotonic one may have stood still. */
+    private record Lease(int generation, long untilNanos, long untilWallMillis) {
+        long leftNanos(Loop clocks) {
+            return Math.min(
+                    untilNanos - clocks.nanos(), TimeUnit.MILLISECONDS.toNanos(untilWallMillis - clocks.wallMillis()));
+        }
+
         Lease later(Lease other) {
             boolean mine =
                     generation != other.generation ? generation > other.generation : untilNanos - other.untilNanos > 0;
@@ -89,14 +96,14 @@ public final class LeaseKeeper {
     /** Whether this broker may, at this instant, write the link's generation. For any thread; it takes no lock. */
     public boolean holds(UUID link, int generation) {
         Lease lease = leases.get(link);
-        return lease != null && lease.generation() == generation && lease.untilNanos() - loop.nanos() > 0;
+        return lease != null && lease.generation() == generation && lease.leftNanos(loop) > 0;
     }
 
     /** How much longer {@link #holds} stays true, unless the lease is renewed. */
     public Duration left(UUID link, int generation) {
         Lease lease = leases.get(link);
         return lease != null && lease.generation() == generation
-                ? Duration.ofNanos(Math.max(0, lease.untilNanos() - loop.nanos()))
+                ? Duration.ofNanos(Math.max(0, lease.leftNanos(loop)))
                 : Duration.ZERO;
     }
 
@@ -212,7 +219,7 @@ public final class LeaseKeeper {
         askedAtVersion.put(spec.id(), link.state().version());
         long leaseMs = spec.failover().leaseMs();
         long askedNanos = loop.nanos();
-        Lease asked = new Lease(ticket.generation(), askedNanos + leaseMs * 1_000_000);
+        Lease asked = new Lease(ticket.generation(), askedNanos + leaseMs * 1_000_000, loop.wallMillis() + leaseMs);
         boolean holding = link.state().protection().holdingSince() != null;
         Consumer<Grant> keep = grant -> {
             if (grant.granted()) {

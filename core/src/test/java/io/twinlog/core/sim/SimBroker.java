@@ -48,6 +48,11 @@ final class SimBroker implements LocalCluster, Loop, Driver.Archive, Driver.Logs
     Image view;
     boolean killed;
     long pausedUntil;
+
+    /** What each of its clocks has missed while its machine was suspended. */
+    Duration stoodStill = Duration.ZERO;
+
+    Duration wallStoodStill = Duration.ZERO;
     /** Until then it hears nothing of the metadata log. */
     long laggingUntil;
     /** Until then it reaches no node of its own cluster, but still the other sites. */
@@ -248,12 +253,12 @@ final class SimBroker implements LocalCluster, Loop, Driver.Archive, Driver.Logs
 
     @Override
     public long nanos() {
-        return clock.nanos();
+        return clock.nanos() - stoodStill.toNanos();
     }
 
     @Override
     public long wallMillis() {
-        return world.clock.millis() + wallClockError;
+        return world.clock.millis() + wallClockError - wallStoodStill.toMillis();
     }
 
     @Override
