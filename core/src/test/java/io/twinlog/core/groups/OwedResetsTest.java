@@ -57,6 +57,13 @@ class OwedResetsTest {
         assertThat(owed.asked(CLIENT, "a", PARTITION, 0)).containsExactly(at(100));
     }
 
+    /** Expected to fail; journal/caveats-of-the-manual.md says why. */
+    @Test
+    void knownIssueANamesakeThatAsksFirstIsGivenTheMembersEnd() {
+        owed.owe(CLIENT, PARTITION, "first", at(100), 0);
+        assertThat(owed.asked(CLIENT, "namesake", PARTITION, 0)).containsExactly(at(100));
+    }
+
     private static Place began(Holder holder) {
         return new Place(3, 100, 1000, holder);
     }
