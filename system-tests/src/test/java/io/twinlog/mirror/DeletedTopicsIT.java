@@ -163,7 +163,10 @@ class DeletedTopicsIT {
         assertThatThrownBy(() -> west.twinlog("link", "restore-topic", "--topic", "orders"))
                 .hasMessageContaining("already exists");
 
-        west.twinlog("link", "restore-topic", "--topic", "orders", "--as", RESTORED.topic());
+        assertThatThrownBy(() -> west.twinlog("link", "restore-topic", "--topic", "orders", "--as", RESTORED.topic()))
+                .as("the transaction that was open")
+                .hasMessageContaining("partition 0 at offsets 50 to 50");
+        west.twinlog("link", "restore-topic", "--topic", "orders", "--as", RESTORED.topic(), "--accept-partial");
 
         west.write(RESTORED, List.of("after=1"));
         List<String> expected =
