@@ -21,6 +21,13 @@ public interface Quarantine {
     Suffix save(Link link, UnifiedLog log, long start, long end, List<AbortedTransaction> undone);
 
     /**
+     * Blocks. The transactions that begin below an offset and commit from it on, unless a lossless failover has finished them.
+     *
+     * @param generation the writer's
+     */
+    List<AbortedTransaction> undoneCommits(Link link, int generation, UnifiedLog log, long offset);
+
+    /**
      * Whether a log must be saved although it drops nothing: an old writer's, which ends in a transaction that may have
      * committed. It does not block.
      */

@@ -48,9 +48,9 @@ final class Passes {
     }
 
     /** At a rejoin: whether this cluster's generation ended in such a time. */
-    static boolean endedInOne(LinkView view, Link link) {
+    static boolean endedInOne(LinkView view, Link link, int generation) {
         return note(view, link)
-                .filter(note -> note.generation() == link.generation() - 1)
+                .filter(note -> note.generation() == generation)
                 .isPresent();
     }
 

@@ -1,4 +1,5 @@
 package io.twinlog.agent.records;
+import io.twinlog.agent.log.UndoneCommits;
 
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
@@ -122,7 +123,7 @@ final class QuarantineStore implements Quarantine {
                         start,
                         undone,
                         TransactionParts.endsInTransaction(log) ? producers.committedEpochs(link) : Map.of(),
-                        verdicts.of(link))
+                        TransactionParts.endsInTransaction(log) ? verdicts.withOutcomes(link) : verdicts.of(link))
                 : null;
         // A log that a save has left shorter ends in transactions whose outcome was in that range.
         if (start >= end && (parts == null || parts.isEmpty() || hasSaved(link, source))) {
@@ -232,6 +233,15 @@ final class QuarantineStore implements Quarantine {
                             null));
         }
         attempts.remove(range.key().toString());
+    }
+
+    @Override
+    public List<AbortedTransaction> undoneCommits(Link link, int generation, UnifiedLog log, long offset) {
+        List<AbortedTransaction> undone = UndoneCommits.of(log, offset);
+        boolean finished = !undone.isEmpty()
+                && (generation > link.generation() || isOldWriters(link, log))
+                && verdicts.of(link, generation).lossless();
+        return finished ? List.of() : undone;
     }
 
     @Override

@@ -1,4 +1,6 @@
 package io.twinlog.agent.records;
+import java.util.HashSet;
+import java.util.Optional;
 
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
@@ -35,13 +37,12 @@ final class Verdicts {
     /** To any broker of the new writer. */
     record AskVerdict(String link, int generation) implements Call<Verdict> {}
 
-    /** @param aborted the producer IDs whose transactions it aborted; null if a coordinator may have added some later */
+    /** @param aborted the producer IDs whose transactions it aborted; null until every coordinator has settled */
     record Verdict(boolean lossless, @Nullable Set<Long> aborted) {
         static final Verdict LOSSY = new Verdict(false, null);
 
-        /** @param marked whether the old writer has the commit's marker, which follows the decision's receipt */
-        boolean finished(long producer, boolean marked) {
-            return lossless && (marked || (aborted != null && !aborted.contains(producer)));
+        boolean finished(long producer) {
+            return aborted != null && !aborted.contains(producer);
         }
     }
 
@@ -78,14 +79,16 @@ final class Verdicts {
         Link link = opened(view, call.link(), call.generation());
         return view.attachment(call.link(), FlipReport.KEY, FlipReport.class)
                 .filter(report -> report.generation() == call.generation() && report.lossless())
-                .map(report -> new Verdict(
-                        true,
-                        Settled.of(broker, link)
-                                .filter(Settled::all)
-                                .flatMap(settled -> view.cuts(link))
-                                .map(Cuts::abortedProducers)
-                                .orElse(null)))
+                .map(report -> new Verdict(true, aborted(view, link).orElse(null)))
                 .orElse(Verdict.LOSSY);
+    }
+
+    private Optional<Set<Long>> aborted(LinkView view, Link link) {
+        return view.cuts(link).filter(cuts -> !Settled.isOwed(broker, link)).map(cuts -> {
+            Set<Long> all = new HashSet<>(cuts.abortedProducers());
+            all.addAll(Settled.abortedLate(broker, link));
+            return all;
+        });
     }
 
     /** Blocks. */
@@ -105,13 +108,30 @@ final class Verdicts {
     }
 
     /** Blocks, the first time for each rejoin. */
-    synchronized Verdict of(Link link) {
+    Verdict of(Link link) {
+        return of(link, link.generation());
+    }
+
+    /** @param generation the new writer's, which a dry run has yet to take */
+    synchronized Verdict of(Link link, int generation) {
         Known last = known.get(link.spec().id());
-        if (last == null || last.generation() != link.generation()) {
-            last = new Known(link.generation(), Passes.endedInOne(broker.view(), link) ? Verdict.LOSSY : ask(link));
+        if (last == null || last.generation() != generation) {
+            boolean passed = Passes.endedInOne(broker.view(), link, generation - 1);
+            last = new Known(generation, passed ? Verdict.LOSSY : ask(link, generation));
             known.put(link.spec().id(), last);
         }
         return last.verdict();
+    }
+
+    /** As {@link #of(Link)}, but it fails while a transaction's outcome is unknown. Saved on a guess, it could be paid twice. */
+    synchronized Verdict withOutcomes(Link link) {
+        Verdict verdict = of(link);
+        if (verdict.lossless() && verdict.aborted() == null) {
+            known.remove(link.spec().id());
+            throw new NoAnswer("a transaction coordinator of the new writer has yet to end its transactions;"
+                    + " start the brokers that hold it");
+        }
+        return verdict;
     }
 
     /** Blocks. Where the failover cut the logs, as far as the new writer says. */
@@ -125,10 +145,10 @@ final class Verdicts {
         }
     }
 
-    private Verdict ask(Link link) {
+    private Verdict ask(Link link, int generation) {
         try {
             return broker.network()
-                    .await(Address.peer(link.spec()), new AskVerdict(link.name(), link.generation()), TIMEOUT);
+                    .await(Address.peer(link.spec()), new AskVerdict(link.name(), generation), TIMEOUT);
         } catch (Unsupported earlierRelease) {
             return Verdict.LOSSY;
         }

@@ -405,7 +405,7 @@ public final class Aligner {
         }
         Leader leader = plan.copy().leader;
         List<AbortedTransaction> undone =
-                UndoneCommits.of(leader.log(), plan.alignment().keepBelow());
+                broker.service(Quarantine.class).undoneCommits(link, link.generation(), leader.log(), plan.alignment().keepBelow());
         try {
             leader.save(link, plan.alignment().keepBelow(), plan.own().end(), undone);
         } catch (RuntimeException e) {

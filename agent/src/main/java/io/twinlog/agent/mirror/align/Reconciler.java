@@ -142,7 +142,7 @@ public final class Reconciler {
                     done.add(leader.id());
                     if (keepBelow < own.lineage().end() && !own.lineage().isEmpty()) {
                         suffixes.add(leader.range(keepBelow, own.lineage().end()));
-                        undone.addAll(UndoneCommits.of(leader.log(), keepBelow));
+                        undone.addAll(broker.service(Quarantine.class).undoneCommits(link, generation, leader.log(), keepBelow));
                     }
                 }
             }

@@ -1,4 +1,5 @@
 package io.twinlog.agent.mirror.lossy;
+import io.twinlog.agent.broker.Quarantine;
 
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.call.Access;
@@ -99,7 +100,7 @@ public final class DeletedSuffixes {
     }
 
     private void drop(Link link, Leader leader, Suffix suffix) {
-        List<AbortedTransaction> undone = UndoneCommits.of(leader.log(), suffix.suffixStart());
+        List<AbortedTransaction> undone = broker.service(Quarantine.class).undoneCommits(link, link.generation(), leader.log(), suffix.suffixStart());
         leader.save(link, suffix.suffixStart(), suffix.suffixEnd(), undone);
         Futures.await(Losses.record(broker, link, Losses.Kind.TRUNCATION, List.of(suffix), undone));
         leader.exclusive(
