@@ -1,4 +1,5 @@
 package io.twinlog.agent.groups;
+import io.twinlog.agent.groups.lossy.AwayMembers;
 
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Leases;
@@ -109,7 +110,7 @@ final class GroupGate {
         if (shard != null) {
             returns.heardFrom(shard, name, memberId, false);
             if (joins) {
-                Regrouping.joining(shard, name);
+                Regrouping.joining(shard, name, broker.service(AwayMembers.class));
                 unheard.joining(shard, name, memberId);
             }
         }
@@ -139,7 +140,7 @@ final class GroupGate {
         }
         carried.heardFrom(shard, name, memberId, memberEpoch < 0);
         if (memberEpoch == 0) {
-            Regrouping.joining(shard, name);
+            Regrouping.joining(shard, name, broker.service(AwayMembers.class));
             unheard.joining(shard, name, memberId);
             return;
         }

@@ -1,4 +1,5 @@
 package io.twinlog.agent.groups.coordinator;
+import java.time.Duration;
 
 import static io.twinlog.agent.broker.Private.method;
 import static io.twinlog.agent.broker.Private.run;
@@ -40,6 +41,8 @@ public final class Sessions {
     private static final Method CONSUMER_SESSION = method(
             GroupMetadataManager.class, "scheduleConsumerGroupSessionTimeout", String.class, String.class, int.class);
 
+    private static final Method EXPEL_THREAD = method(
+            GroupMetadataManager.class, "streamsGroupFenceMemberOperation", String.class, String.class, String.class);
     private static final Method RENEW_CONSUMER = renewal("Consumer");
     private static final Method RENEW_STREAMS = renewal("Streams");
     private static final Method RENEW_SHARE = renewal("Share");
@@ -113,19 +116,41 @@ public final class Sessions {
             consumers.members().keySet().stream()
                     .filter(which)
                     .forEach(id -> run(() -> CONSUMER_SESSION.invoke(groups, group.groupId(), id, sessionMs)));
+        } else if (group instanceof StreamsGroup streams) {
+            streams.members().keySet().stream()
+                    .filter(which)
+                    .forEach(id -> timer.schedule(
+                            GroupMetadataManager.groupSessionTimeoutKey(group.groupId(), id),
+                            sessionMs,
+                            TimeUnit.MILLISECONDS,
+                            true,
+                            () -> result(EXPEL_THREAD, group.groupId(), id, "it was not heard after a flip")));
         }
     }
 
-    /** Ends a classic group's first rebalance as soon as the present operation has begun it. */
-    public @SuppressWarnings("unchecked") void skipInitialDelay(String name) {
-        timer.schedule("twinlog-join-" + name, 0, TimeUnit.MILLISECONDS, false, () -> {
+    /** Whether a classic group is in its first rebalance. */
+    public static boolean isForming(@Nullable Group group) {
+        return group instanceof ClassicGroup classic
+                && classic.isInState(ClassicGroupState.PREPARING_REBALANCE)
+                && classic.previousState() == ClassicGroupState.EMPTY;
+    }
+
+    /** Ends that rebalance a while after the present operation, if the group has enough members by then. */
+    public void form(String name, int members, Duration delay) {
+        String key = "twinlog-join-" + delay.toMillis() + "-" + name;
+        timer.schedule(key, delay.toMillis(), TimeUnit.MILLISECONDS, false, () -> {
             if (groups.groupIds().contains(name)
                     && groups.group(name) instanceof ClassicGroup classic
-                    && classic.isInState(ClassicGroupState.PREPARING_REBALANCE)
-                    && classic.previousState() == ClassicGroupState.EMPTY) {
-                return (CoordinatorResult<Void, CoordinatorRecord>) run(() -> COMPLETE_JOIN.invoke(groups, classic));
+                    && isForming(classic)
+                    && classic.numMembers() >= members) {
+                return result(COMPLETE_JOIN, classic);
             }
             return new CoordinatorResult<>(List.of());
         });
+    }
+
+    @SuppressWarnings("unchecked")
+    private CoordinatorResult<Void, CoordinatorRecord> result(Method operation, Object... arguments) {
+        return (CoordinatorResult<Void, CoordinatorRecord>) run(() -> operation.invoke(groups, arguments));
     }
 }

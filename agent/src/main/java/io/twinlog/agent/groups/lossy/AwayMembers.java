@@ -54,6 +54,7 @@ public final class AwayMembers implements Component {
     private final Broker broker;
     private final Map<Client, Absence> away = new ConcurrentHashMap<>();
     private final Set<String> present = ConcurrentHashMap.newKeySet();
+    private final Map<String, Integer> formerSizes = new ConcurrentHashMap<>();
     private volatile long watchUntilNanos = System.nanoTime();
 
     public AwayMembers(Broker broker) {
@@ -95,6 +96,7 @@ public final class AwayMembers implements Component {
         for (CoordinatorRecord record : membership) {
             ApiMessage value = record.value().message();
             if (value instanceof GroupMetadataValue classic) {
+                formerSizes.put(group, classic.members().size());
                 classic.members()
                         .forEach(member -> sessionsMs
                                 .computeIfAbsent(member.clientId(), same -> new ArrayList<>())
@@ -119,6 +121,11 @@ public final class AwayMembers implements Component {
                     new Client(group, clientId),
                     new Absence(topics, System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(longestMs)));
         });
+    }
+
+    /** How many members a classic group had at the last failover; 1 if this broker did not settle it. */
+    public int formerSize(String group) {
+        return Math.max(1, formerSizes.getOrDefault(group, 1));
     }
 
     private void joins(Request request, String group) {

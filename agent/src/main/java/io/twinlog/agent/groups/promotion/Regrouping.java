@@ -1,4 +1,6 @@
 package io.twinlog.agent.groups.promotion;
+import io.twinlog.agent.groups.coordinator.Sessions;
+import io.twinlog.agent.groups.lossy.AwayMembers;
 
 import io.twinlog.agent.groups.coordinator.Shard;
 import io.twinlog.core.groups.GroupAccess;
@@ -14,21 +16,29 @@ public final class Regrouping {
     /** By then the members that a failover kept have either been heard or timed out. */
     static final Duration FIRST_SESSION = Duration.ofMinutes(1);
 
+    /** What a dead member costs a group that forms again. */
+    private static final Duration STRAGGLERS = Duration.ofMillis(1500);
+
     private Regrouping() {}
 
-    /** Runs just before Kafka lets a member in. */
-    public static void joining(Shard shard, String name) {
+    /**
+     * Runs just before Kafka lets a member in. A classic group that formed with its first member would form again with its
+     * second, and the first would hear of that only at its next heartbeat.
+     */
+    public static void joining(Shard shard, String name, AwayMembers away) {
         GroupMark.Failover failover = shard.failover();
         if (failover == null || shard.access() != GroupAccess.OPEN) {
             return;
         }
         long now = System.currentTimeMillis();
         Group group = shard.group(name);
-        if (group == null || group.isEmpty()) {
-            if (failover.isRecent(now)) {
-                shard.sessions().skipInitialDelay(name);
+        boolean first = group == null || group.isEmpty();
+        if (failover.isRecent(now) && (first || Sessions.isForming(group))) {
+            shard.sessions().form(name, away.formerSize(name), Duration.ZERO);
+            if (first) {
+                shard.sessions().form(name, 1, STRAGGLERS);
             }
-        } else if (now - failover.wallMillis() < FIRST_SESSION.toMillis()
+        } else if (group != null && now - failover.wallMillis() < FIRST_SESSION.toMillis()
                 && shard.slots(name).isEmpty()) {
             // The failover kept these members. The newcomer may replace one that died with its region.
             shard.sessions().shorten(group, member -> true, SHORT_SESSION_MS);

@@ -1,4 +1,6 @@
 package io.twinlog.agent.groups.promotion;
+import java.util.concurrent.TimeUnit;
+import java.util.OptionalLong;
 
 import io.twinlog.agent.groups.coordinator.Memberships;
 import io.twinlog.agent.groups.coordinator.Shard;
@@ -9,16 +11,24 @@ import io.twinlog.core.link.Cuts;
 import io.twinlog.core.producers.Recent;
 import org.apache.kafka.coordinator.group.Group;
 
-/** A lossless failover keeps every member. A newcomer may replace one that died with its region, and must not wait for it. */
+/**
+ * A switchover and a lossless failover keep every member. A newcomer may replace one that died or was stopped with its
+ * region, and must not wait for it.
+ */
 public final class UnheardMembers {
     private static final int MAX_REMEMBERED = 200_000;
+    /** From the promotion. A member's first heartbeat goes to the old writer, so it needs longer than any other. */
+    private static final int CROSSING_MS = 7000;
 
     private record Member(int generation, String group, String id) {}
 
     private final Recent<Member, Boolean> heard = new Recent<>(MAX_REMEMBERED);
 
+    /** By group, when its short sessions end. Further newcomers must not prolong them. */
+    private final Recent<String, Long> deadlinesMs = new Recent<>(MAX_REMEMBERED);
+
     public void heardFrom(Shard shard, String name, String id) {
-        if (isInFirstSession(shard)) {
+        if (sincePromotionMs(shard).isPresent()) {
             heard.put(new Member(shard.link().generation(), name, id), true);
         }
     }
@@ -26,22 +36,34 @@ public final class UnheardMembers {
     /** Runs just before Kafka lets a member in. */
     public void joining(Shard shard, String name, String id) {
         Group group = shard.group(name);
-        if (group != null && !Memberships.knows(group, id) && isInFirstSession(shard)) {
+        if (group != null && !Memberships.knows(group, id)) {
             int generation = shard.link().generation();
-            shard.sessions()
+            sincePromotionMs(shard).ifPresent(sinceMs -> shard.sessions()
                     .shorten(
                             group,
                             other -> heard.get(new Member(generation, name, other)) == null,
-                            Regrouping.SHORT_SESSION_MS);
+                            leftMs(name, sinceMs)));
         }
     }
 
-    private static boolean isInFirstSession(Shard shard) {
+    private int leftMs(String group, long sincePromotionMs) {
+        long now = TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+        Long deadline = deadlinesMs.get(group);
+        if (deadline == null || deadline <= now) {
+            deadline = now + Math.max(Regrouping.SHORT_SESSION_MS, CROSSING_MS - sincePromotionMs);
+            deadlinesMs.put(group, deadline);
+        }
+        return (int) (deadline - now);
+    }
+
+    /** Empty unless the members that it kept are in their first session. */
+    private static OptionalLong sincePromotionMs(Shard shard) {
         Cuts cuts = shard.cuts();
-        if (cuts == null || !cuts.abortsOpen() || shard.access() != GroupAccess.OPEN) {
-            return false;
+        if (cuts == null || cuts.lossy() || shard.access() != GroupAccess.OPEN) {
+            return OptionalLong.empty();
         }
         Commit mark = shard.offset(GroupMark.group(shard.link().spec()), GroupMark.SLOT);
-        return mark != null && System.currentTimeMillis() - mark.timestampMs() < Regrouping.FIRST_SESSION.toMillis();
+        long sinceMs = mark == null ? Long.MAX_VALUE : Math.max(0, System.currentTimeMillis() - mark.timestampMs());
+        return sinceMs < Regrouping.FIRST_SESSION.toMillis() ? OptionalLong.of(sinceMs) : OptionalLong.empty();
     }
 }
