@@ -110,7 +110,8 @@ final class CoordinatorGate {
     }
 
     private CompletableFuture<Boolean> crossed(Statement statement, Link link, Duration limit) {
-        CompletableFuture<Void> receipt = logs.crossed(link, statement.log(), statement.partition());
+        String id = statement.transactionalId();
+        CompletableFuture<Void> receipt = id == null ? logs.crossed(link, statement.log(), statement.partition()) : logs.entryCrossed(link, statement.partition(), id);
         CompletableFuture<Boolean> crossed = receipt.handle((done, failure) -> failure == null);
         if (!crossed.isDone()) {
             // Only a wait that goes on shows that the log is late, so it outlasts a shorter limit.

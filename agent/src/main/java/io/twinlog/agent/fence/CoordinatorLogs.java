@@ -1,4 +1,6 @@
 package io.twinlog.agent.fence;
+import org.apache.kafka.storage.internals.log.UnifiedLog;
+import java.util.function.ToLongFunction;
 
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Doubts;
@@ -20,7 +22,13 @@ public interface CoordinatorLogs {
     /** As {@link Receipts#crossed}, for all that the coordinator can have taken from its log by now. */
     CompletableFuture<Void> crossed(Link link, Shadow log, int partition);
 
+    /** The same, for what it holds of one transactional ID. */
+    default CompletableFuture<Void> entryCrossed(Link link, int partition, String transactionalId) {
+        return crossed(link, Shadow.TRANSACTIONS, partition);
+    }
+
     static CoordinatorLogs of(Broker broker) {
+        EntryEnds ends = new EntryEnds();
         return new CoordinatorLogs() {
             @Override
             public boolean isInDoubt(Link link, Shadow log, int partition) {
@@ -30,13 +38,23 @@ public interface CoordinatorLogs {
             /** A group coordinator shows only what is committed. A transaction coordinator loads to the log's end. */
             @Override
             public CompletableFuture<Void> crossed(Link link, Shadow log, int partition) {
-                TopicPartition name = new TopicPartition(log.sourceTopic(), partition);
+                return crossed(link, log, partition, UnifiedLog::logEndOffset);
+            }
 
+            @Override
+            public CompletableFuture<Void> entryCrossed(Link link, int partition, String transactionalId) {
+                return crossed(link, Shadow.TRANSACTIONS, partition, local -> TransactionFence.entry(broker, transactionalId)
+                        .map(entry -> ends.of(entry, local.latestEpoch().orElse(-1), local::logEndOffset))
+                        .orElseGet(local::logEndOffset));
+            }
+
+            private CompletableFuture<Void> crossed(Link link, Shadow log, int partition, ToLongFunction<UnifiedLog> end) {
+                TopicPartition name = new TopicPartition(log.sourceTopic(), partition);
                 Receipts receipts = broker.service(Receipts.class);
                 var local =
                         broker.server().replicaManager().onlinePartition(name).flatMap(Partition::log);
                 return log == Shadow.TRANSACTIONS && local.isDefined()
-                        ? receipts.crossed(link, name, local.get().logEndOffset())
+                        ? receipts.crossed(link, name, end.applyAsLong(local.get()))
                         : receipts.crossed(link, name);
             }
         };

@@ -13,10 +13,16 @@ import org.jspecify.annotations.Nullable;
  * @param links those that it belongs to
  * @param possibleLinks those that a transactional ID may yet turn out to belong to
  * @param withdraw replaces it with an error; null if it is the whole answer
+ * @param transactionalId null unless it rests on that ID's entry alone
  */
 record Statement(
         Shadow log,
         int partition,
         List<Link> links,
         List<Link> possibleLinks,
-        @Nullable Consumer<Errors> withdraw) {}
+        @Nullable Consumer<Errors> withdraw,
+        @Nullable String transactionalId) {
+    Statement(Shadow log, int partition, List<Link> links, List<Link> possibleLinks, @Nullable Consumer<Errors> withdraw) {
+        this(log, partition, links, possibleLinks, withdraw, null);
+    }
+}

@@ -1,4 +1,7 @@
 package io.twinlog.agent.fence;
+import org.apache.kafka.common.message.ListTransactionsResponseData;
+import org.apache.kafka.common.message.ListGroupsResponseData;
+import io.twinlog.core.link.LinkSpec;
 
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.TransactionOwners;
@@ -74,6 +77,8 @@ public final class Statements {
             ApiKeys.ADD_OFFSETS_TO_TXN,
             ApiKeys.END_TXN,
             ApiKeys.DESCRIBE_TRANSACTIONS,
+            ApiKeys.LIST_GROUPS,
+            ApiKeys.LIST_TRANSACTIONS,
             ApiKeys.WRITE_TXN_MARKERS);
 
     /** These ask for a retry, or judge the request alone. Any other error can be taken back, as "fenced" can. */
@@ -184,8 +189,25 @@ public final class Statements {
             addLeadersAdditions(all, request, added);
         } else if (answer instanceof WriteTxnMarkersResponseData marked) {
             addMarkers(all, marked);
+        } else if (answer instanceof ListGroupsResponseData listed && listed.errorCode() == Errors.NONE.code()) {
+            addListing(all, request, Shadow.OFFSETS, LinkSpec::groups);
+        } else if (answer instanceof ListTransactionsResponseData listed && listed.errorCode() == Errors.NONE.code()) {
+            addListing(all, request, Shadow.TRANSACTIONS, LinkSpec::topics);
         }
         return all;
+    }
+
+    /** A list also says what is absent, so it rests on each log that this broker leads. One that has bystanders' names must not fail. */
+    private void addListing(List<Statement> all, Request request, Shadow log, Function<LinkSpec, NameFilter> names) {
+        Link followed = listeners.followed(request);
+        List<Link> possible = followed == null ? written() : written(Stream.of(followed));
+        List<Link> owners = possible.stream()
+                .filter(link -> followed != null || names.apply(link.spec()).equals(NameFilter.ALL))
+                .toList();
+        broker.view()
+                .ledBy(broker.brokerId(), log.sourceTopic())
+                .keySet()
+                .forEach(partition -> all.add(new Statement(log, partition, owners, possible, null)));
     }
 
     private void addGroup(List<Statement> all, String group, short error, Consumer<Short> withdraw) {
@@ -269,7 +291,7 @@ public final class Statements {
 
     private Statement ofId(String id, List<Link> links, List<Link> possible, @Nullable Consumer<Errors> withdraw) {
         int partition = broker.requests().apis().txnCoordinator().partitionFor(id);
-        return new Statement(Shadow.TRANSACTIONS, partition, links, possible, withdraw);
+        return new Statement(Shadow.TRANSACTIONS, partition, links, possible, withdraw, id);
     }
 
     /** Empty if nothing tells whose an ID's transaction is. */

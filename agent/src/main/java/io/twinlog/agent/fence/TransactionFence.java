@@ -59,7 +59,7 @@ final class TransactionFence {
         return true;
     }
 
-    private static Optional<TransactionMetadata> entry(Broker broker, String transactionalId) {
+    static Optional<TransactionMetadata> entry(Broker broker, String transactionalId) {
         return broker.requests().apis().txnCoordinator().transactionManager().getTransactionMetadata(transactionalId);
     }
 

@@ -72,13 +72,7 @@ final class Shard {
 
     /** The leader epoch of each partition, by index, that this broker leads. */
     static Map<Integer, Integer> led(Broker broker) {
-        Map<Integer, Integer> led = new TreeMap<>();
-        partitions(broker).forEach((index, partition) -> {
-            if (partition.leader == broker.brokerId()) {
-                led.put(index, partition.leaderEpoch);
-            }
-        });
-        return led;
+        return broker.view().ledBy(broker.brokerId(), Topic.TRANSACTION_STATE_TOPIC_NAME);
     }
 
     static Map<Integer, PartitionRegistration> partitions(Broker broker) {

@@ -45,6 +45,7 @@ final class RequestWays {
                             ApiKeys.LEAVE_GROUP,
                             ApiKeys.OFFSET_DELETE,
                             ApiKeys.DESCRIBE_TRANSACTIONS,
+ApiKeys.LIST_TRANSACTIONS,
                             ApiKeys.STREAMS_GROUP_HEARTBEAT)
                     .before("CoordinatorGate")
                     .gate("CoordinatorGate"),
@@ -72,7 +73,7 @@ final class RequestWays {
                     .before("CoordinatorGate", "ShareChanges")
                     .hold("ShareChanges")
                     .gate("CoordinatorGate"),
-            Way.of(ApiKeys.LIST_GROUPS).after("Scope"),
+            Way.of(ApiKeys.LIST_GROUPS).before("CoordinatorGate").gate("CoordinatorGate").after("Scope"),
 
             // Transactions.
             Way.of(ApiKeys.INIT_PRODUCER_ID)
