@@ -111,11 +111,8 @@ final class Settlement {
             }
             return mayReplace(ours) ? carried(succession, ours, newest) : null;
         });
-        return theirs.ids().values().stream()
-                .map(Logged::entry)
-                .filter(entry -> terms.abortsOpen()
-                        && entry.unfinished() != null
-                        && entry.interrupted().isAborting())
+        return theirs.undecided()
+                .filter(entry -> terms.abortsOpen())
                 .map(entry -> entry.id().producerId())
                 .collect(Collectors.toSet());
     }

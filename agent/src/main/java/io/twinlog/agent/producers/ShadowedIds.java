@@ -1,4 +1,5 @@
 package io.twinlog.agent.producers;
+import java.util.stream.Stream;
 
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.records.LogTail;
@@ -28,7 +29,14 @@ final class ShadowedIds {
      * @param whole whether it reaches the recovery point
      * @param coordinatorEpoch that of the last record
      */
-    record Contents(Map<String, Logged> ids, boolean whole, int coordinatorEpoch) {}
+    record Contents(Map<String, Logged> ids, boolean whole, int coordinatorEpoch) {
+        /** The unfinished transactions that are not to commit. */
+        Stream<Entry> undecided() {
+            return ids.values().stream()
+                    .map(Logged::entry)
+                    .filter(entry -> entry.unfinished() != null && entry.interrupted().isAborting());
+        }
+    }
 
     ShadowedIds(Broker broker, Link link, int partition) {
         this.broker = broker;

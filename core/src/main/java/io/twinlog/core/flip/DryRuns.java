@@ -1,4 +1,6 @@
 package io.twinlog.core.flip;
+import java.util.function.IntFunction;
+import java.util.HashSet;
 
 import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Done;
@@ -30,6 +32,7 @@ final class DryRuns {
                         found::add,
                         () -> found.cuts.keySet().containsAll(partitions))
                 .handle((all, someArePending) -> Done.DONE)
+                .thenCompose(cut -> lossy && order.lossless() ? leaveOutDecided(site, link, found) : CompletableFuture.completedFuture(cut))
                 .thenCombine(found.readKeptUntil(site, link), (cut, read) -> cut)
                 .thenCombine(found.readGaps(site, link), (cut, read) -> {
                     found.leaseEnds(site.loop.wallMillis() - sinceLeaseMs(link, contacts, order));
@@ -39,6 +42,23 @@ final class DryRuns {
                     Cuts cuts = found.toCuts(generation, lossy, order.keepsTransactions(), false, partitions);
                     return done(Reports.withCuts(report, cuts, site.cluster.topics(link.name())));
                 });
+    }
+
+    /** Leaders name each transaction that has no marker yet. If a coordinator is silent, all of them stay named. */
+    private static CompletableFuture<Done> leaveOutDecided(Site site, Link link, Findings found) {
+        Set<Long> aborting = new HashSet<>();
+        IntFunction<CompletableFuture<Steps.Coordinated>> ask =
+                id -> site.call(new Address.Broker(id), new Steps.ListUndecided(link.at()), Site.LONG).thenApply(answer -> {
+                    aborting.addAll(answer.aborting());
+                    found.attention.addAll(answer.attention());
+                    return answer;
+                });
+        return Rounds.coordinators(site, ask, names -> {}).get().handle((all, failure) -> {
+            if (failure == null) {
+                found.aborted.removeIf(open -> !aborting.contains(open.producerId()));
+            }
+            return Done.DONE;
+        });
     }
 
     /** 0 unless it is known to have ended. A writer that must be vouched for may grant its own. */
