@@ -114,11 +114,13 @@ final class CoordinatorGate {
         CompletableFuture<Void> receipt = id == null ? logs.crossed(link, statement.log(), statement.partition()) : logs.entryCrossed(link, statement.partition(), id);
         CompletableFuture<Boolean> crossed = receipt.handle((done, failure) -> failure == null);
         if (!crossed.isDone()) {
-            // Only a wait that goes on shows that the log is late, so it outlasts a shorter limit.
-            loop.schedule(LIMIT, () -> receipt.cancel(false));
-            if (!limit.equals(LIMIT)) {
-                loop.schedule(limit, () -> crossed.complete(false));
-            }
+            // Only a wait that goes on shows that the log is late, so it outlasts the answer and the link's patience.
+            Duration rest = LIMIT.plusMillis(Math.max(0, link.spec().failover().degradeAfterMs()));
+            loop.schedule(limit, () -> {
+                if (crossed.complete(false)) {
+                    loop.schedule(rest, () -> receipt.cancel(false));
+                }
+            });
         }
         return crossed;
     }

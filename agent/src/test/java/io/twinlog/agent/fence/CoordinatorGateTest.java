@@ -1,4 +1,6 @@
 package io.twinlog.agent.fence;
+import io.twinlog.core.link.LinkMode;
+import io.twinlog.core.link.FailoverPolicy;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -114,6 +116,22 @@ class CoordinatorGateTest implements CoordinatorLogs {
         receipts.get(0).completeExceptionally(Errors.NOT_LEADER_OR_FOLLOWER.exception());
         loop.advance(CoordinatorGate.LIMIT);
         assertThat(told()).containsExactly(RETRY, RETRY);
+    }
+
+    @Test
+    void theWaitOutlastsItsAnswerSoThatAPatientLinkDegrades() {
+        Link link = broker.links().get(0);
+        var patient = new FailoverPolicy(FailoverPolicy.Mode.OFF, null, FailoverPolicy.LONGEST_LEASE_MS, LinkMode.SYNC, 30_000);
+        writer.node.see(new Link(link.spec().with(patient), link.state()), Map.of());
+
+        answer(join("linked"), Errors.NONE);
+        loop.advance(CoordinatorGate.LIMIT);
+        loop.advance(Duration.ofSeconds(30));
+        assertThat(told()).containsExactly(RETRY);
+        assertThat(receipts.get(0)).isNotDone();
+
+        loop.advance(CoordinatorGate.LIMIT);
+        assertThat(receipts.get(0)).isCancelled();
     }
 
     @Test
