@@ -47,11 +47,9 @@ that a replay needs no peer.
 
 - A commit that the old writer decided and that did not cross is, to its producer, still open. So it is replayed only with `--transactions open`, which is how Flink's sink gets back what it had pre-committed.
 - The first version saved the parts of every transaction that was open at the cut. A drill then exported 165 records as aborted that the new writer had committed. Parts are now saved only for what the failover aborted.
-  If a coordinator settled late that list is not whole, and all are saved but those with a marker; `lost` and a replay still find their commit in the log.
+  A [late coordinator](bugs/export-names-finished-commits.md) is waited for.
 - The first version also believed the verdict. After a false word to `continue-alone` it hid 414 acknowledged records. The writer now notes when it is free to pass a receipt (`Passes`), and that overrides the verdict.
   Its stored stage would not do: an isolated writer stores `DEGRADED` and never gets the lease. Nor would its high watermarks, which rise at the rejoin. Before the rejoin `lost` has only the verdict.
-
-The history's `truncation` events, and a rejoin's dry run, still list as aborted a transaction whose marker was in the suffix, though the new writer finished it. The rejoin's report does not, after a lossless failover.
 
 ## Applications that need a hand
 
@@ -74,9 +72,8 @@ In the second case no version 1 transaction is replayed.
 
 ## What is left
 
-1. `UndoneCommits` should go by the new writer's outcome, so that the history, a rejoin's dry run and a lossy rejoin's report name no transaction that survived.
+1. After a lossy failover, `UndoneCommits` should go by the new writer's outcome, so that the history, a rejoin's dry run and its report name no transaction that survived.
 2. A broker that first starts during the rejoin testifies, although it drops its `acks=1` tail unseen.
 3. Two replicas that were both longer than the elected one each save a tail, so by reading an export can have a record twice. `lost` and a replay count it once.
 4. A dry run names no application. It would have to read the shadows as a settlement does.
 5. Nobody has measured the pulses' calls to the witness on a large pair.
-6. If a coordinator settles late in a lossless failover, the export can list as `before_cut` the records of a transaction that the new writer committed. A drill with faults had 87. The likely cause is that `Verdict.aborted` is then unknown; a late coordinator would have to store what it aborts. It is a wrong answer, so do it first.

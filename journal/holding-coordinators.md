@@ -25,11 +25,16 @@ So records cross before their decision, the decision before its markers, and the
 - Answers that ask for a retry, a classic heartbeat's success and a verification's success are not held. They tell nothing new.
 - Where a request may carry a bystander's part, the link's part is withdrawn after 1 s. The wait for the receipt goes on, since only a wait starts the clock of a late log.
 - A transactional ID belongs to no link. Its listener, its topics or its last admitted transaction decide. Where none does, a start waits 1 s for every link and is then answered. Its first linked write waits for all of the log anyway.
+- A list of groups or transactions also says what is absent, so it waits for every log that its broker leads.
+- A retry for a transactional ID waits only for where the log ended when its entry was first seen as it is (`EntryEnds`). At first each waited for the present end, which other producers keep moving. By reading, no transaction could then begin
+  while receipts took longer than an answer may wait. Only a unit test shows the cure.
+- At first the wait for a receipt ended with its answer, after 5 s. By reading, a link with a longer `--degrade-after` and only coordinators' traffic then started its clock again each time, and need never have degraded.
 
 ## Left
 
-- `ListGroups` and `ListTransactions` are not held, and neither are share groups' offsets, which live in a log that does not cross.
+- Share groups' offsets are not held. They live in a log that does not cross.
+- On a direct listener of a link of some groups or topics, a list can show what has not crossed once it has waited 1 s.
 - On a link of some topics, a bystander whose transaction was open while its group's coordinator moved counts as the link's until that transaction ends.
-- With `--degrade-after never`, a receipt that always takes over 5 s, or over 1 s on a link of some topics, lets no transaction begin.
+- With `--degrade-after never`, a receipt that always takes over 5 s lets no producer start and no offset be committed, since each retry writes a new record. Holding those answers longer would also hold the clients of an isolated writer.
 - While a log is in doubt, Kafka's timers still expel members and decide aborts in it. No answer or marker rests on that.
 - `CoordinatorSimulationTest` has the order of records, and fails without any one of eight waits; without the one for a leader's adding, a transaction is left open. It has no elections, loads or degrading, and its promotion is a model. The faster form needs those first.

@@ -37,6 +37,6 @@ An open transaction is stored as `PREPARE_ABORT` with the mark of an interrupted
 
 ## Left
 
-- A dry run lists decided transactions as aborted too, until their markers have crossed.
-- Unheard members of streams groups keep their whole session.
 - A degraded writer does not return while a coordinator has yet to settle, since transactions that are only in its shadow would never end. After a switchover, [its log does not cross](stale-shadows.md) until then.
+- A dry run asks the coordinators what their shadows leave undecided (`ListUndecided`). If one is silent, it lists every transaction without a marker.
+- Unheard members of share groups keep their whole session.

@@ -1,6 +1,6 @@
 # After a lossless failover with a fault, the export calls committed records aborted
 
-State: partly fixed
+State: fixed
 Found by: a model's [independent check](../independent-check-0.5.md) of 5acf2af5 and e1c66f7b
 
 ## How it showed
@@ -11,13 +11,17 @@ Someone who sends them again from the export pays twice. `lost` named none of th
 
 ## Cause
 
-Not traced. By reading: `Verdicts.Verdict` has no set of aborted producers unless every coordinator has settled, and then only a marker on the old writer counts as finished.
-The run did not have 5d00b298, which completes the report when a coordinator settles late.
+The old writer asks the new one which producers' transactions it aborted (`Verdicts`). The answer had that set only if every coordinator had settled by the opening, and never learned of the late ones.
+Without it, the old writer saved every transaction that had no marker in its own log.
 
 ## Fix
 
-a4a74668 mended it for a failover without a fault. The rest is open. The new writer's log could decide, as it does for `lost`.
+The answer now adds the late coordinators' notes. Until all have settled, a log that ends in a transaction is not saved, and so does not rejoin; the others do. Arming waits for those coordinators anyway.
+
+The other option was to let the new writer's log decide, as it does for `lost`. It would wait for the same coordinator's marker, and `export` would need the peer. Not built.
+
+The history's `truncation` events and a rejoin's dry run had the same error for commits whose marker was in the suffix. `Quarantine.undoneCommits` is now the one place that asks the verdict.
 
 ## Test
 
-None for the open part.
+`cases/replay/export_after_a_late_coordinator.py`.

@@ -1,4 +1,5 @@
 package io.twinlog.agent.mirror;
+import io.twinlog.agent.log.UndoneCommits;
 
 import static io.twinlog.agent.broker.TestBroker.PARTITION;
 import static io.twinlog.agent.broker.TestBroker.TOPIC_ID;
@@ -222,6 +223,7 @@ final class SimBroker {
                                         .filter(event -> event.id().startsWith((String) all[1]))
                                         .toList()));
         broker.provide(Quarantine.class, SimKafka.proxy(Quarantine.class, (method, arguments) -> switch (method) {
+            case "undoneCommits" -> UndoneCommits.of((UnifiedLog) arguments[2], (long) arguments[3]);
             case "save" -> save((long) arguments[2], (long) arguments[3]);
             case "mayHoldLostCommit" -> false;
             default -> List.of();
