@@ -35,8 +35,7 @@ def holders(servers, group):
 
 def check():
     sessions = [f"group.consumer.{name}session.timeout.ms={SESSION_MS}" for name in ("", "max.")]
-    beats = [f"group.consumer.{name}heartbeat.interval.ms=500" for name in ("", "min.")]
-    with pair(*(word for setting in sessions + beats for word in ("--set", setting))) as p:
+    with pair(*(word for setting in sessions for word in ("--set", setting))) as p:
         p.topics(**{"in": 1})
         doomed = []
         try:

@@ -111,7 +111,9 @@ final class CoordinatorGate {
 
     private CompletableFuture<Boolean> crossed(Statement statement, Link link, Duration limit) {
         String id = statement.transactionalId();
-        CompletableFuture<Void> receipt = id == null ? logs.crossed(link, statement.log(), statement.partition()) : logs.entryCrossed(link, statement.partition(), id);
+        CompletableFuture<Void> receipt = id == null
+                ? logs.crossed(link, statement.log(), statement.partition())
+                : logs.entryCrossed(link, statement.partition(), id);
         CompletableFuture<Boolean> crossed = receipt.handle((done, failure) -> failure == null);
         if (!crossed.isDone()) {
             // Only a wait that goes on shows that the log is late, so it outlasts the answer and the link's patience.

@@ -1,6 +1,4 @@
 package io.twinlog.agent.fence;
-import org.apache.kafka.storage.internals.log.UnifiedLog;
-import java.util.function.ToLongFunction;
 
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Doubts;
@@ -8,8 +6,10 @@ import io.twinlog.agent.broker.Receipts;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.Shadow;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.ToLongFunction;
 import kafka.cluster.Partition;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.storage.internals.log.UnifiedLog;
 
 /**
  * Says when a coordinator may act on what its log holds, for one link. The log serves other links and unlinked names too,
@@ -43,12 +43,17 @@ public interface CoordinatorLogs {
 
             @Override
             public CompletableFuture<Void> entryCrossed(Link link, int partition, String transactionalId) {
-                return crossed(link, Shadow.TRANSACTIONS, partition, local -> TransactionFence.entry(broker, transactionalId)
-                        .map(entry -> ends.of(entry, local.latestEpoch().orElse(-1), local::logEndOffset))
-                        .orElseGet(local::logEndOffset));
+                return crossed(
+                        link,
+                        Shadow.TRANSACTIONS,
+                        partition,
+                        local -> TransactionFence.entry(broker, transactionalId)
+                                .map(entry -> ends.of(entry, local.latestEpoch().orElse(-1), local::logEndOffset))
+                                .orElseGet(local::logEndOffset));
             }
 
-            private CompletableFuture<Void> crossed(Link link, Shadow log, int partition, ToLongFunction<UnifiedLog> end) {
+            private CompletableFuture<Void> crossed(
+                    Link link, Shadow log, int partition, ToLongFunction<UnifiedLog> end) {
                 TopicPartition name = new TopicPartition(log.sourceTopic(), partition);
                 Receipts receipts = broker.service(Receipts.class);
                 var local =

@@ -22,7 +22,12 @@ record Statement(
         List<Link> possibleLinks,
         @Nullable Consumer<Errors> withdraw,
         @Nullable String transactionalId) {
-    Statement(Shadow log, int partition, List<Link> links, List<Link> possibleLinks, @Nullable Consumer<Errors> withdraw) {
+    Statement(
+            Shadow log,
+            int partition,
+            List<Link> links,
+            List<Link> possibleLinks,
+            @Nullable Consumer<Errors> withdraw) {
         this(log, partition, links, possibleLinks, withdraw, null);
     }
 }

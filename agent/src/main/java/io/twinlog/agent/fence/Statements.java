@@ -1,12 +1,10 @@
 package io.twinlog.agent.fence;
-import org.apache.kafka.common.message.ListTransactionsResponseData;
-import org.apache.kafka.common.message.ListGroupsResponseData;
-import io.twinlog.core.link.LinkSpec;
 
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.TransactionOwners;
 import io.twinlog.core.link.Internal;
 import io.twinlog.core.link.Link;
+import io.twinlog.core.link.LinkSpec;
 import io.twinlog.core.link.NameFilter;
 import io.twinlog.core.link.Shadow;
 import io.twinlog.core.producers.Recent;
@@ -33,6 +31,8 @@ import org.apache.kafka.common.message.DescribeTransactionsResponseData;
 import org.apache.kafka.common.message.HeartbeatRequestData;
 import org.apache.kafka.common.message.JoinGroupRequestData;
 import org.apache.kafka.common.message.LeaveGroupRequestData;
+import org.apache.kafka.common.message.ListGroupsResponseData;
+import org.apache.kafka.common.message.ListTransactionsResponseData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetDeleteRequestData;
 import org.apache.kafka.common.message.OffsetFetchRequestData;

@@ -1,5 +1,4 @@
 package io.twinlog.agent.groups;
-import io.twinlog.agent.groups.lossy.AwayMembers;
 
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Leases;
@@ -12,6 +11,7 @@ import io.twinlog.agent.groups.coordinator.Leftovers;
 import io.twinlog.agent.groups.coordinator.Memberships;
 import io.twinlog.agent.groups.coordinator.Shard;
 import io.twinlog.agent.groups.coordinator.StoredOffsets;
+import io.twinlog.agent.groups.lossy.AwayMembers;
 import io.twinlog.agent.groups.lossy.CarriedMembers;
 import io.twinlog.agent.groups.lossy.DismissedThreads;
 import io.twinlog.agent.groups.lossy.HeldPipelines;
@@ -62,10 +62,11 @@ final class GroupGate {
     private final CarriedMembers carried;
     private final StaleCommits staleCommits;
     private final DismissedThreads dismissedThreads = new DismissedThreads();
-    private final UnheardMembers unheard = new UnheardMembers();
+    private final UnheardMembers unheard;
 
     GroupGate(Broker broker, Coordinator.Finder coordinators) {
         this.broker = broker;
+        unheard = new UnheardMembers(broker.requests());
         returns = new Returns(coordinators);
         carried = new CarriedMembers(returns);
         staleCommits = new StaleCommits(broker, returns);

@@ -1,5 +1,4 @@
 package io.twinlog.agent.producers;
-import java.util.stream.Stream;
 
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.records.LogTail;
@@ -10,6 +9,7 @@ import io.twinlog.core.producers.TransactionalId.State;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.apache.kafka.common.record.internal.Record;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.coordinator.transaction.TransactionLog;
@@ -34,7 +34,8 @@ final class ShadowedIds {
         Stream<Entry> undecided() {
             return ids.values().stream()
                     .map(Logged::entry)
-                    .filter(entry -> entry.unfinished() != null && entry.interrupted().isAborting());
+                    .filter(entry ->
+                            entry.unfinished() != null && entry.interrupted().isAborting());
         }
     }
 

@@ -17,7 +17,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.function.BiFunction;
 import kafka.cluster.Partition;
 import kafka.coordinator.transaction.TransactionCoordinator;

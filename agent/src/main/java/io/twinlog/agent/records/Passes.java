@@ -49,9 +49,7 @@ final class Passes {
 
     /** At a rejoin: whether this cluster's generation ended in such a time. */
     static boolean endedInOne(LinkView view, Link link, int generation) {
-        return note(view, link)
-                .filter(note -> note.generation() == generation)
-                .isPresent();
+        return note(view, link).filter(note -> note.generation() == generation).isPresent();
     }
 
     private static Optional<Note> note(LinkView view, Link link) {

@@ -1,5 +1,4 @@
 package io.twinlog.agent.records;
-import io.twinlog.agent.log.UndoneCommits;
 
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
@@ -7,6 +6,7 @@ import io.twinlog.agent.broker.Quarantine;
 import io.twinlog.agent.call.Access;
 import io.twinlog.agent.call.CallServer;
 import io.twinlog.agent.call.Caller;
+import io.twinlog.agent.log.UndoneCommits;
 import io.twinlog.core.Futures;
 import io.twinlog.core.NoAnswer;
 import io.twinlog.core.Refusal;

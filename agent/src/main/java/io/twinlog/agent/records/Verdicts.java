@@ -1,6 +1,4 @@
 package io.twinlog.agent.records;
-import java.util.HashSet;
-import java.util.Optional;
 
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
@@ -17,8 +15,10 @@ import io.twinlog.core.report.Event;
 import io.twinlog.core.report.FlipReport;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -147,8 +147,7 @@ final class Verdicts {
 
     private Verdict ask(Link link, int generation) {
         try {
-            return broker.network()
-                    .await(Address.peer(link.spec()), new AskVerdict(link.name(), generation), TIMEOUT);
+            return broker.network().await(Address.peer(link.spec()), new AskVerdict(link.name(), generation), TIMEOUT);
         } catch (Unsupported earlierRelease) {
             return Verdict.LOSSY;
         }

@@ -45,8 +45,7 @@ final class RequestWays {
                             ApiKeys.LEAVE_GROUP,
                             ApiKeys.OFFSET_DELETE,
                             ApiKeys.DESCRIBE_TRANSACTIONS,
-ApiKeys.LIST_TRANSACTIONS,
-                            ApiKeys.STREAMS_GROUP_HEARTBEAT)
+                            ApiKeys.LIST_TRANSACTIONS)
                     .before("CoordinatorGate")
                     .gate("CoordinatorGate"),
             Way.of(ApiKeys.OFFSET_FETCH)
@@ -54,9 +53,15 @@ ApiKeys.LIST_TRANSACTIONS,
                     .hold("Starts")
                     .gate("CoordinatorGate")
                     .after("UnconfirmedLinks", "Starts", "Committers"),
-            Way.of(ApiKeys.JOIN_GROUP, ApiKeys.CONSUMER_GROUP_HEARTBEAT)
+            Way.of(ApiKeys.CONSUMER_GROUP_HEARTBEAT)
                     .before("CoordinatorGate", "AwayMembers")
-                    .gate("CoordinatorGate"),
+                    .gate("CoordinatorGate")
+                    .after("UnheardMembers"),
+            Way.of(ApiKeys.STREAMS_GROUP_HEARTBEAT)
+                    .before("CoordinatorGate")
+                    .gate("CoordinatorGate")
+                    .after("UnheardMembers"),
+            Way.of(ApiKeys.JOIN_GROUP).before("CoordinatorGate", "AwayMembers").gate("CoordinatorGate"),
             Way.of(ApiKeys.HEARTBEAT)
                     .before("CoordinatorGate")
                     .gate("CoordinatorGate")
@@ -73,7 +78,10 @@ ApiKeys.LIST_TRANSACTIONS,
                     .before("CoordinatorGate", "ShareChanges")
                     .hold("ShareChanges")
                     .gate("CoordinatorGate"),
-            Way.of(ApiKeys.LIST_GROUPS).before("CoordinatorGate").gate("CoordinatorGate").after("Scope"),
+            Way.of(ApiKeys.LIST_GROUPS)
+                    .before("CoordinatorGate")
+                    .gate("CoordinatorGate")
+                    .after("Scope"),
 
             // Transactions.
             Way.of(ApiKeys.INIT_PRODUCER_ID)

@@ -1,13 +1,13 @@
 package io.twinlog.agent.fence;
-import io.twinlog.core.link.LinkMode;
-import io.twinlog.core.link.FailoverPolicy;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.TransactionOwners;
 import io.twinlog.agent.call.ManualLoop;
+import io.twinlog.core.link.FailoverPolicy;
 import io.twinlog.core.link.Link;
+import io.twinlog.core.link.LinkMode;
 import io.twinlog.core.link.LinkSpec;
 import io.twinlog.core.link.LinkState;
 import io.twinlog.core.link.NameFilter;
@@ -121,7 +121,8 @@ class CoordinatorGateTest implements CoordinatorLogs {
     @Test
     void theWaitOutlastsItsAnswerSoThatAPatientLinkDegrades() {
         Link link = broker.links().get(0);
-        var patient = new FailoverPolicy(FailoverPolicy.Mode.OFF, null, FailoverPolicy.LONGEST_LEASE_MS, LinkMode.SYNC, 30_000);
+        var patient = new FailoverPolicy(
+                FailoverPolicy.Mode.OFF, null, FailoverPolicy.LONGEST_LEASE_MS, LinkMode.SYNC, 30_000);
         writer.node.see(new Link(link.spec().with(patient), link.state()), Map.of());
 
         answer(join("linked"), Errors.NONE);

@@ -26,8 +26,10 @@ class EntryEndsTest {
 
         assertThat(ends.of(entry(TransactionState.ONGOING, 2, 0), 0, () -> 20)).isEqualTo(20);
         assertThat(ends.of(entry(TransactionState.ONGOING, 2, 1), 0, () -> 30)).isEqualTo(30);
-        assertThat(ends.of(entry(TransactionState.PREPARE_COMMIT, 2, 1), 0, () -> 40)).isEqualTo(40);
-        assertThat(ends.of(entry(TransactionState.PREPARE_COMMIT, 2, 1), 1, () -> 50)).isEqualTo(50);
+        assertThat(ends.of(entry(TransactionState.PREPARE_COMMIT, 2, 1), 0, () -> 40))
+                .isEqualTo(40);
+        assertThat(ends.of(entry(TransactionState.PREPARE_COMMIT, 2, 1), 1, () -> 50))
+                .isEqualTo(50);
     }
 
     private static TransactionMetadata entry(TransactionState state, int partitions, long startMs) {

@@ -1,5 +1,4 @@
 package io.twinlog.agent.mirror;
-import io.twinlog.agent.log.UndoneCommits;
 
 import static io.twinlog.agent.broker.TestBroker.PARTITION;
 import static io.twinlog.agent.broker.TestBroker.TOPIC_ID;
@@ -18,6 +17,7 @@ import io.twinlog.agent.broker.TestBroker;
 import io.twinlog.agent.broker.Unconfirmed;
 import io.twinlog.agent.call.Caller;
 import io.twinlog.agent.log.LocalMarks;
+import io.twinlog.agent.log.UndoneCommits;
 import io.twinlog.agent.mirror.copy.Copy;
 import io.twinlog.agent.mirror.copy.CopyReceipts;
 import io.twinlog.agent.mirror.copy.LinkMirror;

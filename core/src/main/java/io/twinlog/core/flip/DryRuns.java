@@ -1,6 +1,4 @@
 package io.twinlog.core.flip;
-import java.util.function.IntFunction;
-import java.util.HashSet;
 
 import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Done;
@@ -11,9 +9,11 @@ import io.twinlog.core.link.Link;
 import io.twinlog.core.link.Order;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.report.FlipReport;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 
 /** What a flip would report if it ran now. Nothing is changed. */
 final class DryRuns {
@@ -32,7 +32,9 @@ final class DryRuns {
                         found::add,
                         () -> found.cuts.keySet().containsAll(partitions))
                 .handle((all, someArePending) -> Done.DONE)
-                .thenCompose(cut -> lossy && order.lossless() ? leaveOutDecided(site, link, found) : CompletableFuture.completedFuture(cut))
+                .thenCompose(cut -> lossy && order.lossless()
+                        ? leaveOutDecided(site, link, found)
+                        : CompletableFuture.completedFuture(cut))
                 .thenCombine(found.readKeptUntil(site, link), (cut, read) -> cut)
                 .thenCombine(found.readGaps(site, link), (cut, read) -> {
                     found.leaseEnds(site.loop.wallMillis() - sinceLeaseMs(link, contacts, order));
@@ -48,11 +50,12 @@ final class DryRuns {
     private static CompletableFuture<Done> leaveOutDecided(Site site, Link link, Findings found) {
         Set<Long> aborting = new HashSet<>();
         IntFunction<CompletableFuture<Steps.Coordinated>> ask =
-                id -> site.call(new Address.Broker(id), new Steps.ListUndecided(link.at()), Site.LONG).thenApply(answer -> {
-                    aborting.addAll(answer.aborting());
-                    found.attention.addAll(answer.attention());
-                    return answer;
-                });
+                id -> site.call(new Address.Broker(id), new Steps.ListUndecided(link.at()), Site.LONG)
+                        .thenApply(answer -> {
+                            aborting.addAll(answer.aborting());
+                            found.attention.addAll(answer.attention());
+                            return answer;
+                        });
         return Rounds.coordinators(site, ask, names -> {}).get().handle((all, failure) -> {
             if (failure == null) {
                 found.aborted.removeIf(open -> !aborting.contains(open.producerId()));

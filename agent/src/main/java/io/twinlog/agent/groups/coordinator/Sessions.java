@@ -1,10 +1,10 @@
 package io.twinlog.agent.groups.coordinator;
-import java.time.Duration;
 
 import static io.twinlog.agent.broker.Private.method;
 import static io.twinlog.agent.broker.Private.run;
 
 import java.lang.reflect.Method;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;

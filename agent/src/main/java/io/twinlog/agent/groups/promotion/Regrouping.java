@@ -1,8 +1,8 @@
 package io.twinlog.agent.groups.promotion;
-import io.twinlog.agent.groups.coordinator.Sessions;
-import io.twinlog.agent.groups.lossy.AwayMembers;
 
+import io.twinlog.agent.groups.coordinator.Sessions;
 import io.twinlog.agent.groups.coordinator.Shard;
+import io.twinlog.agent.groups.lossy.AwayMembers;
 import io.twinlog.core.groups.GroupAccess;
 import io.twinlog.core.groups.GroupMark;
 import java.time.Duration;
@@ -38,7 +38,8 @@ public final class Regrouping {
             if (first) {
                 shard.sessions().form(name, 1, STRAGGLERS);
             }
-        } else if (group != null && now - failover.wallMillis() < FIRST_SESSION.toMillis()
+        } else if (group != null
+                && now - failover.wallMillis() < FIRST_SESSION.toMillis()
                 && shard.slots(name).isEmpty()) {
             // The failover kept these members. The newcomer may replace one that died with its region.
             shard.sessions().shorten(group, member -> true, SHORT_SESSION_MS);

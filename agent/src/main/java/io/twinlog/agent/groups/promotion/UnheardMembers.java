@@ -1,7 +1,6 @@
 package io.twinlog.agent.groups.promotion;
-import java.util.concurrent.TimeUnit;
-import java.util.OptionalLong;
 
+import io.twinlog.agent.broker.Requests;
 import io.twinlog.agent.groups.coordinator.Memberships;
 import io.twinlog.agent.groups.coordinator.Shard;
 import io.twinlog.core.groups.Commit;
@@ -9,6 +8,13 @@ import io.twinlog.core.groups.GroupAccess;
 import io.twinlog.core.groups.GroupMark;
 import io.twinlog.core.link.Cuts;
 import io.twinlog.core.producers.Recent;
+import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.requests.ConsumerGroupHeartbeatRequest;
+import org.apache.kafka.common.requests.ConsumerGroupHeartbeatResponse;
+import org.apache.kafka.common.requests.StreamsGroupHeartbeatRequest;
+import org.apache.kafka.common.requests.StreamsGroupHeartbeatResponse;
 import org.apache.kafka.coordinator.group.Group;
 
 /**
@@ -20,12 +26,41 @@ public final class UnheardMembers {
     /** From the promotion. A member's first heartbeat goes to the old writer, so it needs longer than any other. */
     private static final int CROSSING_MS = 7000;
 
+    private static final int QUICK_BEAT_MS = 1000;
+
     private record Member(int generation, String group, String id) {}
 
     private final Recent<Member, Boolean> heard = new Recent<>(MAX_REMEMBERED);
 
     /** By group, when its short sessions end. Further newcomers must not prolong them. */
     private final Recent<String, Long> deadlinesMs = new Recent<>(MAX_REMEMBERED);
+
+    public UnheardMembers(Requests requests) {
+        requests.after(ApiKeys.CONSUMER_GROUP_HEARTBEAT, (request, response) -> {
+            var answer = ((ConsumerGroupHeartbeatResponse) response).data();
+            String group =
+                    request.body(ConsumerGroupHeartbeatRequest.class).data().groupId();
+            answer.setHeartbeatIntervalMs(intervalMs(group, answer.heartbeatIntervalMs()));
+            return response;
+        });
+        requests.after(ApiKeys.STREAMS_GROUP_HEARTBEAT, (request, response) -> {
+            var answer = ((StreamsGroupHeartbeatResponse) response).data();
+            String group =
+                    request.body(StreamsGroupHeartbeatRequest.class).data().groupId();
+            answer.setHeartbeatIntervalMs(intervalMs(group, answer.heartbeatIntervalMs()));
+            return response;
+        });
+    }
+
+    /** Under these protocols a member gets a dead one's partitions only at its next heartbeat. */
+    private int intervalMs(String group, int usualMs) {
+        Long deadline = deadlinesMs.get(group);
+        return deadline != null && nowMs() < deadline + QUICK_BEAT_MS ? Math.min(usualMs, QUICK_BEAT_MS) : usualMs;
+    }
+
+    private static long nowMs() {
+        return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+    }
 
     public void heardFrom(Shard shard, String name, String id) {
         if (sincePromotionMs(shard).isPresent()) {
@@ -38,16 +73,17 @@ public final class UnheardMembers {
         Group group = shard.group(name);
         if (group != null && !Memberships.knows(group, id)) {
             int generation = shard.link().generation();
-            sincePromotionMs(shard).ifPresent(sinceMs -> shard.sessions()
-                    .shorten(
-                            group,
-                            other -> heard.get(new Member(generation, name, other)) == null,
-                            leftMs(name, sinceMs)));
+            sincePromotionMs(shard)
+                    .ifPresent(sinceMs -> shard.sessions()
+                            .shorten(
+                                    group,
+                                    other -> heard.get(new Member(generation, name, other)) == null,
+                                    leftMs(name, sinceMs)));
         }
     }
 
     private int leftMs(String group, long sincePromotionMs) {
-        long now = TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+        long now = nowMs();
         Long deadline = deadlinesMs.get(group);
         if (deadline == null || deadline <= now) {
             deadline = now + Math.max(Regrouping.SHORT_SESSION_MS, CROSSING_MS - sincePromotionMs);

@@ -9,7 +9,6 @@ import io.twinlog.agent.log.InheritedGaps;
 import io.twinlog.agent.log.Leader;
 import io.twinlog.agent.log.Logs;
 import io.twinlog.agent.log.Losses;
-import io.twinlog.agent.log.UndoneCommits;
 import io.twinlog.agent.mirror.copy.Copy;
 import io.twinlog.agent.mirror.copy.LinkMirror;
 import io.twinlog.agent.mirror.copy.LostMarks;
@@ -404,8 +403,9 @@ public final class Aligner {
             return List.of();
         }
         Leader leader = plan.copy().leader;
-        List<AbortedTransaction> undone =
-                broker.service(Quarantine.class).undoneCommits(link, link.generation(), leader.log(), plan.alignment().keepBelow());
+        List<AbortedTransaction> undone = broker.service(Quarantine.class)
+                .undoneCommits(
+                        link, link.generation(), leader.log(), plan.alignment().keepBelow());
         try {
             leader.save(link, plan.alignment().keepBelow(), plan.own().end(), undone);
         } catch (RuntimeException e) {

@@ -6,7 +6,6 @@ import io.twinlog.agent.call.Access;
 import io.twinlog.agent.log.Leader;
 import io.twinlog.agent.log.Logs;
 import io.twinlog.agent.log.Losses;
-import io.twinlog.agent.log.UndoneCommits;
 import io.twinlog.agent.mirror.copy.Copy;
 import io.twinlog.agent.mirror.copy.Plan;
 import io.twinlog.agent.mirror.copy.Sources;
@@ -142,7 +141,8 @@ public final class Reconciler {
                     done.add(leader.id());
                     if (keepBelow < own.lineage().end() && !own.lineage().isEmpty()) {
                         suffixes.add(leader.range(keepBelow, own.lineage().end()));
-                        undone.addAll(broker.service(Quarantine.class).undoneCommits(link, generation, leader.log(), keepBelow));
+                        undone.addAll(broker.service(Quarantine.class)
+                                .undoneCommits(link, generation, leader.log(), keepBelow));
                     }
                 }
             }

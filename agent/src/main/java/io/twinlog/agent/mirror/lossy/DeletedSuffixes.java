@@ -1,12 +1,11 @@
 package io.twinlog.agent.mirror.lossy;
-import io.twinlog.agent.broker.Quarantine;
 
 import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.broker.Quarantine;
 import io.twinlog.agent.call.Access;
 import io.twinlog.agent.log.Leader;
 import io.twinlog.agent.log.Logs;
 import io.twinlog.agent.log.Losses;
-import io.twinlog.agent.log.UndoneCommits;
 import io.twinlog.core.Call;
 import io.twinlog.core.Futures;
 import io.twinlog.core.call.Steps;
@@ -100,7 +99,8 @@ public final class DeletedSuffixes {
     }
 
     private void drop(Link link, Leader leader, Suffix suffix) {
-        List<AbortedTransaction> undone = broker.service(Quarantine.class).undoneCommits(link, link.generation(), leader.log(), suffix.suffixStart());
+        List<AbortedTransaction> undone = broker.service(Quarantine.class)
+                .undoneCommits(link, link.generation(), leader.log(), suffix.suffixStart());
         leader.save(link, suffix.suffixStart(), suffix.suffixEnd(), undone);
         Futures.await(Losses.record(broker, link, Losses.Kind.TRUNCATION, List.of(suffix), undone));
         leader.exclusive(
