@@ -115,6 +115,11 @@ record Entry(
                 false);
     }
 
+    /** Whether a lossless failover would end its transaction with an abort. */
+    boolean isToAbort() {
+        return unfinished != null && interrupted().isAborting();
+    }
+
     boolean isAborting() {
         return unfinished != null && unfinished.state() == TransactionState.PREPARE_ABORT;
     }

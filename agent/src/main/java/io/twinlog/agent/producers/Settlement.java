@@ -111,8 +111,7 @@ final class Settlement {
             }
             return mayReplace(ours) ? carried(succession, ours, newest) : null;
         });
-        return theirs.undecided()
-                .filter(entry -> terms.abortsOpen())
+        return theirs.entries().filter(entry -> terms.abortsOpen() && entry.isToAbort())
                 .map(entry -> entry.id().producerId())
                 .collect(Collectors.toSet());
     }

@@ -30,12 +30,8 @@ final class ShadowedIds {
      * @param coordinatorEpoch that of the last record
      */
     record Contents(Map<String, Logged> ids, boolean whole, int coordinatorEpoch) {
-        /** The unfinished transactions that are not to commit. */
-        Stream<Entry> undecided() {
-            return ids.values().stream()
-                    .map(Logged::entry)
-                    .filter(entry ->
-                            entry.unfinished() != null && entry.interrupted().isAborting());
+        Stream<Entry> entries() {
+return ids.values().stream().map(Logged::entry);
         }
     }
 
