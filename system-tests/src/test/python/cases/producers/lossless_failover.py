@@ -91,7 +91,10 @@ def check():
         need(outcome == ["ok"], f"the decided commit was told {outcome}")
         need(len(report["aborted_transactions"]) == 3, f"three were open: {report['aborted_transactions']}")
         foreseen = dry["aborted_transactions"]
-        need(sorted(map(str, foreseen)) == sorted(map(str, report["aborted_transactions"])), f"a dry run named {foreseen}")
+        need(
+            sorted(map(str, foreseen)) == sorted(map(str, report["aborted_transactions"])),
+            f"a dry run named {foreseen}",
+        )
         need(java.run("idle", "out", "after") == "committed", "the idle producer had to abort")
         need(java.ask("open commit").startswith("TransactionAbortable"), "Java's open transaction was not abortable")
         java.must("open abort")

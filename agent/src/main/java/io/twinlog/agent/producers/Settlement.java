@@ -111,7 +111,8 @@ final class Settlement {
             }
             return mayReplace(ours) ? carried(succession, ours, newest) : null;
         });
-        return theirs.entries().filter(entry -> terms.abortsOpen() && entry.isToAbort())
+        return theirs.entries()
+                .filter(entry -> terms.abortsOpen() && entry.isToAbort())
                 .map(entry -> entry.id().producerId())
                 .collect(Collectors.toSet());
     }

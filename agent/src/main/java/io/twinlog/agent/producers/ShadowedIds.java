@@ -31,7 +31,7 @@ final class ShadowedIds {
      */
     record Contents(Map<String, Logged> ids, boolean whole, int coordinatorEpoch) {
         Stream<Entry> entries() {
-return ids.values().stream().map(Logged::entry);
+            return ids.values().stream().map(Logged::entry);
         }
     }
 

@@ -1,0 +1,226 @@
+package io.twinlog.agent.producers;
+
+import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.broker.Leases;
+import io.twinlog.agent.broker.LinkView;
+import io.twinlog.agent.broker.Openings;
+import io.twinlog.agent.call.Access;
+import io.twinlog.agent.fence.CoordinatorLogs;
+import io.twinlog.agent.log.Leader;
+import io.twinlog.agent.log.Losses;
+import io.twinlog.core.Call;
+import io.twinlog.core.Futures;
+import io.twinlog.core.call.Address;
+import io.twinlog.core.link.Cuts;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.link.LinkVersion;
+import io.twinlog.core.link.Position;
+import io.twinlog.core.link.Shadow;
+import io.twinlog.core.producers.Settled;
+import io.twinlog.core.producers.TransactionalId.State;
+import io.twinlog.core.report.AbortedTransaction;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.NotLeaderOrFollowerException;
+import org.apache.kafka.common.record.internal.ControlRecordType;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.storage.internals.log.ProducerStateEntry;
+import org.apache.kafka.storage.internals.log.UnifiedLog;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Aborts what a lossless failover finds open in a partition, although no coordinator is going to end it there: a transaction
+ * that was hanging already, as when an unclean election took its marker. Until an old transaction has ended, its producer
+ * cannot write to that partition, since the next commit would take it in.
+ */
+public final class HangingTransactions {
+    private static final Logger LOG = LoggerFactory.getLogger(HangingTransactions.class);
+    private static final Duration TIMEOUT = Duration.ofSeconds(2);
+
+    private final Broker broker;
+    private CompletableFuture<?> sweep = CompletableFuture.completedFuture(null);
+
+    /** To each broker. */
+    record ClaimTransactions(LinkVersion link, List<AbortedTransaction> open) implements Call<Claims> {}
+
+    /**
+     * @param settled the coordinators that this answer speaks for
+     * @param known the producer IDs that they have
+     * @param ending those whose markers they have yet to send
+     */
+    record Claims(Set<Integer> settled, Set<Long> known, Set<AbortedTransaction> ending) {
+        /** A producer that nobody knows may be a silent coordinator's, and its transaction decided. */
+        static boolean leaveHanging(Collection<Claims> all, int coordinators, AbortedTransaction open) {
+            long heard =
+                    all.stream().flatMap(one -> one.settled.stream()).distinct().count();
+            return all.stream().noneMatch(one -> one.ending.contains(open))
+                    && (heard == coordinators || all.stream().anyMatch(one -> one.known.contains(open.producerId())));
+        }
+    }
+
+    HangingTransactions(Broker broker) {
+        this.broker = broker;
+        broker.calls()
+                .serve(
+                        ClaimTransactions.class,
+                        Access.NODE,
+                        (call, caller) -> claim(broker.awaitLink(call.link()), call.open()));
+    }
+
+    /** Runs under the log's lock, before a client's append. */
+    public static void holdBack(UnifiedLog log, MemoryRecords records) {
+        refuseIfOld(log, records, producer -> producer.currentTxnFirstOffset().orElse(-1));
+    }
+
+    /** Kafka did not verify this write since its transaction was open, and would now log an error. Its retry is verified. */
+    public static void metMarker(UnifiedLog log, MemoryRecords records) {
+        refuseIfOld(log, records, ProducerStateEntry::lastDataOffset);
+    }
+
+    private static void refuseIfOld(
+            UnifiedLog log, MemoryRecords records, Function<ProducerStateEntry, Long> offsetOf) {
+        RecordBatch batch = records.firstBatch();
+        Broker broker = Broker.running();
+        if (batch == null || broker == null || !batch.isTransactional()) {
+            return;
+        }
+        long offset = log.producerStateManager()
+                .lastEntry(batch.producerId())
+                .map(offsetOf)
+                .orElse(-1L);
+        if (offset >= 0 && precedesFailover(broker.view(), log, offset)) {
+            throw new NotLeaderOrFollowerException("The producer's transaction from before the failover is ending.");
+        }
+    }
+
+    /** The band counts too, since an unclean election may have put later records below the cut. */
+    private static boolean precedesFailover(LinkView view, UnifiedLog log, long offset) {
+        Link link = view.linkOfTopic(log.topicPartition().topic());
+        return link != null
+                && offset < losslessCut(view, link, log)
+                && SequenceGaps.bandAt(log, offset) < link.generation();
+    }
+
+    /** 0 if there is none. */
+    private static long losslessCut(LinkView view, Link link, UnifiedLog log) {
+        return view.cuts(link)
+                .filter(Cuts::abortsOpen)
+                .map(cuts -> cuts.positions().get(LinkView.id(log)))
+                .map(Position::offset)
+                .orElse(0L);
+    }
+
+    /** For one thread, which it does not block. */
+    void tend() {
+        LinkView view = broker.view();
+        if (!sweep.isDone()) {
+            return;
+        }
+        List<CompletableFuture<Void>> sweeps = new ArrayList<>();
+        for (Link link : view.links()) {
+            Map<AbortedTransaction, Leader> open = stillOpen(view, link);
+            if (!open.isEmpty()) {
+                sweeps.add(sweep(link, open));
+            }
+        }
+        sweep = Futures.all(sweeps).whenComplete((done, failure) -> {
+            if (failure != null) {
+                LOG.warn("Could not abort the transactions that a failover found hanging", failure);
+            }
+        });
+    }
+
+    private Map<AbortedTransaction, Leader> stillOpen(LinkView view, Link link) {
+        Map<AbortedTransaction, Leader> open = new HashMap<>();
+        if (view.cuts(link).filter(Cuts::abortsOpen).isPresent()) {
+            for (Leader leader : Leader.of(broker, link)) {
+                leader.shared(() -> true, () -> stillOpen(view, link, leader).forEach(one -> open.put(one, leader)));
+            }
+        }
+        return open;
+    }
+
+    private static Stream<AbortedTransaction> stillOpen(LinkView view, Link link, Leader leader) {
+        long cut = losslessCut(view, link, leader.log());
+        return leader.log().lastStableOffset() >= cut
+                ? Stream.empty()
+                : leader.openBelow(cut).stream()
+                        .filter(one -> precedesFailover(view, leader.log(), one.currentTxnStartOffset()))
+                        .map(one -> leader.aborted(one.producerId(), one.producerEpoch(), one.currentTxnStartOffset()));
+    }
+
+    private CompletableFuture<Void> sweep(Link link, Map<AbortedTransaction, Leader> open) {
+        var call = new ClaimTransactions(link.at(), List.copyOf(open.keySet()));
+        int coordinators = Shard.partitions(broker).size();
+        return Futures.all(broker.liveBrokers().stream()
+                        .map(id -> broker.network()
+                                .call(new Address.Broker(id), call, TIMEOUT)
+                                .exceptionally(silence -> new Claims(Set.of(), Set.of(), Set.of())))
+                        .toList())
+                .thenAcceptAsync(
+                        claims -> open.forEach((one, leader) -> {
+                            if (Claims.leaveHanging(claims, coordinators, one)) {
+                                abort(link, leader, one);
+                            }
+                        }),
+                        broker.threads().workers());
+    }
+
+    /** Its own marker may have come since the question, and its producer have begun another. */
+    private void abort(Link link, Leader leader, AbortedTransaction hanging) {
+        long first = hanging.firstOffset();
+        boolean aborted = leader.exclusive(
+                () -> takesMarkers(link, leader)
+                        && stillOpen(broker.view(), link, leader).anyMatch(hanging::equals),
+                () -> leader.openBelow(first + 1).stream()
+                        .filter(producer -> producer.producerId() == hanging.producerId())
+                        .forEach(producer -> leader.end(producer, ControlRecordType.ABORT)));
+        if (aborted) {
+            LOG.warn("Aborted {}, which no coordinator would have ended", hanging);
+            Losses.record(broker, link, Losses.Kind.HANGING, List.of(leader.range(first, first + 1)), List.of(hanging));
+        }
+    }
+
+    private boolean takesMarkers(Link link, Leader leader) {
+        return link.equals(broker.view().link(link.name()))
+                && link.phase().takesWrites()
+                && broker.service(Leases.class).holds(link)
+                && broker.service(Openings.class).isOpen(link, leader.partition());
+    }
+
+    private Claims claim(Link link, List<AbortedTransaction> open) {
+        Map<Long, List<AbortedTransaction>> asked =
+                open.stream().collect(Collectors.groupingBy(AbortedTransaction::producerId));
+        Claims claims = new Claims(new HashSet<>(), new HashSet<>(), new HashSet<>());
+        for (int partition : Shard.led(broker).keySet()) {
+            if (Settled.isOwed(broker, link, partition)
+                    || broker.service(CoordinatorLogs.class).isInDoubt(link, Shadow.TRANSACTIONS, partition)) {
+                continue;
+            }
+            claims.settled().add(partition);
+            for (Entry entry : Shard.loaded(broker, partition).entries()) {
+                for (AbortedTransaction one : asked.getOrDefault(entry.id().producerId(), List.of())) {
+                    claims.known().add(one.producerId());
+                    if (entry.id().state() == State.ENDING
+                            && entry.partitions().contains(new TopicPartition(one.topic(), one.partition()))) {
+                        claims.ending().add(one);
+                    }
+                }
+            }
+        }
+        return claims;
+    }
+}
