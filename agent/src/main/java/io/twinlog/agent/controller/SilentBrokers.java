@@ -1,0 +1,57 @@
+package io.twinlog.agent.controller;
+
+import io.twinlog.core.NoAnswer;
+import io.twinlog.core.call.Done;
+import io.twinlog.core.receipts.Neighbours.ReportSilence;
+import io.twinlog.core.receipts.SilenceReports;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
+import org.apache.kafka.controller.TwinlogSessions;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Fences a standby's broker as soon as its neighbours find it silent, as Kafka would at the end of its session. If it lives,
+ * its next heartbeat unfences it.
+ */
+final class SilentBrokers {
+    private static final Logger LOG = LoggerFactory.getLogger(SilentBrokers.class);
+
+    private final MetadataLog log;
+    private final TwinlogSessions sessions;
+    private final LongSupplier clock;
+    private final SilenceReports reports = new SilenceReports();
+
+    SilentBrokers(MetadataLog log, TwinlogSessions sessions, LongSupplier clock) {
+        this.log = log;
+        this.sessions = sessions;
+        this.clock = clock;
+    }
+
+    CompletableFuture<Done> hear(ReportSilence call) {
+        return log.write("ReportSilence", batch -> fence(call, batch)).thenApply(MetadataLog.Written::answer);
+    }
+
+    private Done fence(ReportSilence call, Batch batch) {
+        int broker = call.silent().broker();
+        OptionalLong heartbeat =
+                sessions.lastHeartbeatNanos(broker, call.silent().epoch());
+        if (heartbeat.isEmpty() || !reports.confirm(call, heartbeat.getAsLong(), clock.getAsLong())) {
+            throw new NoAnswer("not everyone finds broker " + broker + " silent");
+        }
+        if (!log.links().stream().allMatch(link -> link.phase().mirrors())) {
+            throw new NoAnswer("this cluster writes a link, whose leaders move only when Kafka says so");
+        }
+        if (sessions.isLastInSync(broker)) {
+            throw new NoAnswer("fencing broker " + broker + " could set off an unclean election");
+        }
+        sessions.fence(broker, batch::addAll);
+        log.hurry();
+        LOG.warn(
+                "A broker of the standby does not answer, so it is fenced: broker={} silent_ms={}",
+                broker,
+                call.silentMs());
+        return Done.DONE;
+    }
+}
