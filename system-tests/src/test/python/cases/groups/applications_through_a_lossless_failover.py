@@ -5,10 +5,12 @@ link each must come through right, with no setting, restart or flag. CONTROL=1 l
 - A pipeline with assign() writes results and commits.
 - `latest` members have no offset, and one has a heartbeat so slow that it would read out of order if it were dismissed.
 - An application commits, and would delete what it was told that it has committed.
-- A second instance takes over a transactional ID.
+- A second instance takes over a transactional ID, and one wakes up whose producer ID no record names any more.
+- A member seeks back after the failover, which drops its leader epoch.
 """
 
 import time
+from copy import copy
 
 from confluent_kafka import Consumer, Producer, TopicPartition
 
@@ -84,11 +86,18 @@ def check():
         wrong = {}
         if take_over.succeeded() and not zombie.is_fenced(p.west):
             wrong["take-over"] = "the instance that it fenced goes on"
+        forgotten = copy(zombie)
+        forgotten.producer_id += 500
+        if not forgotten.is_fenced(p.west):
+            wrong["forgotten"] = "an instance with an unknown producer ID goes on"
         Payer(p.west, "twice", 1, "pay").pay()
         need(zombie.is_fenced(p.west), "a take-over on the new writer fences nobody")
         if commit.succeeded() and stored(p.west, "purger", "queue") < 10:
             wrong["purger"] = "it was told of a commit that is gone, and would delete unread records"
 
+        readers["member"].hold()
+        readers["member"].consumer.seek(TopicPartition("t", 0, len(readers["member"].seen) - 1))
+        readers["member"].seen.pop()
         for each in (*readers.values(), *members.values()):
             each.busy = False
         relay.work(30)

@@ -49,7 +49,11 @@ final class FlinkApplication {
                 .setProperty("transaction.timeout.ms", "900000")
                 .setRecordSerializer(records)
                 .build());
-        counts.rebalance().map(new SlowState()).sinkTo(new DiscardingSink<>());
+        // The union makes the reader go back to its checkpoint whenever the sink does.
+        counts.union(FlinkReader.counts(environment, job))
+                .rebalance()
+                .map(new SlowState())
+                .sinkTo(new DiscardingSink<>());
         environment.execute();
     }
 

@@ -103,6 +103,19 @@ class FrameworksIT {
     }
 
     @Test
+    void flinksStateHasCountedEachInputOnce() {
+        Application flink = frameworks.applications.get(Framework.FLINK);
+        var due = inputs.stream()
+                .map(input -> input.partition() + " " + input.offset() + " " + (input.offset() + 1))
+                .collect(Collectors.toSet());
+
+        soon().untilAsserted(() -> assertThat(flink.lines("counted").stream()
+                        .map(line -> String.join(" ", line.words()))
+                        .collect(Collectors.toSet()))
+                .isEqualTo(due));
+    }
+
+    @Test
     void aShareConsumerMissesNothingFromItsFirstRecordOn() {
         Application application = frameworks.applications.get(Framework.SHARE_CONSUMER);
 
