@@ -1,4 +1,5 @@
 """Routine work under load degrades no synchronous link, and a line near its limit does not make the link flap.
+The death of a standby's broker may degrade it once, and the time until the standby is level again is printed.
 
 It goes by the default of 1 s, which a starved machine exceeds, so the suite does not run it. STEPS chooses some of the steps.
 """
@@ -8,6 +9,7 @@ import os
 import re
 import threading
 import time
+from datetime import datetime
 
 from confluent_kafka import Producer
 from confluent_kafka.admin import NewTopic
@@ -44,12 +46,16 @@ class Load(threading.Thread):
         self.sent += 1
 
 
+def changes(p, cluster):
+    files = glob.glob(f"{p.folder}/{cluster}/*/node.log")
+    return sorted(line for file in files for line in open(file) if "Link changed" in line)
+
+
 def degraded_periods(p):
     """The reasons for which either cluster, as the writer, has left the state in which it holds its answers."""
     reasons = []
     for cluster in ("east", "west"):
-        files = glob.glob(f"{p.folder}/{cluster}/*/node.log")
-        lines = sorted(line for file in files for line in open(file) if "Link changed" in line)
+        lines = changes(p, cluster)
         states = [re.search(r'phase=(\w+) .*protection=(\w+) .*reason="(.*)"', line).groups() for line in lines]
         reasons += [
             now[2]
@@ -104,7 +110,26 @@ def hover(p, load):
     p.act("heal", "west")
 
 
-STEPS = {"east": roll("east"), "west": roll("west"), "switch": switch_and_back, "topics": many_topics, "hover": hover}
+def death(fault, node, undo):
+    def step(p, load):
+        p.act(fault, node)
+        died = datetime.now()
+        time.sleep(15)
+        last = [line for line in changes(p, "west") if "protection=LEVEL " in line][-1]
+        level = (datetime.fromisoformat(last[1:24]) - died).total_seconds()
+        say(f"{fault}: longest write {max(load.waits):.3f} s, level after {max(0, level):.1f} s")
+        p.act(undo, node)
+        time.sleep(10)
+
+    return step
+
+
+DEATHS = {
+    "kill": death("kill", "west/201", "start"),
+    "freeze": death("pause", "west/202", "resume"),
+    "power": death("power-loss", "west/203", "start"),
+}
+STEPS = {"east": roll("east"), "west": roll("west"), "switch": switch_and_back, **DEATHS, "hover": hover, "topics": many_topics}
 
 
 def check():
@@ -123,11 +148,11 @@ def check():
             for reason in before:
                 periods.remove(reason)
             say(f"{name}: p50 {waits[len(waits) // 2]:.3f} s, longest {waits[-1]:.3f} s, degraded by {periods}")
-            if len(periods) > (MOST_PERIODS if name == "hover" else 0):
+            if len(periods) > (MOST_PERIODS if name == "hover" else int(name in DEATHS)):
                 wrong.append(f"{name} degraded the link {len(periods)} times")
         await_zero_loss(p)
         need(not wrong and not load.errors, "; ".join(wrong + [str(error) for error in load.errors[:1]]))
-        return "routine work degraded nothing"
+        return "nothing degraded the link more often than it may"
 
 
 main(check)
