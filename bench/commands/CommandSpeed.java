@@ -34,7 +34,7 @@ public final class CommandSpeed {
         twinlog = arguments[0];
         int each = (int) (Double.parseDouble(arguments[1]) * 1e9 / RECORD_BYTES / PARTITIONS);
         dir = Files.createTempDirectory("command-speed").toString();
-        run("sandbox", "up", "--dir", dir, "--rtt-ms", "60", "--base-port", arguments.length > 2 ? arguments[2] : "28000");
+        run("sandbox", "up", "--dir", dir, "--mode", "async", "--rtt-ms", "60", "--base-port", arguments.length > 2 ? arguments[2] : "28000");
         try {
             JsonNode clusters = Json.read(Files.readString(Path.of(dir, "sandbox.json")), JsonNode.class).path("clusters");
             measure(clusters.at("/east/direct").asText(), clusters.at("/west/direct").asText(), clusters.at("/west/peer").asText(), each);
