@@ -129,7 +129,14 @@ DEATHS = {
     "freeze": death("pause", "west/202", "resume"),
     "power": death("power-loss", "west/203", "start"),
 }
-STEPS = {"east": roll("east"), "west": roll("west"), "switch": switch_and_back, **DEATHS, "hover": hover, "topics": many_topics}
+STEPS = {
+    "east": roll("east"),
+    "west": roll("west"),
+    "switch": switch_and_back,
+    **DEATHS,
+    "hover": hover,
+    "topics": many_topics,
+}
 
 
 def check():
