@@ -125,7 +125,8 @@ final class Directions {
             BrokerLists.addSpares(
                     request,
                     response,
-                    new BrokerLists.Others(own, inTouch, clusterId, link.spec().peerClusterId()));
+                    new BrokerLists.Others(own, inTouch, clusterId, link.spec().peerClusterId()),
+                    dismissals);
         }
         return response;
     }
