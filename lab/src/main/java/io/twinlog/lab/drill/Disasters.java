@@ -137,6 +137,9 @@ final class Disasters {
             sandbox.wipe(standby);
         }
         sandbox.start(standby);
+        if (step == Step.REBUILD_STANDBY && layout.profile().secured()) {
+            sandbox.security().admitStaff(sandbox.cluster(standby));
+        }
         sandbox.twinlog(
                 writer,
                 "link",

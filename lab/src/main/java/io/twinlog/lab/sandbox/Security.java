@@ -123,10 +123,19 @@ public final class Security {
         return mutual("", WITNESS, CLUSTERS);
     }
 
-    /** Creates the users and their ACLs, and waits until every broker has them. */
     void admitUsers(Cluster cluster) {
+        admit(cluster, cluster.name().equals(EAST));
+    }
+
+    /** For a standby that was installed again. The application's login comes from the writer. */
+    public void admitStaff(Cluster cluster) {
+        admit(cluster, false);
+    }
+
+    /** Creates the users and their ACLs, and waits until every broker has them. */
+    private void admit(Cluster cluster, boolean withApplication) {
         List<User> users = Stream.of(User.values())
-                .filter(user -> user != User.APPLICATION || cluster.name().equals(EAST))
+                .filter(user -> user != User.APPLICATION || withApplication)
                 .toList();
         var grants = users.stream().flatMap(user -> user.grants().stream()).toList();
         try (Admin admin = superUser(cluster)) {
