@@ -38,7 +38,23 @@ A leader answers `acks=1` before any follower has the record. If a follower is e
 
 The first version saved a whole tail. After a region's power failure the elected replica is often the shorter one, and a drill exported 1,564 records that had crossed. The rejoin now keeps only what lies beyond the cut.
 
-Such a range is no suffix, so the rejoin's report leaves it out and the history has it as a `tail`. A broker that first starts while the rejoin is under way drops its tail with the suffix, and keeps nothing.
+Such a range is no suffix, so the rejoin's report leaves it out and the history has it as a `tail`.
+
+### A replica that is late for the rejoin
+
+Its leader has been truncated to the cut already, so it drops its tail with the suffix and cannot see where the one ends. Its broker testified all the same:
+`lost` said complete with 2 records of 3.
+
+| Option | Verdict |
+|---|---|
+| A broker that starts after the order gives no testimony | It misses one that starts just before the order and fetches just after. Not built |
+| Doubt every replica that is out of sync at the rejoin | An operator who rejoins as the region comes up would never get a complete list, and the record is still gone. Not built |
+| Keep what lies beyond the replica's high watermark, before its truncation or its testimony, whichever is first | Chosen. What lies between the cut and that watermark goes in the history as `late`, and `OldLogs` requires a saved suffix that reaches as far |
+
+A stored watermark can be five seconds old. So, as for a broker that starts before the rejoin, an unclean election that drops only idempotent records above it goes unseen.
+
+Tails overlap each other and the suffix. Brokers save theirs side by side, so they cannot leave out each other's. The command line gives each batch to the first range that
+has it (`Overlaps`), in an export and in `list --by`. `cases/replay/start_during_the_rejoin.py` stages both faults. The unclean election has only a unit test.
 
 ## After a lossless failover
 
@@ -73,7 +89,5 @@ In the second case no version 1 transaction is replayed.
 ## What is left
 
 1. After a lossy failover, `UndoneCommits` should go by the new writer's outcome, so that the history, a rejoin's dry run and its report name no transaction that survived.
-2. A broker that first starts during the rejoin testifies, although it drops its `acks=1` tail unseen.
-3. Two replicas that were both longer than the elected one each save a tail, so by reading an export can have a record twice. `lost` and a replay count it once.
-4. A dry run names no application. It would have to read the shadows as a settlement does.
-5. Nobody has measured the pulses' calls to the witness on a large pair.
+2. A dry run names no application. It would have to read the shadows as a settlement does.
+3. Nobody has measured the pulses' calls to the witness on a large pair.
