@@ -54,7 +54,7 @@ Its leader has been truncated to the cut already, so it drops its tail with the 
 A stored watermark can be five seconds old. So, as for a broker that starts before the rejoin, an unclean election that drops only idempotent records above it goes unseen.
 
 Tails overlap each other and the suffix. Brokers save theirs side by side, so they cannot leave out each other's. The command line gives each batch to the first range that
-has it (`Overlaps`), in an export and in `list --by`. `cases/replay/start_during_the_rejoin.py` stages both faults. The unclean election has only a unit test.
+has it (`Overlaps`), in an export and in `list --by`. `cases/replay/start_during_the_rejoin.py` covers both. The earlier build fails it for the missing record; nobody has seen it fail for a doubled one. The unclean election has only a unit test.
 
 ## After a lossless failover
 
