@@ -1,3 +1,4 @@
+import java.lang.management.ManagementFactory;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -13,6 +14,10 @@ public final class Jitter {
 
     /** @param arguments how many threads at a time, a comma, and the longest suspension in milliseconds */
     public static void premain(String arguments) {
+        // A debugger suspends threads by the same means, and each would undo the other's work.
+        if (ManagementFactory.getRuntimeMXBean().getInputArguments().toString().contains("-agentlib:jdwp")) {
+            return;
+        }
         String[] numbers = arguments.split(",");
         long longestNanos = TimeUnit.MILLISECONDS.toNanos(Long.parseLong(numbers[1]));
         ThreadGroup victims = Thread.currentThread().getThreadGroup();
