@@ -73,6 +73,7 @@ final class MarkerFence {
         List<WritableTxnMarker> markers =
                 request.body(WriteTxnMarkersRequest.class).data().markers();
         Map<Long, Map<TopicPartition, Errors>> refused = new HashMap<>();
+        boolean mayPass = false;
         for (WritableTxnMarker marker : markers) {
             for (WritableTxnMarkerTopic topic : marker.topics()) {
                 Link link = view.linkOfTopic(topic.name());
@@ -81,6 +82,11 @@ final class MarkerFence {
                     Errors error = link == null
                             ? checkOffsets(marker.producerId(), partition)
                             : check(link, partition, Clients.sendsMarkers(request.context()));
+                    mayPass |= error == Errors.NOT_LEADER_OR_FOLLOWER;
+                    // Left to Kafka, it would go unchecked into the log of a replica that is elected meanwhile.
+                    if (error == Errors.NONE && link != null && !isLedAndOpen(link, partition)) {
+                        error = Errors.NOT_LEADER_OR_FOLLOWER;
+                    }
                     if (error != Errors.NONE) {
                         refused.computeIfAbsent(marker.producerId(), id -> new HashMap<>())
                                 .put(partition, error);
@@ -91,8 +97,7 @@ final class MarkerFence {
         if (refused.isEmpty()) {
             return false;
         }
-        if (refused.values().stream().anyMatch(errors -> errors.containsValue(Errors.NOT_LEADER_OR_FOLLOWER))
-                && paused.add(request)) {
+        if (mayPass && paused.add(request)) {
             loop.schedule(PAUSE, () -> broker.requests().resume(request));
             return true;
         }
@@ -133,6 +138,13 @@ final class MarkerFence {
                 && local.get().isLeader()
                 && !broker.service(Openings.class).isOpen(link, local.get());
         return !closed && broker.service(Leases.class).holds(link) ? Errors.NONE : Errors.NOT_LEADER_OR_FOLLOWER;
+    }
+
+    private boolean isLedAndOpen(Link link, TopicPartition partition) {
+        scala.Option<Partition> local = broker.server().replicaManager().onlinePartition(partition);
+        return local.isDefined()
+                && local.get().isLeader()
+                && broker.service(Openings.class).isOpen(link, local.get());
     }
 
     /** A log that may have lost a transaction's offsets would commit it without them. */
