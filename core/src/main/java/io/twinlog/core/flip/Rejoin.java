@@ -1,5 +1,6 @@
 package io.twinlog.core.flip;
 
+import io.twinlog.core.link.Arming;
 import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Done;
 import io.twinlog.core.call.LocalCluster;
@@ -47,12 +48,15 @@ final class Rejoin {
         if (order != null && link.state().justHandedOver()) {
             takeBack.afterTimeout(order);
         }
+        if (link.state().turnsRound()) {
+            raiseDuringPromotion();
+        }
         job.doing(link.spec().paused() ? "waiting for the link to be resumed" : "waiting to hear from the writer");
         return job.until(() -> !link.spec().paused()
                         && job.contacts.peerIs(peer -> peer.inOffice()
                                 && peer.generation() == link.generation()
                                 && !Transitions.isArmedWrongly(link.state(), peer)))
-                .thenCompose(open -> job.sleep(link.state().justHandedOver() ? clientsHeadStart() : Duration.ZERO))
+                .thenCompose(open -> job.sleep(clientsHeadStart()))
                 .thenCompose(crossed -> takeBack.awaitLeasedWriter())
                 .thenCompose(leased -> endOwnGeneration(job))
                 .thenCompose(ended -> job.phase(
@@ -73,6 +77,14 @@ final class Rejoin {
                 .thenCompose(judged -> follow());
     }
 
+    /** Nothing is copied before the raise. It waits only until the other cluster has stopped copying from this one. */
+    private void raiseDuringPromotion() {
+        job.until(() -> job.contacts.peerIs(peer -> !peer.phase().mirrors()
+                        && peer.arming() == Arming.ARMED
+                        && peer.ticket().equals(link.state().ticket())))
+                .thenCompose(promoted -> job.retry(() -> raise(job)));
+    }
+
     /** As late as it can be, since producers ask the new writer when they please. A switchover loses none. */
     private CompletableFuture<?> findLostCommits() {
         Order order = link.state().order();
@@ -84,6 +96,9 @@ final class Rejoin {
 
     /** The jump's work grows with the partitions, and a link with few has no need to be unprotected for longer. */
     private Duration clientsHeadStart() {
+        if (!link.state().justHandedOver() || link.state().turnsRound()) {
+            return Duration.ZERO;
+        }
         int partitions = job.site.cluster.topics(link.name()).stream()
                 .mapToInt(LocalCluster.Topic::partitions)
                 .sum();
@@ -104,7 +119,11 @@ final class Rejoin {
         return job.phase(
                 "raise_epochs",
                 "raising leader epochs",
-                () -> job.call(Address.CONTROLLER, new Store.RaiseEpochs(job.link.at()), Site.LONG));
+                () -> raise(job));
+    }
+
+    private static CompletableFuture<Done> raise(Job job) {
+        return job.call(Address.CONTROLLER, new Store.RaiseEpochs(job.link.at()), Site.LONG);
     }
 
     private CompletableFuture<Done> reconcilePartitions() {

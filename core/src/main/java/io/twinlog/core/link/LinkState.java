@@ -106,6 +106,11 @@ public record LinkState(
         return order != null && order.kind() == FlipReport.Kind.REJOIN;
     }
 
+    /** Whether it has handed a synchronous link over, and so is level while it rejoins. The new writer's clients wait for it. */
+    public boolean turnsRound() {
+        return justHandedOver() && !protection.degraded();
+    }
+
     /** Whether this cluster was ordered to fail over while it was not following, and first ends its own generation. */
     public boolean takingBack() {
         return justHandedOver() && order != null && order.kind() == FlipReport.Kind.FAILOVER;
