@@ -1,5 +1,9 @@
 package io.twinlog.agent.mirror.writer;
 
+import java.util.concurrent.TimeUnit;
+import io.twinlog.core.link.Phase;
+import io.twinlog.core.producers.Settled;
+import io.twinlog.core.link.Shadow;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.call.Access;
@@ -37,6 +41,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The writer's side of an alignment: describes the logs that a broker leads. */
 public final class SourceLogs {
+    /** Less than the asker waits. */
+    private static final long OPENING_NANOS = TimeUnit.SECONDS.toNanos(3);
+
     private final Broker broker;
     private final CleanerReach reach;
     private final DoubtedLogs doubts;
@@ -172,7 +179,9 @@ public final class SourceLogs {
         return peerListeners.contains(listener);
     }
 
-    private Described describe(DescribeSources call, Caller caller) {
+    private Described describe(DescribeSources call, Caller caller) throws InterruptedException {
+        // An old writer asks early, so that the answer leaves as the link opens.
+        broker.awaitApplied(seen -> !isPromoting(seen.link(call.link())), OPENING_NANOS);
         LinkView view = broker.view();
         Link link = view.link(call.link());
         if (link == null || !link.spec().id().equals(call.linkId())) {
@@ -209,6 +218,10 @@ public final class SourceLogs {
         }
         return new Described(
                 link.state(), logs, own.stamp(), Restores.stamp(view, link, link.generation() - 1), own.accepted());
+    }
+
+    private static boolean isPromoting(@Nullable Link link) {
+        return link != null && link.phase() == Phase.PROMOTING;
     }
 
     /** The old writer gives up its own transactions for a copy of this log, which must therefore hold them. */
