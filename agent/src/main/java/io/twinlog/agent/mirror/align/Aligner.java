@@ -1,5 +1,6 @@
 package io.twinlog.agent.mirror.align;
 
+import java.util.function.Supplier;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Coverage;
 import io.twinlog.agent.broker.Quarantine;
@@ -91,10 +92,9 @@ public final class Aligner {
     }
 
     /** Blocks for the writer's metadata. Each of its brokers is then handled apart, so a dead one holds up no other. */
-    public void align(Link link, List<Copy> claimed) {
+    public void align(Link link, List<Copy> claimed, Supplier<Sources> metadata) {
         orPostpone(claimed, () -> {
-            Sources sources = new Sources(
-                    broker, link.spec(), claimed.stream().map(Copy::sourceTopic).collect(Collectors.toSet()));
+            Sources sources = metadata.get();
             Map<Integer, Map<Copy, Sources.Route>> byBroker = new HashMap<>();
             for (Copy copy : claimed) {
                 orPostpone(List.of(copy), () -> {

@@ -148,6 +148,11 @@ public final class Copy {
         return owner.mirrors(leader.name().topic());
     }
 
+    /** Whether no alignment or tap of it has ended yet. */
+    synchronized boolean isUntried() {
+        return retryNanos == 0;
+    }
+
     /** Claims it for an alignment, if one is due. */
     synchronized boolean claim(long nowNanos) {
         boolean due = state == State.WAITING && nowNanos - retryAtNanos >= 0;

@@ -38,11 +38,16 @@ public final class CopyReceipts {
         this.partial = partial;
     }
 
-    /** Follows the copies that are aligned, and their sources' leaders. */
-    void tend(Link link, Collection<Tap> taps) {
+    /**
+     * Follows the copies that are aligned, and their sources' leaders.
+     *
+     * @param expected leaders that will want receipts soon
+     */
+    void tend(Link link, Collection<Tap> taps, Set<Endpoint> expected) {
         Set<Tap> wanted = new HashSet<>(link.spec().synchronous() ? taps : List.of());
         watches.values().removeIf(watch -> !wanted.contains(watch.tap()) && end(watch));
-        Set<Endpoint> used = new HashSet<>();
+        Set<Endpoint> used = new HashSet<>(expected);
+        expected.forEach(to -> lines.computeIfAbsent(to, absent -> line(link, to)));
         for (Tap tap : wanted) {
             Endpoint to = tap.route().endpoint();
             used.add(to);

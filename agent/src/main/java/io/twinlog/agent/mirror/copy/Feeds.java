@@ -66,6 +66,13 @@ public final class Feeds {
         return feed(lane, route, System.nanoTime());
     }
 
+    /** Connects the feed on which a copy will start. */
+    synchronized void prepare(Sources.Route route, long nowNanos) {
+        if (!stopped) {
+            first(route).prepare(nowNanos);
+        }
+    }
+
     /**
      * Moves taps to the feeds that should serve them, each once its new feed can take it without a pause. Returns
      * whether nothing is about to move.

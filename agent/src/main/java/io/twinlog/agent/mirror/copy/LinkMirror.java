@@ -1,5 +1,10 @@
 package io.twinlog.agent.mirror.copy;
 
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import java.util.HashSet;
+import java.util.Set;
+import io.twinlog.client.Endpoint;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.call.Threads;
@@ -53,6 +58,7 @@ public final class LinkMirror {
     final RestingCopies resting;
     private final CopyReceipts receipts;
     private final ShadowRenewals renewals;
+    private final TurnRound turn = new TurnRound(this::locateAll);
     private final Thread thread = Threads.factory("mirror").newThread(this::run);
     private final Map<PartitionId, Copy> copies = new ConcurrentHashMap<>();
     private final Throttle throttle = new Throttle();
@@ -72,7 +78,7 @@ public final class LinkMirror {
 
     /** Gives each of the claimed copies a {@link Tap}, or postpones it. */
     public interface Aligning {
-        void align(Link link, List<Copy> claimed);
+        void align(Link link, List<Copy> claimed, Supplier<Sources> metadata);
     }
 
     public LinkMirror(
@@ -197,11 +203,11 @@ public final class LinkMirror {
                 claimed.add(copy);
             }
         }
-        receipts.tend(link, renewals.tend(link, fetching));
+        receipts.tend(link, renewals.tend(link, fetching), dialAhead(link, now));
         firstCopies.sample(link, copies.values(), now);
         boolean calm = feeds.steer(fetching, now) && fetching.size() == copies.size() && unheard.isEmpty();
         if (!claimed.isEmpty()) {
-            aligner.align(link, claimed);
+            aligner.align(link, claimed, () -> sources(link, claimed, now));
         }
         if (!bumps.isEmpty() && bumping.compareAndSet(false, true)) {
             broker.network()
@@ -217,6 +223,34 @@ public final class LinkMirror {
                     .whenComplete((done, failure) -> relocating.set(false));
         }
         return calm;
+    }
+
+    /** Returns the brokers that will soon be fetched from. */
+    private Set<Endpoint> dialAhead(Link link, long now) {
+        Set<Endpoint> leaders = new HashSet<>();
+        for (Sources.Route route : turn.expected(link, copies.values(), now)) {
+            if (leaders.add(route.endpoint())) {
+                feeds.prepare(route, now);
+            }
+        }
+        return leaders;
+    }
+
+    /** Blocks, unless the leaders were found ahead and none of these copies has tried them. */
+    private Sources sources(Link link, List<Copy> claimed, long now) {
+        return turn.sources(link, now)
+                .filter(ahead -> claimed.stream().allMatch(Copy::isUntried))
+                .orElseGet(() -> new Sources(
+                        broker, link.spec(), claimed.stream().map(Copy::sourceTopic).collect(Collectors.toSet())));
+    }
+
+    private CompletableFuture<Sources> locateAll(Link link) {
+        Set<String> names = Stream.concat(
+                        copies.values().stream().map(Copy::sourceTopic),
+                        Stream.of(Shadow.values()).map(Shadow::sourceTopic))
+                .collect(Collectors.toSet());
+        return CompletableFuture.supplyAsync(
+                () -> new Sources(broker, link.spec(), names), broker.threads().workers());
     }
 
     /** Followers skip batches above the local epoch, so nothing is fetched until it has been raised. */
