@@ -61,9 +61,8 @@ public final class Following {
     }
 
     public void step(Link link) {
-        boolean stale = reader.isStale(link);
-        boolean atEnd = reader.read(link, stale ? STALE_POLL : POLL);
-        if (reader.describes(generation) && !stale) {
+        boolean atEnd = reader.read(link, reader.isStale(link) ? STALE_POLL : POLL);
+        if (reader.describes(generation) && !reader.isStale(link)) {
             // Not before the new writer's mark: until it is promoted, it would mirror the dismissal.
             if (!dismissed) {
                 beforeFirstCopy.accept(link);
