@@ -1,5 +1,6 @@
 package io.twinlog.agent.mirror.copy;
 
+import io.twinlog.core.flip.DriverCalls;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import java.util.HashSet;
@@ -58,7 +59,7 @@ public final class LinkMirror {
     final RestingCopies resting;
     private final CopyReceipts receipts;
     private final ShadowRenewals renewals;
-    private final TurnRound turn = new TurnRound(this::locateAll);
+    private final TurnRound turn;
     private final Thread thread = Threads.factory("mirror").newThread(this::run);
     private final Map<PartitionId, Copy> copies = new ConcurrentHashMap<>();
     private final Throttle throttle = new Throttle();
@@ -93,6 +94,7 @@ public final class LinkMirror {
         this.resting = resting;
         this.receipts = new CopyReceipts(this::dialer, partial);
         this.renewals = new ShadowRenewals(broker, broker.network(), this::wake);
+        this.turn = new TurnRound(broker, feeds);
     }
 
     public void start() {
@@ -203,7 +205,7 @@ public final class LinkMirror {
                 claimed.add(copy);
             }
         }
-        receipts.tend(link, renewals.tend(link, fetching), dialAhead(link, now));
+        receipts.tend(link, renewals.tend(link, fetching), turn.dialAhead(link, copies.values(), now));
         firstCopies.sample(link, copies.values(), now);
         boolean calm = feeds.steer(fetching, now) && fetching.size() == copies.size() && unheard.isEmpty();
         if (!claimed.isEmpty()) {
@@ -225,32 +227,12 @@ public final class LinkMirror {
         return calm;
     }
 
-    /** Returns the brokers that will soon be fetched from. */
-    private Set<Endpoint> dialAhead(Link link, long now) {
-        Set<Endpoint> leaders = new HashSet<>();
-        for (Sources.Route route : turn.expected(link, copies.values(), now)) {
-            if (leaders.add(route.endpoint())) {
-                feeds.prepare(route, now);
-            }
-        }
-        return leaders;
-    }
-
     /** Blocks, unless the leaders were found ahead and none of these copies has tried them. */
     private Sources sources(Link link, List<Copy> claimed, long now) {
         return turn.sources(link, now)
                 .filter(ahead -> claimed.stream().allMatch(Copy::isUntried))
                 .orElseGet(() -> new Sources(
                         broker, link.spec(), claimed.stream().map(Copy::sourceTopic).collect(Collectors.toSet())));
-    }
-
-    private CompletableFuture<Sources> locateAll(Link link) {
-        Set<String> names = Stream.concat(
-                        copies.values().stream().map(Copy::sourceTopic),
-                        Stream.of(Shadow.values()).map(Shadow::sourceTopic))
-                .collect(Collectors.toSet());
-        return CompletableFuture.supplyAsync(
-                () -> new Sources(broker, link.spec(), names), broker.threads().workers());
     }
 
     /** Followers skip batches above the local epoch, so nothing is fetched until it has been raised. */
