@@ -1,5 +1,6 @@
 package io.twinlog.agent.mirror;
 
+import io.twinlog.agent.broker.Unconfirmed;
 import static io.twinlog.agent.broker.TestBroker.PARTITION;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static net.bytebuddy.matcher.ElementMatchers.named;
@@ -146,6 +147,7 @@ class FollowersTest extends WithBroker {
         node.see(LINK, Map.of());
         node.broker.provide(Levels.class, SimKafka.proxy(Levels.class, (method, all) -> null));
         node.broker.provide(LastRun.class, SimKafka.proxy(LastRun.class, (method, all) -> false));
+        node.broker.provide(Unconfirmed.class, SimKafka.proxy(Unconfirmed.class, (method, all) -> false));
         MirrorHooks.mirror = new Mirror(node.broker);
         partition = node.host(TestBroker.ledBy(LEADER, EPOCH));
         log = partition.localLogOrException();
