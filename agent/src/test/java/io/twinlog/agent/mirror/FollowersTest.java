@@ -1,6 +1,5 @@
 package io.twinlog.agent.mirror;
 
-import io.twinlog.agent.broker.Unconfirmed;
 import static io.twinlog.agent.broker.TestBroker.PARTITION;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static net.bytebuddy.matcher.ElementMatchers.named;
@@ -12,6 +11,7 @@ import io.twinlog.agent.broker.Levels;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.broker.Private;
 import io.twinlog.agent.broker.TestBroker;
+import io.twinlog.agent.broker.Unconfirmed;
 import io.twinlog.agent.mirror.copy.Plan;
 import io.twinlog.agent.mirror.replicas.Absences;
 import io.twinlog.core.link.Link;

@@ -115,7 +115,7 @@ final class AutoFailover {
 
     /** An old writer is level from its handover. A new writer that answers may only be slow to open. */
     private boolean hasLostSuccessor() {
-        return link.state().turnsRound()                && job.contacts.peerIsGone(policy.leaseMs());
+        return link.state().turnsRound() && job.contacts.peerIsGone(policy.leaseMs());
     }
 
     /** Only a lossless failover is worth deposing a writer whose other partitions are well. */

@@ -1,11 +1,11 @@
 package io.twinlog.core.flip;
 
-import io.twinlog.core.link.Arming;
 import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Done;
 import io.twinlog.core.call.LocalCluster;
 import io.twinlog.core.call.Steps;
 import io.twinlog.core.call.Store;
+import io.twinlog.core.link.Arming;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkVersion;
 import io.twinlog.core.link.Order;
@@ -116,10 +116,7 @@ final class Rejoin {
     }
 
     static CompletableFuture<Done> raiseEpochs(Job job) {
-        return job.phase(
-                "raise_epochs",
-                "raising leader epochs",
-                () -> raise(job));
+        return job.phase("raise_epochs", "raising leader epochs", () -> raise(job));
     }
 
     private static CompletableFuture<Done> raise(Job job) {

@@ -1,11 +1,5 @@
 package io.twinlog.agent.mirror.copy;
 
-import io.twinlog.core.flip.DriverCalls;
-import java.util.function.Supplier;
-import java.util.stream.Stream;
-import java.util.HashSet;
-import java.util.Set;
-import io.twinlog.client.Endpoint;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.call.Threads;
@@ -39,6 +33,7 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.apache.kafka.image.TopicImage;
 import org.jspecify.annotations.Nullable;
@@ -232,7 +227,9 @@ public final class LinkMirror {
         return turn.sources(link, now)
                 .filter(ahead -> claimed.stream().allMatch(Copy::isUntried))
                 .orElseGet(() -> new Sources(
-                        broker, link.spec(), claimed.stream().map(Copy::sourceTopic).collect(Collectors.toSet())));
+                        broker,
+                        link.spec(),
+                        claimed.stream().map(Copy::sourceTopic).collect(Collectors.toSet())));
     }
 
     /** Followers skip batches above the local epoch, so nothing is fetched until it has been raised. */

@@ -43,9 +43,10 @@ final class TurnRound {
             beganNanos = nowNanos;
         }
         Map<Endpoint, Sources.Route> leaders = new HashMap<>();
-        sources(link, nowNanos).ifPresent(sources -> copies.stream()
-                .flatMap(copy -> route(copy, sources).stream())
-                .forEach(route -> leaders.put(route.endpoint(), route)));
+        sources(link, nowNanos)
+                .ifPresent(sources -> copies.stream()
+                        .flatMap(copy -> route(copy, sources).stream())
+                        .forEach(route -> leaders.put(route.endpoint(), route)));
         leaders.forEach((endpoint, route) -> {
             feeds.prepare(route, nowNanos);
             if (greeted.add(endpoint)) {

@@ -1,9 +1,5 @@
 package io.twinlog.agent.mirror.writer;
 
-import java.util.concurrent.TimeUnit;
-import io.twinlog.core.link.Phase;
-import io.twinlog.core.producers.Settled;
-import io.twinlog.core.link.Shadow;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.call.Access;
@@ -19,6 +15,7 @@ import io.twinlog.core.link.Cuts;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkState;
 import io.twinlog.core.link.PartitionId;
+import io.twinlog.core.link.Phase;
 import io.twinlog.core.link.Position;
 import io.twinlog.core.link.Shadow;
 import io.twinlog.core.mirror.Alignment;
@@ -31,6 +28,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.ToLongFunction;
 import org.apache.kafka.common.TopicPartition;
