@@ -1,12 +1,12 @@
 """A standby has stored that it is level, and lacks an acknowledged record. First it is a backup. Then the writer has degraded
 behind a cut line, and the witness, which alone knew, has restarted. Neither failover may pass for lossless."""
 
-from lib import attempt, main, need, pair, read, write
-from synchronous import await_zero_loss, make_synchronous
+from lib import attempt, main, need, pair, write
+from synchronous import await_zero_loss, is_stored, make_synchronous
 
 
 def is_refused(p, record, *more):
-    need(record not in read(p.west, "t"), f"inconclusive: the standby has '{record}'")
+    need(not is_stored(p, "t", record.encode(), "west"), f"inconclusive: the standby has '{record}'")
     done = attempt("failover", "--bootstrap-server", p.west, *more)
     need(done.returncode == 1 and "--accept-loss" in done.stderr, f"without '{record}': {done.stdout} {done.stderr}")
 
