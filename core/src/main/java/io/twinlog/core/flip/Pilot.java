@@ -174,8 +174,8 @@ final class Pilot {
         if (reacting) {
             return;
         }
-        Transitions.react(link, contacts.peer(), contacts.witnessFloor())
-                .or(() -> Transitions.copyPin(link, contacts.relayedPin(link)))
+        Reactions.react(link, contacts.peer(), contacts.witnessFloor())
+                .or(() -> Reactions.copyPin(link, contacts.relayedPin(link)))
                 .ifPresent(move -> {
                     reacting = true;
                     Map<String, String> event = move.to().phase() == Phase.DEPOSED

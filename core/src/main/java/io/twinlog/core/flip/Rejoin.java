@@ -55,7 +55,7 @@ final class Rejoin {
         return job.until(() -> !link.spec().paused()
                         && job.contacts.peerIs(peer -> peer.inOffice()
                                 && peer.generation() == link.generation()
-                                && !Transitions.isArmedWrongly(link.state(), peer)))
+                                && !Reactions.isArmedWrongly(link.state(), peer)))
                 .thenCompose(open -> job.sleep(clientsHeadStart()))
                 .thenCompose(crossed -> takeBack.awaitLeasedWriter())
                 .thenCompose(leased -> endOwnGeneration(job))

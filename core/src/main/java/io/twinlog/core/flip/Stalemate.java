@@ -16,8 +16,8 @@ final class Stalemate {
     static boolean between(Link one, Link other) {
         return isIdle(one.state())
                 && isIdle(other.state())
-                && !Transitions.isHandedTo(one.state(), other.state())
-                && !Transitions.isHandedTo(other.state(), one.state());
+                && !Reactions.isHandedTo(one.state(), other.state())
+                && !Reactions.isHandedTo(other.state(), one.state());
     }
 
     /**

@@ -114,7 +114,7 @@ class RacingChangesTest {
             Change change = new Change(Change.Kind.ALTER, Specs.withTopics(narrow, stuckAt), "", "its writer");
             Link standby = Transitions.release(Fixtures.link(narrow, Phase.FOLLOWING), change)
                     .to();
-            assertThat(Transitions.react(standby, writer, Ticket.LOWEST)
+            assertThat(Reactions.react(standby, writer, Ticket.LOWEST)
                             .map(move -> move.to().claims()))
                     .isEqualTo(stuckAt.matches("b") ? Optional.of(List.of(narrow)) : Optional.empty());
         }
@@ -301,7 +301,7 @@ class RacingChangesTest {
         }
         for (Link writer : world.news) {
             if (writer.name().equals(command.link)) {
-                Transitions.react(link, writer, Ticket.LOWEST).ifPresent(moves::add);
+                Reactions.react(link, writer, Ticket.LOWEST).ifPresent(moves::add);
                 Change change = writer.state().change();
                 if (change != null
                         && change.kind() == Change.Kind.ALTER

@@ -68,7 +68,7 @@ class TransitionsTest {
                 .get()
                 .extracting(LinkState::phase)
                 .isEqualTo(Phase.DEPOSED);
-        assertThat(Transitions.react(writer, null, new Ticket(6, 0)))
+        assertThat(Reactions.react(writer, null, new Ticket(6, 0)))
                 .get()
                 .matches(move -> move.to().phase() == Phase.DEPOSED);
     }
@@ -79,7 +79,7 @@ class TransitionsTest {
         Link narrowed = new Link(
                 Specs.withTopics(writer.spec(), new NameFilter(List.of(".*"), List.of("left"))), writer.state());
 
-        Link releasing = Transitions.react(link(Phase.FOLLOWING, 5, 0, Arming.ARMED), narrowed, Ticket.LOWEST)
+        Link releasing = Reactions.react(link(Phase.FOLLOWING, 5, 0, Arming.ARMED), narrowed, Ticket.LOWEST)
                 .orElseThrow()
                 .to();
 
@@ -135,7 +135,7 @@ class TransitionsTest {
     }
 
     private static Optional<LinkState> react(Link own, Link peer) {
-        return Transitions.react(own, peer, Ticket.LOWEST).map(move -> move.to().state());
+        return Reactions.react(own, peer, Ticket.LOWEST).map(move -> move.to().state());
     }
 
     private static Link link(Phase phase, int generation, int term, Arming arming) {
