@@ -4,28 +4,21 @@ import static io.twinlog.core.link.Phase.DEPOSED;
 import static io.twinlog.core.link.Phase.DRAINING;
 import static io.twinlog.core.link.Phase.FENCED;
 import static io.twinlog.core.link.Phase.FOLLOWING;
-import static io.twinlog.core.link.Phase.PROMOTING;
 import static io.twinlog.core.link.Phase.REJOINING;
 import static io.twinlog.core.link.Phase.WRITING;
 
+import io.twinlog.core.flip.Transitions.Move;
 import io.twinlog.core.link.Agreement;
 import io.twinlog.core.link.Arming;
 import io.twinlog.core.link.Change;
 import io.twinlog.core.link.Link;
-import io.twinlog.core.link.LinkSpec;
 import io.twinlog.core.link.LinkState;
 import io.twinlog.core.link.Order;
-import io.twinlog.core.link.Phase;
-import io.twinlog.core.link.Protection;
-import io.twinlog.core.link.Protection.Stage;
 import io.twinlog.core.link.Ticket;
 import io.twinlog.core.link.WitnessPin;
 import io.twinlog.core.report.FlipReport;
-import java.util.List;
 import java.util.Optional;
-import java.util.UUID;
 import org.jspecify.annotations.Nullable;
-import io.twinlog.core.flip.Transitions.Move;
 
 /**
  * What a cluster does by itself on hearing of the others. Every rule rests on a fact that stays true once
@@ -33,7 +26,7 @@ import io.twinlog.core.flip.Transitions.Move;
  * restored from a backup.
  */
 final class Reactions {
-private Reactions() {}
+    private Reactions() {}
 
     static Optional<Move> react(Link link, @Nullable Link peer, Ticket witnessFloor) {
         LinkState own = link.state();
@@ -188,5 +181,4 @@ private Reactions() {}
     private static boolean needsPin(LinkState own, WitnessPin writers) {
         return writers.edition() > own.pin().edition() && (own.arming() == Arming.ARMED || writers.next() != null);
     }
-
 }
