@@ -1,6 +1,8 @@
 """A grant is revoked on both clusters. The standby is then restored from an earlier backup, behind a cut line. The user
 must not read it; and once the line is back, the revocation must apply again."""
 
+import time
+
 from lib import main, need, pair, until
 from rights import PASSWORD, crossed, linked, reads, topic
 from secured import Keys
@@ -16,6 +18,8 @@ def check():
         crossed(keys, "alice")
         need(reads(keys, "west", "alice", "eu.pay"), "inconclusive: the grant does not apply")
         p.act("backup", "west")
+        # A backup from the standby's last two stamps passes for new, and nothing shows the stamp.
+        time.sleep(4)
         keys.revoke("east", "alice")
         until(lambda: not reads(keys, "west", "alice", "eu.pay"), "the revocation crosses")
         p.lag()
