@@ -19,7 +19,7 @@ from nodes import nodes
 from synchronous import await_zero_loss
 
 PARTITIONS, TOPICS = 12, int(os.environ.get("TOPICS", 1000))
-HOVER_SECONDS, MOST_PERIODS = 60, 6
+HOVERS, MOST_PERIODS = 14, 7
 
 
 class Load(threading.Thread):
@@ -101,11 +101,11 @@ def switch_and_back(p, load):
 
 
 def hover(p, load):
-    """The line is by turns a little too slow and just fast enough."""
+    """The line is by turns too slow for 3 s, and fast for just long enough to return."""
     load.padding = 5000
-    for turn in range(HOVER_SECONDS // 3):
-        p.act("slow", "east", "--to", "west", "--rate", "1500KB" if turn % 2 else "10KB")
-        time.sleep(3)
+    for turn in range(2 * HOVERS):
+        p.act("slow", "east", "--to", "west", "--rate", "50MB" if turn % 2 else "10KB")
+        time.sleep(4 if turn % 2 else 3)
     load.padding = 0
     p.act("heal", "west")
 

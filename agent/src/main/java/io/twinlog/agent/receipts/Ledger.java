@@ -132,6 +132,11 @@ final class Ledger {
         lateness.closed(nowNanos);
     }
 
+    /** Likewise. */
+    void standbyMakesLogs(long nowNanos) {
+        lateness.standbyMakesLogs(nowNanos);
+    }
+
     /** For the same thread. */
     boolean beginsToWaitInVain(boolean now) {
         boolean begins = now && !inVain;

@@ -46,6 +46,7 @@ public final class ReceiptKeeper implements Component, Receipts {
     private final Loop loop;
     private final Ticker ticker;
     private final Ledgers ledgers;
+    private final SlowMetadata metadata;
     private final BoundedWatermarks watermarks;
     private final AtomicBoolean leadersChanged = new AtomicBoolean(true);
 
@@ -67,6 +68,8 @@ public final class ReceiptKeeper implements Component, Receipts {
         watermarks = new BoundedWatermarks(broker, protections, leases, mirror, ledgers, ticker::wake);
         broker.calls().serve(SendReceipts.class, Access.NODE, (call, caller) -> receive(call));
         broker.provide(Receipts.class, this);
+        metadata = new SlowMetadata(loop::nanos);
+        broker.provide(SlowMetadata.class, metadata);
     }
 
     @Override
@@ -78,7 +81,15 @@ public final class ReceiptKeeper implements Component, Receipts {
     }
 
     @Override
+    public void beforeMetadata(LinkView previous, LinkView view) {
+        if (broker.isCurrent(view)) {
+            metadata.began();
+        }
+    }
+
+    @Override
     public void afterMetadata(LinkView previous, LinkView view, MetadataDelta delta) {
+        metadata.ended();
         if (delta.topicsDelta() != null
                 || delta.clusterDelta() != null
                 || !previous.links().equals(view.links())) {
@@ -182,6 +193,9 @@ public final class ReceiptKeeper implements Component, Receipts {
         LinkView view = broker.view();
         Map<Link, Ledger> overdue = new HashMap<>();
         boolean waits = false;
+        if (metadata.excusesStandby()) {
+            ledgers.all().forEach(ledger -> ledger.standbyMakesLogs(awakeNanos));
+        }
         for (Ledger ledger : ledgers.all()) {
             Link link = view.link(ledger.linkName());
             if (link != null && ledger.serves(link) && keepsLedgers(link)) {

@@ -1,5 +1,6 @@
 package io.twinlog.agent.sync;
 
+import java.util.function.BooleanSupplier;
 import io.twinlog.agent.broker.Protections;
 import io.twinlog.agent.broker.Protections.Holding;
 import io.twinlog.core.call.Address;
@@ -42,6 +43,7 @@ final class Confirmations {
     private final Protections protections;
     private final Network network;
     private final Loop loop;
+    private final BooleanSupplier excused;
     private final List<Wait> waits = new ArrayList<>();
 
     /** The links with a call under way. One call speaks for all the changes that were made before it. */
@@ -66,12 +68,16 @@ final class Confirmations {
         }
     }
 
-    /** @param links by name, as they are now */
-    Confirmations(Function<String, @Nullable Link> links, Protections protections, Network network, Loop loop) {
+    /**
+     * @param links by name, as they are now
+     * @param excused whether the standby's time has yet to begin
+     */
+    Confirmations(Function<String, @Nullable Link> links, Protections protections, Network network, Loop loop, BooleanSupplier excused) {
         this.links = links;
         this.protections = protections;
         this.network = network;
         this.loop = loop;
+        this.excused = excused;
     }
 
     /** Also on a deposed writer, whose answer may be for a change that it made just before. */
@@ -117,6 +123,8 @@ final class Confirmations {
             // A standby copies the metadata afresh before it is level again.
             if (protections.holding(now) != Holding.EVERYTHING) {
                 wait.outcome.complete(Outcome.STANDS);
+            } else if (excused.getAsBoolean()) {
+                wait.heardNanos = loop.nanos();
             } else if (loop.nanos() - wait.heardNanos > PATIENCE.toNanos()
                     && now.spec().failover().degrades()) {
                 protections.late(now, "a change of topics or permissions waited too long for the standby");

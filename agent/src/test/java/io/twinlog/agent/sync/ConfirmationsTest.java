@@ -35,7 +35,8 @@ final class ConfirmationsTest implements Protections, Network {
     private Link link = in(1, Phase.WRITING);
     private Holding holding = Holding.EVERYTHING;
     private boolean late;
-    private final Confirmations confirmations = new Confirmations(name -> link, this, this, loop);
+    private boolean excused;
+    private final Confirmations confirmations = new Confirmations(name -> link, this, this, loop, () -> excused);
 
     @Test
     void anAnswerSpeaksOnlyForTheChangesThatWereMadeBeforeItsCall() {
@@ -68,6 +69,19 @@ final class ConfirmationsTest implements Protections, Network {
         holding = Holding.UNLESS_LATE;
         loop.advance(MOMENT);
         assertThat(change).isCompletedWithValue(Outcome.STANDS);
+    }
+
+    @Test
+    void theStandbysTimeBeginsOnceItMayHaveMadeTheLogs() {
+        excused = true;
+        confirmations.metadata(link);
+        loop.advance(Confirmations.PATIENCE.multipliedBy(2));
+        excused = false;
+        loop.advance(Confirmations.PATIENCE.minus(MOMENT));
+        assertThat(late).isFalse();
+
+        loop.advance(Duration.ofSeconds(1));
+        assertThat(late).isTrue();
     }
 
     @Test

@@ -38,6 +38,7 @@ public final class Lateness {
     private final Deque<Sample> waiting = new ArrayDeque<>();
     private long receipt = NO_RECEIPT;
     private long graceEndNanos;
+    private long excusedReceipt = NO_RECEIPT;
     private long movedNanos;
     private long handoverEndNanos;
     private long laggedNanos;
@@ -60,6 +61,14 @@ public final class Lateness {
         graceEndNanos = nowNanos + REOPENING_NANOS;
     }
 
+    /** The standby is making many logs. A new partition's may be one, also on a follower of a copy that is aligned. */
+    public void standbyMakesLogs(long nowNanos) {
+        if (newPartition) {
+            graceEndNanos = nowNanos + NEW_PARTITION_NANOS;
+            excusedReceipt = 0;
+        }
+    }
+
     /** The copy has a new leader by a clean election, who gets as long as one here. No record waits longer for that. */
     public void copyHandedOver(long nowNanos) {
         handoverEndNanos = nowNanos + NEW_LEADER_NANOS;
@@ -80,7 +89,7 @@ public final class Lateness {
             steppedNanos = nowNanos;
         }
         long waited = waiting.isEmpty() ? 0 : nowNanos - waiting.getFirst().nanos();
-        boolean excused = receipt == NO_RECEIPT && graceEndNanos - nowNanos > 0;
+        boolean excused = receipt <= excusedReceipt && graceEndNanos - nowNanos > 0;
         boolean stalled = Math.min(waited, nowNanos - movedNanos) > limit && nowNanos - handoverEndNanos >= 0;
         overdue = !excused && (stalled || waited > LONGEST_WAIT * limit);
         // Its first receipt may be far behind, and holding it again would then only stall it.

@@ -68,6 +68,20 @@ class LatenessTest {
     }
 
     @Test
+    void aNewPartitionsTimeBeginsOnceTheStandbyMayHaveMadeItsLogs() {
+        lateness = new Lateness(true, 0);
+        lateness.standbyMakesLogs(TimeUnit.SECONDS.toNanos(20));
+        assertThat(until(lateness::isOverdue, time -> time < 15_000 ? NO_RECEIPT : 0)).isEqualTo(30_000);
+    }
+
+    @Test
+    void aPartitionThatHasCrossedBeforeGetsNoTimeForNewLogs() {
+        lateness = new Lateness(true, 0);
+        lateness.standbyMakesLogs(0);
+        assertThat(until(lateness::isOverdue, time -> 1)).isBetween(1000L, 1100L);
+    }
+
+    @Test
     void aNewLeaderHasThreeSecondsAndANewPartitionTen() {
         assertThat(until(lateness::isOverdue, time -> NO_RECEIPT)).isEqualTo(3000);
         now = 0;
