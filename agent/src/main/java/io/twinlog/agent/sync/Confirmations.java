@@ -1,6 +1,5 @@
 package io.twinlog.agent.sync;
 
-import java.util.function.BooleanSupplier;
 import io.twinlog.agent.broker.Protections;
 import io.twinlog.agent.broker.Protections.Holding;
 import io.twinlog.core.call.Address;
@@ -19,6 +18,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -72,7 +72,12 @@ final class Confirmations {
      * @param links by name, as they are now
      * @param excused whether the standby's time has yet to begin
      */
-    Confirmations(Function<String, @Nullable Link> links, Protections protections, Network network, Loop loop, BooleanSupplier excused) {
+    Confirmations(
+            Function<String, @Nullable Link> links,
+            Protections protections,
+            Network network,
+            Loop loop,
+            BooleanSupplier excused) {
         this.links = links;
         this.protections = protections;
         this.network = network;

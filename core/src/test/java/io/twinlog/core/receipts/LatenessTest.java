@@ -71,7 +71,8 @@ class LatenessTest {
     void aNewPartitionsTimeBeginsOnceTheStandbyMayHaveMadeItsLogs() {
         lateness = new Lateness(true, 0);
         lateness.standbyMakesLogs(TimeUnit.SECONDS.toNanos(20));
-        assertThat(until(lateness::isOverdue, time -> time < 15_000 ? NO_RECEIPT : 0)).isEqualTo(30_000);
+        assertThat(until(lateness::isOverdue, time -> time < 15_000 ? NO_RECEIPT : 0))
+                .isEqualTo(30_000);
     }
 
     @Test
