@@ -25,6 +25,8 @@ A standby's backup [passes for new](metadata-that-may-be-old.md) for about 2 s. 
 | `flips/level_is_not_enough.py` | It looks for the missing record in the standby's files, since an old backup serves no reader | With 3 s added it failed before, and passes now |
 | `permissions/restored_standby_grants.py` | It lets the backup grow 4 s old | Reading only |
 
+A model that wrote neither found the first as strict, and the second fair. The limit itself has no expected failure.
+
 ## Shares of the CPU
 
 Linux shares a busy CPU out by session. A case's nodes had one each, and a class's nodes one in all, so classes starved beside cases. Now every node has its own.
