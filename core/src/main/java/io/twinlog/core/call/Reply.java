@@ -13,8 +13,10 @@ import org.jspecify.annotations.Nullable;
  * The answer to a call on the wire: a body, or else an error that is a refusal or may pass.
  *
  * @param misdirected whether it is refused because another cluster got it; false before release 0.5.0
+ * @param unfit whether the refusal is an {@link Unfit}; false before release 0.5.0
  */
-public record Reply(byte @Nullable [] body, @Nullable String error, boolean refused, boolean misdirected) {
+public record Reply(
+        byte @Nullable [] body, @Nullable String error, boolean refused, boolean misdirected, boolean unfit) {
     private static final ClassValue<Class<?>> ANSWER_TYPES = new ClassValue<>() {
         @Override
         protected Class<?> computeValue(Class<?> call) {
@@ -31,6 +33,10 @@ public record Reply(byte @Nullable [] body, @Nullable String error, boolean refu
         this(body, error, refused, false);
     }
 
+    public Reply(byte @Nullable [] body, @Nullable String error, boolean refused, boolean misdirected) {
+        this(body, error, refused, misdirected, false);
+    }
+
     public static Class<?> answerType(Class<?> call) {
         return ANSWER_TYPES.get(call);
     }
@@ -40,14 +46,19 @@ public record Reply(byte @Nullable [] body, @Nullable String error, boolean refu
     }
 
     public static Reply failed(Throwable failure) {
-        return new Reply(null, Futures.message(failure), Futures.cause(failure) instanceof Refusal);
+        Throwable cause = Futures.cause(failure);
+        return new Reply(null, Futures.message(failure), cause instanceof Refusal, false, cause instanceof Unfit);
     }
 
     /** The answer, or the failure thrown. */
     @SuppressWarnings("unchecked")
     public <R> R open(Call<R> call) {
         if (body == null) {
-            throw refused ? Unsupported.orOther(String.valueOf(error)) : new NoAnswer(String.valueOf(error));
+            String text = String.valueOf(error);
+            if (!refused) {
+                throw new NoAnswer(text);
+            }
+            throw unfit || Unfit.isOfRelease031(text) ? new Unfit(text) : Unsupported.orOther(text);
         }
         return (R) Packet.read(body, answerType(call.getClass()));
     }

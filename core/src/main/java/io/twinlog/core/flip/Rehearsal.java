@@ -11,6 +11,7 @@ import io.twinlog.core.call.Done;
 import io.twinlog.core.call.LocalCluster;
 import io.twinlog.core.call.Steps;
 import io.twinlog.core.call.Store;
+import io.twinlog.core.call.Unfit;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Position;
@@ -26,7 +27,6 @@ import java.util.concurrent.CompletableFuture;
 /** A switchover's last defence. While the writer can still reopen, the standby tries its cuts as a dry run. */
 final class Rehearsal {
     /** Release 0.3.1 marks this refusal on the wire only by these words, so they never change. */
-    private static final String REFUSED = "The standby could not open with all that the writer has";
 
     /** For a leader that is changing. */
     private static final Duration PATIENCE = Duration.ofSeconds(2);
@@ -48,8 +48,7 @@ final class Rehearsal {
     }
 
     static boolean refused(Throwable failure) {
-        return Futures.cause(failure) instanceof Refusal
-                && Futures.message(failure).startsWith(REFUSED);
+        return Futures.cause(failure) instanceof Unfit;
     }
 
     /** Refused unless every partition would open at the final point. */
@@ -135,7 +134,7 @@ final class Rehearsal {
                         .map(each -> each.getKey() + ": " + each.getValue())
                         .toList());
         String more = unfit.size() > MOST_NAMED ? "; and " + (unfit.size() - MOST_NAMED) + " more" : "";
-        return new Refusal(REFUSED + " (" + some + more + "), so the writer reopened and nothing changed; "
-                + "see 'twinlog status' on the standby.");
+        return new Unfit("The standby could not open with all that the writer has (" + some + more
+                + "), so the writer reopened and nothing changed; " + "see 'twinlog status' on the standby.");
     }
 }
