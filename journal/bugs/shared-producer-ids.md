@@ -35,6 +35,8 @@ could make so. A former partner with the same range, 1 in 8 million, is not dete
 `FalseRetriesTest` and `cases/producers/standbys_own_ids.py`. `shared_producer_id.py` beside it requires the refusal, that a restarted producer writes, and that after a false word no record is taken for a retry.
 It used to be an expected failure that asked the idle producer itself to write. `OutageIT`, `LinkLifeIT` and two cases about wide ACLs write the standby before they link it, and now give the word.
 
+`ProducerIdSimulationTest` runs the real ranges and note under a model of `link create`, with three weakened forms. It takes the command as one step, so it does not cover a writer that issues its very first ID during it.
+
 ## Cost
 
 Such a producer must be restarted. `link create` needs a leader for each partition of the standby's transaction log.

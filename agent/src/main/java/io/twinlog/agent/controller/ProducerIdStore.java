@@ -8,7 +8,6 @@ import io.twinlog.core.sync.OldProducerIds;
 import io.twinlog.core.sync.ProducerIdRanges;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.LongSupplier;
 import org.apache.kafka.common.metadata.ProducerIdsRecord;
 import org.apache.kafka.controller.TwinlogQuorum;
@@ -35,10 +34,10 @@ final class ProducerIdStore {
             batch.add(new ProducerIdsRecord().setBrokerId(-1).setBrokerEpoch(-1).setNextProducerId(next));
         }
         Map<String, String> settings = quorum.settings(LinkView.STATE);
-        Optional<OldProducerIds> old = before > 0 && ProducerIdRanges.isShared(before)
-                ? Optional.of(new OldProducerIds(Set.of()))
-                : StateCodec.attachment(settings, OldProducerIds.OWNER, OldProducerIds.KEY)
-                        .map(json -> Json.read(json, OldProducerIds.class));
+        Optional<OldProducerIds> old = OldProducerIds.of(
+                StateCodec.attachment(settings, OldProducerIds.OWNER, OldProducerIds.KEY)
+                        .map(json -> Json.read(json, OldProducerIds.class)),
+                before);
         String peer = call.settledWith();
         old.map(ids -> Map.of(OldProducerIds.KEY, Json.write(peer == null ? ids : ids.settled(peer))))
                 .ifPresent(note -> LinkStore.write(StateCodec.changes(settings, OldProducerIds.OWNER, note), batch));

@@ -73,9 +73,9 @@ final class SharedProducers {
     boolean isUnsettledWith(String clusterId) {
         LinkView view = metadata.seen().view();
         long next = view.image().producerIds().nextProducerId();
-        return view.attachment(OldProducerIds.OWNER, OldProducerIds.KEY, OldProducerIds.class)
-                .map(old -> !old.settledWith().contains(clusterId))
-                .orElse(next > 0 && ProducerIdRanges.isShared(next));
+        return OldProducerIds.of(view.attachment(OldProducerIds.OWNER, OldProducerIds.KEY, OldProducerIds.class), next)
+                .filter(old -> old.mayMeet(clusterId))
+                .isPresent();
     }
 
     /** Blocks. */

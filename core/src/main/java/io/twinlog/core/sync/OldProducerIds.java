@@ -1,6 +1,7 @@
 package io.twinlog.core.sync;
 
 import io.twinlog.core.link.StateCodec;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 
@@ -18,5 +19,16 @@ public record OldProducerIds(Set<String> settledWith) {
         Set<String> all = new TreeSet<>(settledWith);
         all.add(clusterId);
         return new OldProducerIds(all);
+    }
+
+    /** What a cluster's note and counter say together. It must be stored before the counter leaves the shared range. */
+    public static Optional<OldProducerIds> of(Optional<OldProducerIds> stored, long nextProducerId) {
+        return stored.or(() -> nextProducerId > 0 && ProducerIdRanges.isShared(nextProducerId)
+                ? Optional.of(new OldProducerIds(Set.of()))
+                : Optional.empty());
+    }
+
+    public boolean mayMeet(String clusterId) {
+        return !settledWith.contains(clusterId);
     }
 }
