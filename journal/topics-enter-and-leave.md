@@ -55,7 +55,7 @@ The standby notes the topics as `unjoined` in the commit that takes the join, an
 | Keep plain topics open at a failover, as before | A pipeline's input opens without its results |
 | Hold back the added groups' offsets | A group without offsets may skip to the end. Its topics are closed instead |
 
-`SynchronousTest` has the stories, and the weakened form: a join that does not level again breaks `LOSSLESS_TAKES_NOTHING_BACK`. The seeded simulation widens and narrows the link among its faults.
+`JoiningTest` has the stories, and the weakened form: a join that does not level again breaks `LOSSLESS_TAKES_NOTHING_BACK`. The seeded simulation widens and narrows the link among its faults.
 `first_copy_on_a_synchronous_link.py` fails over without loss during a first copy.
 
 The first run of that case found the standby 10 s late with the new topic. Its sync had planned with the link from before the change, and counted that as settled; the rejoin used to hide this.
@@ -79,7 +79,7 @@ since a lost transaction may have written them.
 An addition that also removes names, or brings a topic that the standby has, still disarms for a rejoin, which compares the copies. It now sets `earlier` too, so the first copy is outside the promise.
 It sets no `earlier_groups`, and so is never withdrawn: the standby's copy may be all that is left of its own records, and no one pattern says what would remain.
 
-`Promises` has two more invariants, and `SynchronousTest` a weakened form for each: a rejoin that keeps the first copy, and a withdrawal after the join. The seeded simulation at first made no withdrawal in 3,000 seeds.
+`Promises` has two more invariants, and `JoiningTest` a weakened form for each: a rejoin that keeps the first copy, and a withdrawal after the join. The seeded simulation at first made no withdrawal in 3,000 seeds.
 One seed in 16 now starts a first copy that outlasts the storm, which gave 16. It found one fault: the deposed writer's own copying of the new selection overtook the order, whose second attempt then named no topic.
 
 ## A transaction that outlasts a deletion
@@ -96,7 +96,7 @@ So `restore-topic` names each transaction that is open in the copy, and needs `-
 | `results_in_an_added_topic.py` | An expected failure: no input without its result | The input and the results are closed, and named |
 | `added_topics_are_not_torn.py` | A plain added topic opens, and the loss has no bound | It stays closed, and the rest's loss has a bound |
 | `AwkwardTopicsIT`, the failover in a first copy | The added topic opens short | It is pending, `check` names the way on, and it then opens as before |
-| `SynchronousTest.aFirstCopyLeavesTheRestArmedAndLevel` | A switchover's dry run is refused | It names the topic, and the rejoin returns the rest to zero loss |
+| `JoiningTest.aFirstCopyLeavesTheRestArmedAndLevel` | A switchover's dry run is refused | It names the topic, and the rejoin returns the rest to zero loss |
 
 ## What is left
 

@@ -38,6 +38,8 @@ A consumer that is still running asks for no offset, and its next commit ends th
 The cases `results_lost_with_power`, `results_on_an_absent_broker` and `resets_and_power` (blog-2), and `CausesTest`.
 `results_lost_with_their_start` has the lost start and `assign()`. `resets_and_power` used to ask that a first offset is served; it now asks that it is served or withheld by name.
 
+`SynchronousTest` shows that the note stops an automatic or lossless failover, and that one takes answers back without it. There the note is a stand-in; only the cases show that it is stored.
+
 ## Cost
 
 After such a failover plain groups read about 10 to 20 s again, also if only one broker had rebooted, or was killed with the only copy of a partition.

@@ -196,6 +196,9 @@ final class SimBroker implements LocalCluster, Loop, Driver.Archive, Driver.Logs
 
     @Override
     public Optional<String> doubt(Link link) {
+        if (cluster.powerLossNoted) {
+            return Optional.of("a broker of the standby lost power");
+        }
         return dropping ? Optional.of("a copy is not aligned") : Optional.empty();
     }
 

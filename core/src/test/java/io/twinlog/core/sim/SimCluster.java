@@ -53,6 +53,9 @@ final class SimCluster {
 
     long wroteAt;
     boolean dead;
+
+    /** Whether a broker has stored that its machine went down. */
+    boolean powerLossNoted;
     /** Whether the controller has yet to notice what happens to its brokers. */
     boolean unnoticed;
 

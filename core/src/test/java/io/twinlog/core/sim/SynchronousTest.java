@@ -2,40 +2,22 @@ package io.twinlog.core.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twinlog.core.Call;
-import io.twinlog.core.Futures;
-import io.twinlog.core.Refusal;
 import io.twinlog.core.call.Operator;
 import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.core.call.SetFailoverPolicy;
-import io.twinlog.core.call.Steps;
 import io.twinlog.core.link.FailoverPolicy;
 import io.twinlog.core.link.FailoverPolicy.Mode;
-import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkMode;
-import io.twinlog.core.link.LinkSpec;
 import io.twinlog.core.link.Order;
 import io.twinlog.core.link.Phase;
 import io.twinlog.core.link.Protection.Stage;
 import io.twinlog.core.report.FlipReport.Kind;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
 /** Single stories of a synchronous link that east writes. */
-class SynchronousTest extends Stories {
-    SynchronousTest() {
-        world = World.atRest(true);
-    }
-
-    @AfterEach
-    void noPromiseIsBroken() {
-        world.receipts.checkVerdicts();
-        assertThat(world.promises.violation).isNull();
-    }
-
+class SynchronousTest extends SynchronousStories {
     @Test
     void aWriterThatNeverDegradesHoldsBehindACutLineAndItsDeathLosesNothing() {
         protect(FailoverPolicy.NEVER);
@@ -186,6 +168,33 @@ class SynchronousTest extends Stories {
         assertThat(stage(world.west)).isEqualTo(Stage.LEVEL);
         assertThat(refusal(FAILOVER.deposingLiveWriter(true))).contains("have restarted");
         awaitZeroLoss();
+    }
+
+    @Test
+    void aNotedLossOfPowerStopsEveryFailoverThatAcceptsNoLoss() {
+        losePowerAndThenTheWriter(true);
+        assertThat(refusal(FAILOVER)).contains("lost power");
+    }
+
+    @Test
+    void aLossOfPowerWithoutItsNoteTakesAnswersBack() {
+        losePowerAndThenTheWriter(false);
+        assertThat(world.receipts.lossless).isOne();
+        world.receipts.checkVerdicts();
+        expectBroken(Promises.Invariant.LOSSLESS_TAKES_NOTHING_BACK);
+    }
+
+    /** Only one broker loses its tails, so the others still vouch for the stored level. */
+    private void losePowerAndThenTheWriter(boolean noted) {
+        protect(1000);
+        ask(world.east, new SetFailoverPolicy(null, Mode.ON, null, null));
+        awaitZeroLoss();
+        world.west.brokers.get(2).killed = true;
+        world.receipts.lostTail(world.west);
+        world.west.powerLossNoted = noted;
+        world.faults.revive(world.west);
+        world.faults.kill(world.east);
+        world.clock.runFor(30_000);
     }
 
     @Test
@@ -402,190 +411,5 @@ class SynchronousTest extends Stories {
         assertThat(refusal(world.east, new SetFailoverPolicy(null, null, null, null, LinkMode.SYNC, null)))
                 .contains("0.5.0");
         assertThat(view(world.east).protection()).isEqualTo("asynchronous");
-    }
-
-    @Test
-    void aFirstCopyLeavesTheRestArmedAndLevel() {
-        addTopics(60_000);
-        world.clock.runFor(20_000);
-        assertThat(leftBehindBy(world.west, Kind.SWITCHOVER, true)).containsExactly("x");
-        world.faults.kill(world.east);
-        assertThat(failOver(FAILOVER).lossless()).isTrue();
-        assertThat(world.west.link().spec().isJoining("x")).isTrue();
-
-        assertThat(rejoinEast()).containsExactly("x");
-        awaitZeroLoss();
-        assertThat(world.east.link().spec().coversTopic("x")).isFalse();
-    }
-
-    @Test
-    void aSwitchoverLeavesAFirstCopyBehindAndDisarmsNobody() {
-        addTopics(120_000);
-        order(world.west, Kind.SWITCHOVER, 30_000);
-        runUntil(() -> {
-            assertThat(world.west.link().state().promotable()).isTrue();
-            assertThat(stage(world.west)).isEqualTo(Stage.LEVEL);
-            return world.east.link().phase() == Phase.FENCED;
-        });
-        runUntil(() -> world.west.link().phase() == Phase.WRITING);
-        assertThat(world.west.link().spec().topics()).isEqualTo(SimOperator.topics(2));
-    }
-
-    @Test
-    void aTopicThatTheStandbyHasIsCopiedOutsideThePromiseToo() {
-        ask(world.east, selecting(2));
-        protect(1000);
-        world.steps.firstCopyUntil = Long.MAX_VALUE;
-        world.steps.standbyHasAdded = true;
-        ask(world.east, selecting(0));
-        awaitZeroLoss();
-        assertThat(world.west.link().spec().isJoining("x")).isTrue();
-        assertThat(refusal(new Operator.StartFlip(null, Kind.SWITCHOVER, true, 30_000, false)))
-                .contains("joining");
-    }
-
-    @Test
-    void aRejoinThatKeepsAFirstCopyMirrorsTheWholeFromThePart() {
-        addTopics(120_000);
-        world.faults.kill(world.east);
-        failOver(FAILOVER);
-        world.steps.rewrite = (before, next) -> new Link(before.spec(), next.state());
-        rejoinEast();
-        expectBroken(Promises.Invariant.FIRST_COPY_DOES_NOT_FLIP);
-    }
-
-    @Test
-    void aWithdrawalAfterTheJoinGivesATopicTwoWriters() {
-        addTopics(5000);
-        LinkSpec rest = world.east.link().spec().withdrawn().orElseThrow();
-        runUntil(() -> !world.west.link().spec().hasJoining());
-        world.steps.rewrite = (before, next) -> next.state().inOffice() ? new Link(rest, next.state()) : next;
-        ask(world.east, selecting(2));
-        expectBroken(Promises.Invariant.LEAVES_ONLY_IF_CLOSED_OR_DISARMED);
-    }
-
-    @Test
-    void anAdditionThatTheStandbyNeverHeardOfStaysOnTheOldWriter() {
-        ask(world.east, selecting(2));
-        protect(FailoverPolicy.NEVER);
-        world.network.enter(world.east, selecting(0), (ok, no) -> {});
-        runUntil(() -> world.east.link().spec().hasJoining());
-        world.faults.kill(world.east);
-        assertThat(failOver(FAILOVER).lossless()).isTrue();
-        assertThat(world.west.link().spec().coversTopic("x")).isFalse();
-
-        assertThat(rejoinEast()).containsExactly("x");
-        awaitZeroLoss();
-    }
-
-    private void expectBroken(Promises.Invariant invariant) {
-        assertThat(world.promises.violation.invariant()).isEqualTo(invariant);
-        world = World.atRest(true);
-    }
-
-    private List<String> rejoinEast() {
-        world.faults.revive(world.east);
-        runUntil(() -> world.east.link().phase() == Phase.DEPOSED);
-        world.clock.runFor(3000);
-        return leftBehindBy(world.east, Kind.REJOIN, false);
-    }
-
-    private List<String> leftBehindBy(SimCluster cluster, Kind kind, boolean dryRun) {
-        return ((Operator.Progress) ask(cluster, new Operator.StartFlip(null, kind, dryRun, 30_000, false)))
-                .leftBehind();
-    }
-
-    @Test
-    void topicsThatHaveJoinedAreInThePromise() {
-        failOverAfterAJoin();
-    }
-
-    @Test
-    void aJoinThatDoesNotLevelAgainTakesAnswersBack() {
-        world.steps.joinKeepsLevel = true;
-        failOverAfterAJoin();
-        world.receipts.checkVerdicts();
-        assertThat(world.promises.violation.invariant()).isEqualTo(Promises.Invariant.LOSSLESS_TAKES_NOTHING_BACK);
-        world = World.atRest(true);
-    }
-
-    private void failOverAfterAJoin() {
-        addTopics(20_000);
-        runUntil(() -> {
-            assertThat(world.east.brokers).noneMatch(broker -> broker.acceptsWrites() && broker.mayPass());
-            return !world.west.link().spec().hasJoining();
-        });
-        awaitZeroLoss();
-        world.faults.kill(world.east);
-        assertThat(failOver(FAILOVER).lossless()).isTrue();
-    }
-
-    /** Returns once the standby copies them. It has been promotable and level throughout. */
-    private void addTopics(long firstCopyMillis) {
-        ask(world.east, selecting(2));
-        protect(1000);
-        world.steps.firstCopyUntil = world.clock.millis() + firstCopyMillis;
-        world.network.enter(world.east, selecting(0), (ok, no) -> {});
-        runUntil(() -> {
-            assertThat(world.west.link().state().promotable()).isTrue();
-            assertThat(stage(world.west)).isEqualTo(Stage.LEVEL);
-            return world.west.link().spec().hasJoining();
-        });
-    }
-
-    private static Operator.AlterLink selecting(int excluded) {
-        return new Operator.AlterLink(
-                null, SimOperator.topics(excluded), null, null, null, null, null, null, null, null);
-    }
-
-    private void protect(long degradeAfterMs) {
-        ask(world.west, new SetFailoverPolicy(null, null, null, null, LinkMode.SYNC, degradeAfterMs));
-        awaitZeroLoss();
-    }
-
-    private void awaitZeroLoss() {
-        runUntil(() -> stage(world.east) != Stage.DEGRADED
-                && stage(world.west) != Stage.DEGRADED
-                && Stream.of(world.east, world.west)
-                        .allMatch(cluster -> view(cluster).protection().equals("zero-loss")));
-        world.clock.runFor(1000);
-    }
-
-    /** Returns the order as it was sealed, once west writes. */
-    private Order failOver(Operator.StartFlip command) {
-        Operator.StartFlip flip = command.withId(world.randomId());
-        world.receipts.ordered(flip);
-        world.network.enter(world.west, flip, (ok, no) -> {});
-        runUntil(() -> world.west.link().phase() == Phase.PROMOTING
-                && world.west.link().state().order().id().equals(flip.id()));
-        Order sealed = world.west.link().state().order();
-        runUntil(() ->
-                world.west.brokers.stream().filter(broker -> !broker.killed).allMatch(SimBroker::acceptsWrites));
-        return sealed;
-    }
-
-    private String refusal(Call<?> call) {
-        return refusal(world.west, call);
-    }
-
-    private String refusal(SimCluster cluster, Call<?> call) {
-        Link before = cluster.link();
-        Throwable failure = Futures.cause((Throwable) ask(cluster, call));
-        assertThat(failure).isInstanceOf(Refusal.class);
-        assertThat(cluster.link()).isEqualTo(before);
-        return failure.getMessage();
-    }
-
-    private void cutLine(long millis) {
-        world.network.cut("east", "west", millis);
-        world.network.cut("west", "east", millis);
-    }
-
-    private Steps.ProtocolView view(SimCluster cluster) {
-        return (Steps.ProtocolView) ask(cluster, new Steps.DescribeProtocol("main"));
-    }
-
-    private static Stage stage(SimCluster cluster) {
-        return cluster.link().state().protection().stage();
     }
 }
