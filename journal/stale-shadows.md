@@ -38,3 +38,24 @@ A first design aborted a stale coordinator's transactions in the take-back's own
 ## Checks
 
 `CoordinatorSimulationTest` now switches over up to three times in a run. It fails if a stale shadow gives receipts, is read, is renewed before the settlement, or lets its coordinator retire. It models that for the transaction log only.
+
+`SynchronousTest.anOldWriterThatHasNotRejoinedCannotFailOverWithoutLoss` was replaced by four `anOldWriter` stories. A helper who did not write them found them stricter, and recorded six such deaths of its own, all lossless.
+
+On processes, one broker a side and 60 ms apart, librdkafka producers ran transactions over three partitions and an offset, and the new writer was killed at a chosen time after its open.
+
+| Build | Kills | Result |
+|---|---|---|
+| Before | At 0.5 s, with `--accept-loss` | A lossy failover. One producer was fenced for good, and others had not gone on after 120 s. The logs were not compared, so dropped commits remain reasoned |
+| This change | Four, at 0 to 0.7 s | Lossless. After a fifth, at 0.45 s, 7 of 12 producers did not come back, and the logs were not compared |
+| The same, 48 producers | Three, at 0.4 to 0.5 s | Lossless, but after the third, 3 did not come back |
+| With the [turn-round](turning-round.md) | 14: two before the open, nine in the rejoin, three just after it | No flag. Of 31,530 commits none was lost, torn or doubled |
+
+Those three producers had asked the old writer for its brokers alone. That answer listed no spares, so they forgot the only cluster that survived. Such a producer now gets them.
+
+## Left
+
+1. A switchover that aborts transactions, as above. A doubt only while some shadow is stale or some copy unaligned would narrow it from seconds to the turn-round.
+2. A take-back of a handover that never had a lease loses nothing, but its report says `lossless: false`, with no doubt.
+3. With two links, a stale coordinator's idle entries stay unmarked. An ID that goes on with the other link's topics meanwhile could lose an open transaction at that link's failover. Found by reading.
+4. On a link of some topics, a producer's start is answered after 1 s without a receipt, and a failover then fences that instance.
+5. Not staged: a coordinator that settles late on either side, and share groups. The log simulation stores no `StaleShadows`.
