@@ -23,7 +23,7 @@ class DemoIT {
                         "failover, to west",
                         "rejoin, on east",
                         "switchover, to east");
-        assertThat(run.stdout()).contains("Every promise held");
+        assertThat(run.stdout()).contains("Every promise held").containsPattern("Lossless failovers \\(\\d here");
         String folder = Pattern.compile("witness in (.+)\\.")
                 .matcher(run.stderr())
                 .results()

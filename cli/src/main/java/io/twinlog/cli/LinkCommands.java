@@ -8,7 +8,6 @@ import io.twinlog.core.call.Operator.DescribeLink;
 import io.twinlog.core.call.Operator.LinkInfo;
 import io.twinlog.core.call.Operator.ListLinks;
 import io.twinlog.core.link.ClosedListeners;
-import io.twinlog.core.link.FailoverPolicy;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.NameFilter;
 import java.util.List;
@@ -109,9 +108,11 @@ final class LinkCommands {
 
         @Override
         protected void run(Remote cluster) {
-            policy.check(FailoverPolicy.DEFAULT);
+            policy.checkForNewLink();
             String link = Objects.requireNonNullElse(options.link(), "main");
             var naming = new ClusterNames.NameClusters(link, name, standbyName);
+            boolean existed = cluster.ask(new ListLinks()).links().stream()
+                    .anyMatch(one -> one.name().equals(link));
             LinkInfo created = cluster.order(new CreateLink(
                     link,
                     standby.list(),
@@ -127,10 +128,10 @@ final class LinkCommands {
                     filters.discardDifferences,
                     dropInUse,
                     producersRestarted));
-            LinkInfo info = policy.apply(cluster, created, dryRun);
             if (!dryRun && (name != null || standbyName != null)) {
                 cluster.name(naming);
             }
+            LinkInfo info = policy.applyToCreated(cluster, options.bootstrap, created, existed, dryRun);
             String last = dryRun
                     ? "Dry run: every check passed, and nothing was created."
                     : "Created. 'twinlog status' on the standby shows when it is promotable.";

@@ -1,5 +1,6 @@
 package io.twinlog.cli;
 
+import io.twinlog.core.NoAnswer;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.call.Operator.LinkInfo;
 import io.twinlog.core.call.SetFailoverPolicy;
@@ -17,6 +18,9 @@ import picocli.CommandLine.Option;
 
 /** The flags of a link's {@link FailoverPolicy}. */
 final class PolicyOptions {
+    /** A link is stored as asynchronous first, since only then do the clusters learn each other's releases. */
+    private static final LinkMode MODE_OF_NEW_LINKS = LinkMode.SYNC;
+
     @Option(
             names = "--auto-failover",
             paramLabel = "on|observe|off",
@@ -43,7 +47,7 @@ final class PolicyOptions {
             names = "--mode",
             paramLabel = "sync|async",
             description =
-                    "'sync' tells clients only what the standby holds, and 'async' answers them at once. A new link has 'async'.")
+                    "'sync' tells clients only what the standby holds, and 'async' answers them at once. A new link has 'sync'.")
     @Nullable
     LinkMode mode;
 
@@ -69,6 +73,26 @@ final class PolicyOptions {
         change(null).appliedTo(now);
     }
 
+    void checkForNewLink() {
+        check(new SetFailoverPolicy(null, null, null, null, MODE_OF_NEW_LINKS, null).appliedTo(FailoverPolicy.DEFAULT));
+    }
+
+    /** @param existed whether the command was only repeated, which changes no mode unasked */
+    LinkInfo applyToCreated(Remote cluster, Addresses servers, LinkInfo created, boolean existed, boolean dryRun) {
+        mode = mode != null || existed ? mode : MODE_OF_NEW_LINKS;
+        try {
+            return apply(cluster, created, dryRun);
+        } catch (Refusal | NoAnswer e) {
+            if (dryRun || mode != LinkMode.SYNC) {
+                throw e;
+            }
+            String link = created.link().name();
+            throw new Refusal(
+                    "Link '%s' exists, but may still be asynchronous. %s Once that is mended, run %s, with any flags for its failover."
+                            .formatted(link, e.getMessage(), commandForSync(servers, link)));
+        }
+    }
+
     /** Sets the flags that were given, and returns the link as it then is, or would be. */
     LinkInfo apply(Remote cluster, LinkInfo info, boolean dryRun) {
         Link link = info.link();
@@ -81,8 +105,7 @@ final class PolicyOptions {
         // An earlier release skips the fields that it does not know.
         if (mode == LinkMode.SYNC && !changed.link().spec().synchronous()) {
             throw new Refusal(
-                    "Link '%s' is still asynchronous, since its cluster runs an earlier release; upgrade every node, and give --mode to 'twinlog link alter'."
-                            .formatted(link.name()));
+                    "This cluster runs a release before 0.5.0, whose links are all asynchronous; upgrade every node.");
         }
         return changed;
     }

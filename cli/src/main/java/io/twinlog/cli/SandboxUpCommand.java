@@ -56,7 +56,7 @@ final class SandboxUpCommand extends BaseCommand {
     @Option(names = "--set", paramLabel = "NAME=VALUE", description = "A Kafka setting for every node. Repeatable.")
     Map<String, String> settings = new LinkedHashMap<>();
 
-    @Option(names = "--mode", paramLabel = "sync|async", description = "The link's mode (async).")
+    @Option(names = "--mode", paramLabel = "sync|async", description = "The link's mode (sync).")
     @Nullable
     LinkMode mode;
 

@@ -50,8 +50,10 @@ public final class Demo {
           P4  No retry made a duplicate, and no new record was taken for one.
           P5  Every transaction is whole, and the pipeline processed each input once.
           P6  Whatever the failover lost is reported, is in quarantine, and stayed gone.
+          P7  Lossless failovers (%d here) took back nothing that a client was told.
         """.formatted(
                                 report.figures().get("records_checked"),
-                                report.figures().get("transactions_checked"));
+                                report.figures().get("transactions_checked"),
+                                report.figures().get("lossless_failovers"));
     }
 }

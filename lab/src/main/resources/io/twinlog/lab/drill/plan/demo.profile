@@ -1,6 +1,7 @@
 # The same story as smoke, light enough for a laptop.
 base = smoke
 prefix = demo
+mode = sync
 partitions = 36
 topics = 6
 producers = 7
