@@ -12,15 +12,15 @@ import io.twinlog.lab.sandbox.Sandbox;
 import java.util.Objects;
 
 /** Holds the threads of a sandbox's node that enter a method, to stage a race that is otherwise rare. */
-final class Breakpoint implements AutoCloseable {
+public final class Breakpoint implements AutoCloseable {
     /** The nodes need this JVM option. */
-    static final String OPTION = "-agentlib:jdwp=transport=dt_socket,server=y,suspend=n,quiet=y,address=127.0.0.1:0";
+    public static final String OPTION = "-agentlib:jdwp=transport=dt_socket,server=y,suspend=n,quiet=y,address=127.0.0.1:0";
 
     private final VirtualMachine machine;
     private final BreakpointRequest request;
 
     /** The class must have been loaded. */
-    Breakpoint(Sandbox sandbox, Node node, String type, String method) throws Exception {
+    public Breakpoint(Sandbox sandbox, Node node, String type, String method) throws Exception {
         var connector = Bootstrap.virtualMachineManager().attachingConnectors().stream()
                 .filter(each -> each.name().equals("com.sun.jdi.ProcessAttach"))
                 .findFirst()
@@ -46,7 +46,7 @@ final class Breakpoint implements AutoCloseable {
     }
 
     /** Waits for a thread to arrive. It is held until {@link #close}. */
-    ThreadReference await() throws InterruptedException {
+    public ThreadReference await() throws InterruptedException {
         while (true) {
             EventSet events = Objects.requireNonNull(
                     machine.eventQueue().remove(Clients.LIMIT.toMillis()), "no thread reached the breakpoint");
@@ -57,7 +57,7 @@ final class Breakpoint implements AutoCloseable {
     }
 
     /** Holds no thread but those that have arrived. */
-    void letOthersPass() {
+    public void letOthersPass() {
         request.disable();
     }
 

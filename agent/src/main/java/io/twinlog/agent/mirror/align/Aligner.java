@@ -158,6 +158,11 @@ public final class Aligner {
                             cleanedBelow,
                             source.log().lineage().eras()),
                     Objects.requireNonNull(starts.get(copy)));
+            // As a follower the log grows, even past the end that the writer has just given, which would then seem
+            // short.
+            if (!copy.leader.leads()) {
+                throw new NoAnswer("it has a new leader epoch");
+            }
             plans.add(plan);
         }));
         carryOut(link, described, plans, restored.get());
