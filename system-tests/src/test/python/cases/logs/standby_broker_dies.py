@@ -1,9 +1,16 @@
 """One of a level standby's brokers freezes, and later another is killed. Kafka's session is too long to notice either, and
-the link never degrades. Writes must go on all the same, the first must come back, and a failover must keep every record."""
+the link never degrades. Writes must go on all the same, the first must come back, and a failover must keep every record.
+
+Before that, a pause must fence nobody while an ISR is at its minimum, or the standby has a topic of its own.
+"""
 
 import time
+from pathlib import Path
 
-from lib import admin, main, named, need, pair, read, until, write
+from confluent_kafka.admin import NewTopic
+
+from lib import admin, create_topic, main, named, need, pair, read, until, write
+from logs import configure
 from synchronous import Write, await_zero_loss, make_synchronous
 
 PARTITIONS = 3
@@ -20,10 +27,28 @@ def await_watch(p):
     time.sleep(3)
 
 
+def is_spared(p):
+    await_watch(p)
+    p.act("pause", "west/203")
+    # Not a condition, since nothing should happen.
+    time.sleep(2)
+    p.act("resume", "west/203")
+    return "so it is fenced" not in Path(p.folder, "west/291/node.log").read_text()
+
+
 def check():
     with pair("--set", "broker.session.timeout.ms=600000", brokers=3) as p:
         p.topics(t=PARTITIONS, probe=1)
+        p.command("link alter", p.east, "--exclude-topics", "own")
         make_synchronous(p, "never")
+        configure(p.east, "probe", {"min.insync.replicas": "3"})
+        need(is_spared(p), "a broker was fenced that an ISR needed")
+        configure(p.east, "probe", {"min.insync.replicas": "2"})
+        west = admin(p.west)
+        create_topic(west, NewTopic("own", 1, 3))
+        need(is_spared(p), "a broker of an unlinked topic was fenced")
+        west.delete_topics(["own"])["own"].result(30)
+
         written = []
         for fault, node in (("pause", "west/201"), ("kill", "west/202")):
             await_watch(p)

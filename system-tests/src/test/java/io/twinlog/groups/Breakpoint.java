@@ -14,7 +14,8 @@ import java.util.Objects;
 /** Holds the threads of a sandbox's node that enter a method, to stage a race that is otherwise rare. */
 public final class Breakpoint implements AutoCloseable {
     /** The nodes need this JVM option. */
-    public static final String OPTION = "-agentlib:jdwp=transport=dt_socket,server=y,suspend=n,quiet=y,address=127.0.0.1:0";
+    public static final String OPTION =
+            "-agentlib:jdwp=transport=dt_socket,server=y,suspend=n,quiet=y,address=127.0.0.1:0";
 
     private final VirtualMachine machine;
     private final BreakpointRequest request;

@@ -35,7 +35,8 @@ class DeposedLeaderIT {
             west.awaitInSync();
             Node follower = west.broker(west.describe(pay).leader().id() == 201 ? 202 : 201);
 
-            try (var described = new Breakpoint(sandbox, follower, "io.twinlog.agent.mirror.align.Aligner", "noteHold")) {
+            try (var described =
+                    new Breakpoint(sandbox, follower, "io.twinlog.agent.mirror.align.Aligner", "noteHold")) {
                 west.moveLeader(pay);
                 described.await();
                 described.letOthersPass();
@@ -46,7 +47,8 @@ class DeposedLeaderIT {
             // Not a condition, since the report should never come.
             Thread.sleep(REPORT_MS);
 
-            assertThat(east.twinlog("status").path("problems").findValuesAsText("code")).doesNotContain("writer-short");
+            assertThat(east.twinlog("status").path("problems").findValuesAsText("code"))
+                    .doesNotContain("writer-short");
             east.write(pay, List.of("c=1"));
             eventually().until(() -> west.read(pay).size() == 3);
         }

@@ -2,8 +2,11 @@ package io.twinlog.agent.controller;
 
 import io.twinlog.core.NoAnswer;
 import io.twinlog.core.call.Done;
+import io.twinlog.core.link.Internal;
+import io.twinlog.core.link.Link;
 import io.twinlog.core.receipts.Neighbours.ReportSilence;
 import io.twinlog.core.receipts.SilenceReports;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
@@ -40,11 +43,19 @@ final class SilentBrokers {
         if (heartbeat.isEmpty() || !reports.confirm(call, heartbeat.getAsLong(), clock.getAsLong())) {
             throw new NoAnswer("not everyone finds broker " + broker + " silent");
         }
-        if (!log.links().stream().allMatch(link -> link.phase().mirrors())) {
+        List<Link> links = log.links();
+        if (!links.stream().allMatch(link -> link.phase().mirrors())) {
             throw new NoAnswer("this cluster writes a link, whose leaders move only when Kafka says so");
         }
-        if (sessions.isLastInSync(broker)) {
-            throw new NoAnswer("fencing broker " + broker + " could set off an unclean election");
+        for (var replica : sessions.inSyncReplicas(broker)) {
+            String topic = replica.topic();
+            if (replica.needed()) {
+                throw new NoAnswer(topic + " would have too few replicas in sync");
+            }
+            if (!Internal.isInternal(topic)
+                    && links.stream().noneMatch(link -> link.spec().coversTopic(topic))) {
+                throw new NoAnswer(topic + " is no copy, so an election could lose its writes with acks=1");
+            }
         }
         sessions.fence(broker, batch::addAll);
         log.hurry();

@@ -1,12 +1,12 @@
 package org.apache.kafka.controller;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.Consumer;
-import org.apache.kafka.metadata.PartitionRegistration;
 import org.apache.kafka.server.common.ApiMessageAndVersion;
-import org.apache.kafka.server.common.TopicIdPartition;
 
 /** The brokers' sessions, which are private to Kafka's package. It decides nothing. For the active controller's thread. */
 public final class TwinlogSessions {
@@ -25,16 +25,17 @@ public final class TwinlogSessions {
                 : OptionalLong.empty();
     }
 
-    /** Whether some partition has other replicas, of which none is in sync. */
-    public boolean isLastInSync(int broker) {
-        for (var each = replication.brokersToIsrs().partitionsWithBrokerInIsr(broker); each.hasNext(); ) {
-            TopicIdPartition id = each.next();
-            PartitionRegistration partition = replication.getPartition(id.topicId(), id.partitionId());
-            if (partition.isr.length == 1 && partition.replicas.length > 1) {
-                return true;
-            }
-        }
-        return false;
+    /** @param needed whether the ISR would be below its minimum without it */
+    public record InSyncReplica(String topic, boolean needed) {}
+
+    public Set<InSyncReplica> inSyncReplicas(int broker) {
+        Set<InSyncReplica> replicas = new HashSet<>();
+        replication.brokersToIsrs().partitionsWithBrokerInIsr(broker).forEachRemaining(id -> {
+            String topic = replication.getTopic(id.topicId()).name();
+            int inSync = replication.getPartition(id.topicId(), id.partitionId()).isr.length;
+            replicas.add(new InSyncReplica(topic, inSync <= replication.getTopicEffectiveMinIsr(topic)));
+        });
+        return replicas;
     }
 
     /** Nothing changes if {@code append} throws. */
