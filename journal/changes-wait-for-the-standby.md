@@ -44,7 +44,7 @@ Twinlog's own connections are exempt, since the confirmation may queue behind th
 ## What is not held
 
 - Requests that are sent to a controller directly, reads too, and brokers' default settings.
-- A broker that starts takes its first metadata for crossed. Otherwise it could name no topic behind a cut line. This needs a restart within a change's wait, and then a failover.
+- A broker that starts takes its first metadata for crossed. Otherwise it could name no topic behind a cut line. So an old writer that was restarted shows the lost change on its direct listeners, until the rejoin has replaced it. One that was only deposed goes on hiding it.
 - Signs of a change in other answers: a login with the new password, a refusal under the new ACL, or the offsets of a new, empty partition.
 
 Each broker now calls the standby for each batch of changes. Calls that queue there share a round, but 48 brokers have not been run.

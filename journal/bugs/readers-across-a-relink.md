@@ -54,4 +54,7 @@ A check of a position carries neither the position nor the isolation level, so a
 | Cut a leaving copy at its first open transaction | Other transactions' commit markers lie behind it, so the copy that the operator keeps is torn |
 | End the transactions first, as a deletion does | It stops writes to a topic that stays in use, cannot wait for a long transaction, and needs a living writer |
 
+That is no proof that no fix exists, as a second reader showed: it assumes that both consumers were served the writer's epoch. The copy could give its own epoch to every batch from the first open transaction on,
+as it leaves; the epoch is outside the checksum. The consumer that skipped would then name the copy's epoch, and `ReaderRewinds` would send it back. It costs rewriting that tail on every replica. It is untested, and the next thing to try.
+
 Clients other than Java and librdkafka that check no position learn of a truncation only by being out of range, as after stock Kafka's unclean election. Holding that answer back would make them skip for certain.

@@ -38,12 +38,10 @@ final class UncrossedChanges {
 
     /** On Kafka's metadata thread. */
     void applied(LinkView view, MetadataDelta delta) {
-        List<Link> watched = view.links().stream()
-                .filter(link -> wroteBefore(link) && link.state().inOffice() && confirmations.areNeeded(link))
-                .toList();
+        List<Link> watched = view.links().stream().filter(this::isWatched).toList();
         byLink.keySet().retainAll(watched.stream().map(link -> link.spec().id()).toList());
         for (Link link : watched) {
-            if (concerns(link.spec(), delta)) {
+            if (link.state().inOffice() && concerns(link.spec(), delta)) {
                 confirm(link, applied.image(), view.image());
             }
         }
@@ -54,11 +52,14 @@ final class UncrossedChanges {
     @Nullable
     MetadataImage crossed(Link link) {
         MetadataImage last = applied.image();
-        if (!wroteBefore(link) || !link.state().inOffice() || !confirmations.areNeeded(link)) {
+        if (!isWatched(link)) {
             return null;
         }
         Uncrossed changes = byLink.get(link.spec().id());
-        return changes == null ? last : changes.since();
+        if (changes != null) {
+            return changes.since();
+        }
+        return link.state().inOffice() ? last : null;
     }
 
     /** For all that the view shows. Kafka serves from a view a moment before it is applied here. */
@@ -67,9 +68,13 @@ final class UncrossedChanges {
         return changes == null ? confirmations.metadata(link) : changes.latest();
     }
 
-    private boolean wroteBefore(Link link) {
+    /** A deposed writer goes on hiding what had not crossed, until its rejoin replaces that. */
+    private boolean isWatched(Link link) {
         Link before = applied.link(link.name());
-        return before != null && before.state().inOffice() && before.generation() == link.generation();
+        return before != null
+                && before.phase().writerSide()
+                && before.generation() == link.generation()
+                && confirmations.areNeeded(link);
     }
 
     private synchronized void confirm(Link link, MetadataImage before, MetadataImage after) {

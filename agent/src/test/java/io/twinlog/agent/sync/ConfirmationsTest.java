@@ -2,6 +2,7 @@ package io.twinlog.agent.sync;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.broker.Protections;
 import io.twinlog.agent.broker.TestBroker;
 import io.twinlog.agent.call.ManualLoop;
@@ -10,7 +11,10 @@ import io.twinlog.agent.sync.StoredChanges.Stored;
 import io.twinlog.core.Call;
 import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Network;
+import io.twinlog.core.call.Store;
+import io.twinlog.core.link.FailoverPolicy;
 import io.twinlog.core.link.Link;
+import io.twinlog.core.link.LinkMode;
 import io.twinlog.core.link.LinkSpec;
 import io.twinlog.core.link.LinkState;
 import io.twinlog.core.link.PartitionId;
@@ -23,13 +27,20 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.metadata.ConfigRecord;
+import org.apache.kafka.image.MetadataDelta;
+import org.apache.kafka.image.MetadataImage;
+import org.apache.kafka.image.MetadataProvenance;
 import org.junit.jupiter.api.Test;
 
 final class ConfirmationsTest implements Protections, Network {
     private static final Duration MOMENT = Duration.ofMillis(100);
     private static final PartitionId LOG = new PartitionId(new UUID(1, 1), 0);
 
-    private final LinkSpec spec = TestBroker.mirrored("main").spec();
+    private final LinkSpec spec = TestBroker.mirrored("main")
+            .spec()
+            .with(new FailoverPolicy(FailoverPolicy.Mode.OFF, null, 4000, LinkMode.SYNC, 1000));
     private final ManualLoop loop = new ManualLoop();
     private final Queue<CompletableFuture<Stored>> calls = new ArrayDeque<>();
     private Link link = in(1, Phase.WRITING);
@@ -110,6 +121,42 @@ final class ConfirmationsTest implements Protections, Network {
         holding = Holding.NOTHING;
         loop.advance(Confirmations.LIMIT.plus(MOMENT));
         assertThat(rejoined).isCompletedWithValue(Outcome.UNKNOWN);
+    }
+
+    @Test
+    void aChangeThatNeverCrossedStaysHiddenOnADeposedWriter() {
+        LinkView before = viewAfter(MetadataImage.EMPTY);
+        UncrossedChanges changes = new UncrossedChanges(confirmations, before);
+        MetadataDelta created =
+                new MetadataDelta.Builder().setImage(before.image()).build();
+        created.replay(new ConfigRecord()
+                .setResourceType(ConfigResource.Type.TOPIC.id())
+                .setResourceName("orders")
+                .setName("retention.ms")
+                .setValue("1"));
+        LinkView changed = TestBroker.view(created.apply(MetadataProvenance.EMPTY));
+        changes.applied(changed, created);
+
+        link = in(1, Phase.DEPOSED);
+        changes.applied(
+                viewAfter(changed.image()),
+                new MetadataDelta.Builder().setImage(changed.image()).build());
+        loop.advance(MOMENT);
+        assertThat(changes.crossed(link)).isSameAs(before.image());
+        assertThat(changes.crossed(in(2, Phase.REJOINING))).isNull();
+    }
+
+    /** With the link as it is now. */
+    private LinkView viewAfter(MetadataImage image) {
+        MetadataDelta delta = new MetadataDelta.Builder().setImage(image).build();
+        new Store.CommitLink(link.at(), link, Map.of())
+                .changes(image.configs().configMapForResource(LinkView.STATE))
+                .forEach((name, value) -> delta.replay(new ConfigRecord()
+                        .setResourceType(LinkView.STATE.type().id())
+                        .setResourceName(LinkView.STATE.name())
+                        .setName(name)
+                        .setValue(value)));
+        return TestBroker.view(delta.apply(MetadataProvenance.EMPTY));
     }
 
     private void answer(Positions starts) {
