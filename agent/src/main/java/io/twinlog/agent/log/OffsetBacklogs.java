@@ -5,6 +5,7 @@ import io.twinlog.core.link.Phase;
 import io.twinlog.core.link.Shadow;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
 
 /**
@@ -18,10 +19,13 @@ public final class OffsetBacklogs {
 
     public static void roll(Broker broker) {
         if (broker.links().stream().anyMatch(link -> link.spec().synchronous() && link.phase() == Phase.FOLLOWING)) {
-            broker.server()
-                    .logManager()
-                    .logsByTopic(Shadow.OFFSETS.sourceTopic())
-                    .forEach(OffsetBacklogs::roll);
+            String topic = Shadow.OFFSETS.sourceTopic();
+            for (int index : broker.view().partitions(topic).keySet()) {
+                var log = broker.server().replicaManager().localLog(new TopicPartition(topic, index));
+                if (log.isDefined()) {
+                    roll(log.get());
+                }
+            }
         }
     }
 
