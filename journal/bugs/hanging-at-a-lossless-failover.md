@@ -17,10 +17,14 @@ One hung on. The others became visible with their producers' next commits.
 `HangingTransactions`. A leader that still has a transaction open from before the cut asks the coordinators, once a second. It aborts one that its own coordinator is not ending there, or that none of them knows.
 Until then that producer's writes to the partition are refused with a retriable error, so no commit can take the old records in.
 
+The first mend always aborted. A second reader saw that this tears a commit for good if an unclean election took one of its markers. Such a transaction is now committed if the history of truncations has its commit,
+or its coordinator shows it by its epoch (version 2). It is still aborted if neither does, as when the marker never crossed, or if the failover aborted another transaction of its producer:
+the report and the quarantine go by producer ID, and would call committed records aborted. Making those go by transaction would end that case.
+
 The other option was a step of the promotion, between the cuts and the opening. It would put every transaction's partitions into the pause, and needs this same sweep for late coordinators and pending partitions. Not built.
 
 Left: the report names such a transaction only if its producer had another one open; the history names all. Offsets that hang in the same way stay open, as they were on the old writer.
 
 ## Test
 
-`cases/producers/hanging_at_a_lossless_failover.py`, and `HangingTransactionsTest` for a silent coordinator.
+`cases/producers/hanging_at_a_lossless_failover.py`, `commit_without_its_marker.py`, and `HangingTransactionsTest` for a silent coordinator.

@@ -120,6 +120,13 @@ record Entry(
         return unfinished != null && interrupted().isAborting();
     }
 
+    /** Whether it shows the commit of that epoch's transaction. Under version 1 an epoch has many. */
+    boolean committed(int producerEpoch) {
+        return id.epochPerTransaction()
+                && id.producerEpoch() == producerEpoch + 1
+                && (id.state() == State.COMMITTED || (id.state() == State.ENDING && !isAborting()));
+    }
+
     boolean isAborting() {
         return unfinished != null && unfinished.state() == TransactionState.PREPARE_ABORT;
     }

@@ -26,6 +26,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -42,7 +43,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Aborts what a lossless failover finds open in a partition, although no coordinator is going to end it there: a transaction
+ * Ends what a lossless failover finds open in a partition, although no coordinator is going to end it there: a transaction
  * that was hanging already, as when an unclean election took its marker. Until an old transaction has ended, its producer
  * cannot write to that partition, since the next commit would take it in.
  */
@@ -60,8 +61,10 @@ public final class HangingTransactions {
      * @param settled the coordinators that this answer speaks for
      * @param known the producer IDs that they have
      * @param ending those whose markers they have yet to send
+     * @param committed those that they can tell by their epoch to have committed
      */
-    record Claims(Set<Integer> settled, Set<Long> known, Set<AbortedTransaction> ending) {
+    record Claims(
+            Set<Integer> settled, Set<Long> known, Set<AbortedTransaction> ending, Set<AbortedTransaction> committed) {
         /** A producer that nobody knows may be a silent coordinator's, and its transaction decided. */
         static boolean leaveHanging(Collection<Claims> all, int coordinators, AbortedTransaction open) {
             long heard =
@@ -138,7 +141,7 @@ public final class HangingTransactions {
         }
         sweep = Futures.all(sweeps).whenComplete((done, failure) -> {
             if (failure != null) {
-                LOG.warn("Could not abort the transactions that a failover found hanging", failure);
+                LOG.warn("Could not end the transactions that a failover found hanging", failure);
             }
         });
     }
@@ -168,27 +171,55 @@ public final class HangingTransactions {
         return Futures.all(broker.liveBrokers().stream()
                         .map(id -> broker.network()
                                 .call(new Address.Broker(id), call, TIMEOUT)
-                                .exceptionally(silence -> new Claims(Set.of(), Set.of(), Set.of())))
+                                .exceptionally(silence -> new Claims(Set.of(), Set.of(), Set.of(), Set.of())))
                         .toList())
                 .thenAcceptAsync(
-                        claims -> open.forEach((one, leader) -> {
-                            if (Claims.leaveHanging(claims, coordinators, one)) {
-                                abort(link, leader, one);
+                        claims -> {
+                            open.keySet().removeIf(one -> !Claims.leaveHanging(claims, coordinators, one));
+                            if (!open.isEmpty()) {
+                                endAll(link, open, committed(link, claims));
                             }
-                        }),
+                        },
                         broker.threads().workers());
     }
 
+    /** Blocks. This cluster has noted each commit whose marker it dropped in following the writer. */
+    private Set<AbortedTransaction> committed(Link link, List<Claims> claims) {
+        return Stream.concat(
+                        claims.stream().flatMap(one -> one.committed().stream()),
+                        Losses.truncations(broker, link).stream()
+                                .flatMap(event -> event.abortedTransactions().stream()))
+                .collect(Collectors.toSet());
+    }
+
+    /** The report and the quarantine have all that an aborted producer had open, and someone may send it again from there. */
+    private void endAll(Link link, Map<AbortedTransaction, Leader> hanging, Set<AbortedTransaction> committed) {
+        Optional<Set<Long>> reported = broker.view().cuts(link).flatMap(cuts -> Settled.aborted(broker, link, cuts));
+        hanging.forEach((one, leader) -> {
+            if (!committed.contains(one)) {
+                end(link, leader, one, ControlRecordType.ABORT);
+            } else if (reported.isPresent()) {
+                end(
+                        link,
+                        leader,
+                        one,
+                        reported.get().contains(one.producerId()) ? ControlRecordType.ABORT : ControlRecordType.COMMIT);
+            }
+        });
+    }
+
     /** Its own marker may have come since the question, and its producer have begun another. */
-    private void abort(Link link, Leader leader, AbortedTransaction hanging) {
+    private void end(Link link, Leader leader, AbortedTransaction hanging, ControlRecordType outcome) {
         long first = hanging.firstOffset();
-        boolean aborted = leader.exclusive(
+        boolean ended = leader.exclusive(
                 () -> takesMarkers(link, leader)
                         && stillOpen(broker.view(), link, leader).anyMatch(hanging::equals),
                 () -> leader.openBelow(first + 1).stream()
                         .filter(producer -> producer.producerId() == hanging.producerId())
-                        .forEach(producer -> leader.end(producer, ControlRecordType.ABORT)));
-        if (aborted) {
+                        .forEach(producer -> leader.end(producer, outcome)));
+        if (ended && outcome == ControlRecordType.COMMIT) {
+            LOG.info("Committed {} again, whose marker was lost", hanging);
+        } else if (ended) {
             LOG.warn("Aborted {}, which no coordinator would have ended", hanging);
             Losses.record(broker, link, Losses.Kind.HANGING, List.of(leader.range(first, first + 1)), List.of(hanging));
         }
@@ -204,7 +235,7 @@ public final class HangingTransactions {
     private Claims claim(Link link, List<AbortedTransaction> open) {
         Map<Long, List<AbortedTransaction>> asked =
                 open.stream().collect(Collectors.groupingBy(AbortedTransaction::producerId));
-        Claims claims = new Claims(new HashSet<>(), new HashSet<>(), new HashSet<>());
+        Claims claims = new Claims(new HashSet<>(), new HashSet<>(), new HashSet<>(), new HashSet<>());
         for (int partition : Shard.led(broker).keySet()) {
             if (Settled.isOwed(broker, link, partition)
                     || broker.service(CoordinatorLogs.class).isInDoubt(link, Shadow.TRANSACTIONS, partition)) {
@@ -217,6 +248,8 @@ public final class HangingTransactions {
                     if (entry.id().state() == State.ENDING
                             && entry.partitions().contains(new TopicPartition(one.topic(), one.partition()))) {
                         claims.ending().add(one);
+                    } else if (entry.committed(one.producerEpoch())) {
+                        claims.committed().add(one);
                     }
                 }
             }

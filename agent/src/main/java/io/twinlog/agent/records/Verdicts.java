@@ -15,7 +15,6 @@ import io.twinlog.core.report.Event;
 import io.twinlog.core.report.FlipReport;
 import java.time.Duration;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -84,11 +83,7 @@ final class Verdicts {
     }
 
     private Optional<Set<Long>> aborted(LinkView view, Link link) {
-        return view.cuts(link).filter(cuts -> !Settled.isOwed(broker, link)).map(cuts -> {
-            Set<Long> all = new HashSet<>(cuts.abortedProducers());
-            all.addAll(Settled.abortedLate(broker, link));
-            return all;
-        });
+        return view.cuts(link).flatMap(cuts -> Settled.aborted(broker, link, cuts));
     }
 
     /** Blocks. */

@@ -1,7 +1,9 @@
 package io.twinlog.core.producers;
 
 import io.twinlog.core.call.LocalCluster;
+import io.twinlog.core.link.Cuts;
 import io.twinlog.core.link.Link;
+import java.util.HashSet;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -51,6 +53,16 @@ public record Settled(int generation, boolean all) {
     /** Whether any has, and so still needs the link and its shadow. */
     public static boolean isOwed(LocalCluster cluster, Link link) {
         return partitions(cluster, link).anyMatch(partition -> isOwed(cluster, link, partition));
+    }
+
+    /** The producer IDs whose transactions a lossless failover has aborted; empty until every coordinator has settled. */
+    public static Optional<Set<Long>> aborted(LocalCluster cluster, Link link, Cuts cuts) {
+        if (isOwed(cluster, link)) {
+            return Optional.empty();
+        }
+        Set<Long> all = new HashSet<>(cuts.abortedProducers());
+        all.addAll(abortedLate(cluster, link));
+        return Optional.of(all);
     }
 
     /** The producer IDs whose transactions were aborted by the coordinators that have left a note. */
