@@ -63,10 +63,10 @@ Throughput, and each change's gain by itself, were not measured.
 
 ## What is left
 
-1. **Not shown on processes:** 1,000 new topics at once (50 were), and a line that hovers at its limit, which only `LatenessTest` has. An added topic is [outside the bound until it has joined](topics-enter-and-leave.md).
+1. [A table](traps-and-applications.md) says what is not shown on processes. An added topic is [outside the bound until it has joined](topics-enter-and-leave.md).
 2. **The log simulation has no receipts.** `MirroringHooks` does not weave the hooks of `receipts`, and `ReceiptLine` dials real sockets.
 3. The 3 s of a copy's new leader rest on one message from the old one, which is not repeated if its connection fails. The link then degrades, which is safe.
 4. A write with `acks=1` that [outlasts the start of holding](protection-states.md#verdicts-that-turn-out-wrong) is refused. Only a unit test shows that.
-5. A dead broker on the standby degrades the link until Kafka fences it. Replacing it after 0.5 s was not built.
+5. A dead broker on the standby [is fenced early](a-dead-standby-broker.md), but mostly still degrades the link.
 6. A new leader's first receipt takes most of a second at 60 ms, which is most of a switchover's pause. Its steps (metadata, alignment, two new connections) were not timed.
-7. Receipts pass through Kafka's request queue and a worker. Nothing was run at full size, where that queue may be the larger part of a write's wait.
+7. Receipts pass through Kafka's request queue and a worker. [At full size](synchronous-on-separate-machines.md) that queue may be the larger part of a write's wait. [The cost](cost-of-a-synchronous-link.md) misses its targets.
