@@ -27,4 +27,6 @@ Left: the report names such a transaction only if its producer had another one o
 
 ## Test
 
-`cases/producers/hanging_at_a_lossless_failover.py`, `commit_without_its_marker.py`, and `HangingTransactionsTest` for a silent coordinator.
+`cases/producers/hanging_at_a_lossless_failover.py`, and `HangingTransactionsTest` for a silent coordinator.
+`commit_without_its_marker.py` failed once without the second mend, and passed three times of four with it. The fourth never got to its failover, since the standby kept ending its level and did not truncate. That case can run in the suite only with a mend for that.
+A write that meets its own abort marker now gets a retriable error; no test stages that race.
