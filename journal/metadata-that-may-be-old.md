@@ -38,7 +38,8 @@ The simulation has the invariant `OLD_METADATA_SERVES_NOBODY`, and now converges
 `WRITER_SERVES_FROM_ITS_START`, `WITNESS_EXPECTS_THE_LAST_WORD`, `ANY_FELLOW_CONFIRMS` and `UNCONFIRMED_STAMP_RISES`.
 
 The first case for the writer (d13066a8) passed without its fix. The sandbox's restore copies files, which a broker notices, so its logs were in doubt already.
-`links/restored_in_isolation.py` now rolls a cleanly stopped cluster back in place. `links/standby_may_be_old.py` has the standby.
+`links/restored_in_isolation.py` now rolls a cleanly stopped cluster back in place. `links/standby_may_be_old.py` has the standby. Without the rule each
+answered an end and an offset of 10 for 110.
 
 `permissions/restored_standby_grants.py` was an expected failure. It now takes silence for a refusal, and also requires that the standby serves again.
 
@@ -47,5 +48,6 @@ The first case for the writer (d13066a8) passed without its fix. The sandbox's r
 - A revoked user can log in to an unconfirmed cluster, list its topics, describe its groups and use unlinked names.
 - A failover of a restored standby opens it with the backup's permissions. `check` warns beforehand, but the report does not give their age.
 - A backup from the standby's last two stamps passes for new. The stamp stands still behind a cut line, where revocations do not cross either.
+  A broker whose disks show copied files could refuse the witness's word, which would close that for backups of files.
 - A restored writer opens the logs that the standby finds unchanged, without waiting for the revocations to come back from it. Both take one round trip.
 - The rule begins with a broker's first start after its whole cluster has this release.
