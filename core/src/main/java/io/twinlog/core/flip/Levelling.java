@@ -54,7 +54,9 @@ final class Levelling {
     private CompletableFuture<Link> begin() {
         return job.retry(() -> job.until(
                                 () -> holdingSince(job.contacts.livePeer()).isPresent())
-                        .thenApply(heard -> holdingSince(job.contacts.peer()).orElseThrow(Levelling::lapsed)))
+                        // A truncation stores its notes in the state that it began in, so that state must stand.
+                        .thenCompose(heard -> copiesAreIntact())
+                        .thenApply(intact -> holdingSince(job.contacts.peer()).orElseThrow(Levelling::lapsed)))
                 .thenCompose(since -> job.commit(Transitions.beginLevelling(link, since)));
     }
 
@@ -66,13 +68,16 @@ final class Levelling {
                 .thenCompose(changes -> keepAllUntilNow())
                 // An offset or a log's start takes effect only once the beat after its own is kept.
                 .thenCompose(records -> keepAllUntilNow())
-                .thenCompose(kept ->
-                        job.retry(() -> Lossless.doubtOfCopies(job.site, link).thenAccept(doubt -> {
-                            if (doubt.isPresent()) {
-                                throw new NoAnswer(doubt.get());
-                            }
-                        })))
+                .thenCompose(kept -> job.retry(this::copiesAreIntact))
                 .thenCompose(intact -> job.commit(Transitions.level(link)));
+    }
+
+    private CompletableFuture<Void> copiesAreIntact() {
+        return Lossless.doubtOfCopies(job.site, link).thenAccept(doubt -> {
+            if (doubt.isPresent()) {
+                throw new NoAnswer(doubt.get());
+            }
+        });
     }
 
     /** This cluster keeps no record of the degraded leases that it granted before LEVELLING, so it asks afterwards. */

@@ -221,6 +221,19 @@ class SynchronousTest extends SynchronousStories {
     }
 
     @Test
+    void theStandbyStaysDegradedUntilACopyHasDroppedItsRecords() {
+        protect(1000);
+        world.west.brokers.get(1).dropping = true;
+        world.west.brokers.get(2).dropRecords();
+        world.clock.runFor(5000);
+        assertThat(world.west.link().state().protection().degraded()).isTrue();
+
+        world.west.brokers.get(1).dropping = false;
+
+        runUntil(() -> world.west.link().state().protection().stage() == Stage.LEVEL);
+    }
+
+    @Test
     void aCopyWithoutALeaderIsADoubt() {
         protect(1000);
         world.faults.kill(world.east);

@@ -55,7 +55,6 @@ import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -197,10 +196,10 @@ public final class Aligner {
             distrustAbsent(link, changes);
         }
         changes.removeIf(Aligner::awaitsCauses);
-        List<TopicPartition> shrinking = changes.stream()
+        List<Copy> shrinking = changes.stream()
                 .filter(plan -> plan.alignment().keepBelow() < plan.own().end() || plan.copiesAgain())
                 .filter(plan -> !plan.copy().isStale(broker, link))
-                .map(plan -> plan.copy().leader.name())
+                .map(Plan::copy)
                 .toList();
         broker.service(IntactCopies.class).drop(link, shrinking, () -> change(link, described, changes));
         owner.wake();

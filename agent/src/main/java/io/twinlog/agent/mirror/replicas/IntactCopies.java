@@ -6,6 +6,7 @@ import io.twinlog.agent.broker.Levels;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.log.Attachments;
 import io.twinlog.agent.log.Logs;
+import io.twinlog.agent.mirror.copy.Copy;
 import io.twinlog.core.Futures;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.PartitionId;
@@ -27,7 +28,8 @@ public final class IntactCopies {
 
     private final Broker broker;
     private final Levels levels;
-    private final Set<TopicPartition> dropping = ConcurrentHashMap.newKeySet();
+    /** Until each fetches again, since an attempt to truncate may fail. */
+    private final Set<Copy> dropping = ConcurrentHashMap.newKeySet();
     /** Led by a replica that may have lost records, until it is stored that the standby is not level. */
     private final Set<TopicPartition> shrunk = ConcurrentHashMap.newKeySet();
 
@@ -37,16 +39,20 @@ public final class IntactCopies {
     }
 
     /** Blocks. A failover between two truncations would otherwise pass for lossless, with parts of two histories. */
-    public void drop(Link link, List<TopicPartition> copies, Runnable truncation) {
-        dropping.addAll(copies);
-        try {
-            if (!copies.isEmpty()) {
-                Futures.await(levels.endLevel(link, "it drops records of " + copies.get(0) + " to follow the writer"));
+    public void drop(Link link, List<Copy> copies, Runnable truncation) {
+        if (!copies.isEmpty()) {
+            synchronized (this) {
+                forgetAligned();
+                dropping.addAll(copies);
             }
-            truncation.run();
-        } finally {
-            copies.forEach(dropping::remove);
+            Futures.await(levels.endLevel(
+                    link, "it drops records of " + copies.get(0).leader.name() + " to follow the writer"));
         }
+        truncation.run();
+    }
+
+    private synchronized void forgetAligned() {
+        dropping.removeIf(copy -> copy.tap() != null || !copy.leader.leads() || !copy.mayChange());
     }
 
     /** As this broker begins to lead a log that may be shorter than the last leader's. */
@@ -111,7 +117,10 @@ public final class IntactCopies {
 
     /** @param lacking the copies that are short of the recovery point, or only part of a new copy */
     public Optional<String> doubt(Link link, Collection<TopicPartition> lacking) {
-        return List.of(dropping, shrunk, lacking).stream()
+        forgetAligned();
+        List<TopicPartition> unaligned =
+                dropping.stream().map(copy -> copy.leader.name()).toList();
+        return List.of(unaligned, shrunk, lacking).stream()
                 .flatMap(names -> of(link, names).stream())
                 .findFirst()
                 .map(IntactCopies::mayLack);
