@@ -77,6 +77,13 @@ public final class ProducerNotes {
         return leavesDeposed(link) && TransactionParts.endsInTransaction(log) ? committedEpochs(link) : Map.of();
     }
 
+    /** Blocks. A broker that starts during a rejoin must not let it end before its own tails are in quarantine. */
+    public void testify(Link link) {
+        if (applies(link)) {
+            testimonies.give(link);
+        }
+    }
+
     /** Blocks until each coordinator that this broker leads has a note. The first note of a generation stands. */
     public synchronized void note(Link link) {
         if (!applies(link) && !leavesDeposed(link)) {

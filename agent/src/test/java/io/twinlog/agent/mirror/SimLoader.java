@@ -43,6 +43,7 @@ final class SimLoader extends ClassLoader {
             "CopyReceipts.tend",
             "Feeds.steer",
             "Homecoming.claim",
+            "ProducerNotes.testify",
             "SentPages.detach",
             // The simulation decides what a loss of power takes.
             "Utils.flushDir",

@@ -13,6 +13,7 @@ import io.twinlog.agent.mirror.copy.Tap;
 import io.twinlog.agent.mirror.replicas.Absences;
 import io.twinlog.agent.mirror.writer.Restores;
 import io.twinlog.agent.mirror.writer.SourceLogs;
+import io.twinlog.agent.records.ProducerNotes;
 import io.twinlog.core.Futures;
 import io.twinlog.core.call.Steps;
 import io.twinlog.core.link.Link;
@@ -58,6 +59,7 @@ public final class Reconciler {
     }
 
     private Steps.Reconciled reconcile(Link link) {
+        broker.service(ProducerNotes.class).testify(link);
         long deadline = System.nanoTime() + WAIT_NANOS;
         Map<Leader, SourceLogs.SourceLog> aligned = new HashMap<>();
         while (true) {
