@@ -7,7 +7,7 @@
 | Way | Result |
 |---|---|
 | Suspending nodes' threads at random (`system-tests/by-hand/jitter`), which costs next to no CPU | 29 system tests ran under it, and it found no race. It did not bring out `WritersDiskIT`'s, whose window is seconds |
-| The same on nodes that have a debugger | All of `GroupRacesIT` failed, from a breakpoint that was never reached. We took that for the two resuming each other's threads, and it now leaves such nodes alone |
+| The same on nodes that have a debugger | All of `GroupRacesIT` failed, from a breakpoint that was never reached. We took that for the two resuming each other's threads, and it now leaves such nodes alone. Without it the class passed in the next whole run |
 | The 40 cheapest of this release's new and changed tests, at a load of 140 to 200 | None failed |
 | Noting each wait that used over 30% of its limit, in those 40 and 23 more | None did. The note was never seen to work |
 | Reading a passing run's logs for work that nothing waits for, and then widening that window | [An accepted restore skips the shadows](bugs/accepted-restore-skips-shadows.md) |
