@@ -32,17 +32,21 @@
 |---|---|
 | own-positions, members-without-offsets, stale-deletions, lost-take-over, groups-leads | `applications_through_a_lossless_failover.py` |
 | seek-after-dismissal, old-producer-id-returns | The same: a librdkafka member seeks, and an unknown producer ID is fenced |
-| streams-stores-outlive-cut | `streams_through_a_lossless_failover.py`: transactional stores and a global table, but no old disk or join |
+| streams-stores-outlive-cut | `streams_through_a_lossless_failover.py`: transactional stores and a global table, but no old disk or join. Both are wrong on an asynchronous link |
 | flink-source-past-the-cut | `FrameworksIT`, whose job now also counts a linked topic. The region is killed, with no cut line first |
 | pipeline-across-links, and a registry's schemas | `causes_through_a_lossless_failover.py` |
 | restore-within-a-stamp | `short_writer_gives_way.py` |
 | lost-names-a-surviving-commit, ids-expire-before-a-rejoin | `lossless_suffix.py`: `lost` names nothing. Neither trigger is staged |
-| sarama-held-at-the-cut | Not staged |
+| sarama-held-at-the-cut | No test, since the build has no Go. Sarama 1.60.1 was run twice by hand; see below |
 
 ## What staging found
 
 **1,000 new topics degraded the link twice,** on 2 x 3 brokers at a load of 300. The writer's own Kafka took 14 s to make the logs, and the standby hears of topics only after that. Its 10 s had run out before it began.
 It now gets the writer's time, and as long again (`SlowMetadata`). The next run did not degrade, but its writer took only 6 s and its standby 9, so one pair of runs is weak evidence.
 Offering topics before the writer has made their logs would let the two overlap. That was not tried.
+
+A transactional and a plain pipeline on Sarama each gave one result for each of 170 inputs, through a kill of the region, and through one after 4 s behind a cut line. The program is not in the repository.
+In the second, Sarama used up its retries of `CONCURRENT_TRANSACTIONS`, which are 50 of 20 ms by default, and the application had to make a new producer.
+So a marker that waits over a second, as one may before any degrading, can fail a Sarama transaction.
 
 The line that is slow by turns degraded the link once in each of two runs, of 20 turns and of 28. The link did not return between turns, so this shows no flapping, but not the doubling pause either.
