@@ -87,6 +87,16 @@ One seed in 16 now starts a first copy that outlasts the storm, which gave 16. I
 It can commit after the topic is gone, as on stock Kafka, and no marker then reaches a kept copy. Aborting it would fence a producer in production for the sake of a copy that is seldom restored.
 So `restore-topic` names each transaction that is open in the copy, and needs `--accept-partial`. It used to abort them before it looked, which would have hidden them from a second attempt.
 
+## Runs on processes
+
+| Case | Without its fix | With it |
+|---|---|---|
+| `switchover_in_a_first_copy.py` | The switchover is refused | Passed |
+| `rejoin_after_a_first_copy.py` | The rejoin had not returned after 300 s | Passed |
+| `deleted_under_a_transaction.py` | A kept copy lacks the group's offset, so the run does not reach the restore | Passed |
+
+Of the fifteen outside scripts for the losses, 14 passed on cfdb8f3b, once each. The other restores a backup from before the link without setting `link.id`.
+
 ## Tests that were replaced
 
 | Test | Was | Is |
