@@ -2,7 +2,7 @@
 
 A model that wrote no product code took the promises from the brief and docs/guarantees.md, recorded what clients sent and got back
 while nodes failed, and checked the record against each. It did write the drill's [check of P7](checking-lossless-failovers.md).
-The tests that were replaced are in [their own list](replaced-tests-0.5.md).
+A [second check](#the-second-check-may-sync-be-the-default), at the end, has the later state. The tests that were replaced are in [their own list](replaced-tests-0.5.md).
 
 The code changed throughout, so each run names its commit. Other work shared the 32 cores, at a load of 20 to 300, so no time here is a measurement.
 Seeds were taken in order from ranges chosen beforehand: 5001 for the random load, 5101 for `chaos-short`, 5201 for `chaos-small`, 5301 for `main-job`, 5401 for `power-loss`, 5501 for
@@ -104,3 +104,58 @@ Another model, which also wrote no product code, ran these. The seeds were writt
 | `power-loss` | 6008 |
 
 Exploratory drills take seeds in order from 6101, and the random load from 6201. A failed seed is run again only after a mend, and both runs are listed.
+
+### Does the drill test each promise?
+
+By reading, each of P1 to P7 has rules that compare clients' answers with both final logs, and a unit test plants a violation of them. The drill does not show:
+
+| Promise | Gap | Covered by |
+|---|---|---|
+| P7 just after a switchover | Each step waits for `zero-loss` first | The random load's new step, below |
+| P7 for topics, settings and permissions | The drill changes none | The cases; the random load makes and grows topics |
+| P1 to P3 on a restored writer, and in a first copy | No such step | The stories below |
+| P7's "the replay writes nothing" | Not judged in a run with an unclean election, so in no `chaos-small` | `power-loss`, `main-job` |
+| A healthy link's failover is lossless | One in a run is enough | Counted by hand: every failover that the drill had not harmed first was |
+| The state does not flap | No rule | Nothing; see below |
+
+### The drills
+
+All are synchronous. The load is the machine's mean, on 32 cores, so no time here is a measurement.
+
+| Seed | Profile | Commit | Load | Lossless, lossy failovers | Outcome |
+|---|---|---|---|---|---|
+| 6101 | `chaos-small`, Kafka 4.3 | 238cfea3 | 153 | 2, 1 | **Failed**: finds 15, 17 and 18 |
+| 6102 | `power-loss` | d479cfec | 167 | 5, 0 | Passed |
+| 6103 | `chaos-small`, secured | e1536579 | 293 | | I ended it after 6 minutes, unchecked, to make room |
+| 6001 | `chaos-small` | 7cb237ff | 204 | 2, 1 | **Failed**: finds 15 and 16 |
+| 6002 | `chaos-small` | 7cb237ff | 225 | 2, 1 | **Failed**: find 15 |
+| 6007 | `main-job`, librdkafka | e1536579 | 189 | 1, 0 | Passed |
+| 6008 | `power-loss` | e1536579 | 265 | 5, 0 | Passed |
+| 6004 | `chaos-small`, secured | b5d33c77 | 187 | 0, 0 | **Failed** at its second step: finds 19 and 20 |
+| 6001, after the mends | `chaos-small` | b5d33c77 | 223 | 2, 1 | Passed |
+| 6002, after the mends | `chaos-small` | d732c532 | 233 | 2, 1 | Passed |
+| 6006 | `chaos-small`, Kafka 4.3 | d732c532 | 231 | 2, 1 | Passed |
+| 6003 | `chaos-small` | 60f6d7da | 178 | 2, 1 | Passed |
+| 6004, 6005 | `chaos-small`, secured | aaf7339d | | | I ended both within seconds, since that build lacked find 20's mend |
+| 6004, after the mends | `chaos-small`, secured | f2296306 | 168 | 3, 0 | Passed |
+| 6005 | `chaos-small`, secured | f2296306 | 165 | 2, 1 | Passed |
+
+So all eight counted seeds have passed: five at their first whole run, and three after a mend. They did so on five different commits. Each lossy failover followed a step that harms the link on purpose, and was
+refused first. In the six `chaos-small` runs that passed, the new sweep aborted 6 to 13 hanging transactions each, so find 15's mend was at work. The early fencing of a standby's broker struck four times, each time under a fault.
+
+Two things broke no rule:
+
+- Those six runs degraded 7 to 14 times each, and 1 to 5 of those were over 5 s from any fault or flip. The machine was overloaded, so that says nothing of a quiet one.
+- After a silent failover, half of the transactional producers took 20 s in seeds 6002 and 6003, where the last write took 9 to 15 s. Not traced.
+
+### Finds
+
+| | What | State |
+|---|---|---|
+| 15 | A lossless failover reported a hanging transaction as aborted, and wrote no marker. Its producer's next commit made it visible | [Mended](bugs/hanging-at-a-lossless-failover.md) in b5d33c77 |
+| 16 | A version 1 write raced its own abort marker after the opening, and Kafka logged `InvalidTxnStateException` | Mended in b5d33c77, with no case. Seen once, and not since |
+| 17 | The drill blamed a failover for the gap that an unclean election had left in a producer's sequence | [The rule was wrong](replaced-tests-0.5.md) |
+| 18 | The drill wanted records in the quarantine of a standby that had never received them | The same. With both mended, seed 6101's record shows only find 15 |
+| 19 | The drill made no logins on a secured region that it had installed again | Mended in the drill |
+| 20 | Such a region refused applications' logins, which is fatal to a Java client, also one that lists the healthy writer | [Mended](bugs/login-at-a-rebuilt-region.md) in 4051047c |
+| 21 | All of a drill's or a Java test's nodes got the CPU of one node of a case, since Linux shares it among sessions. I first asked for `nice`, which does nothing between them | Mended in 1750d298 |

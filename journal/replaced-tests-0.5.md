@@ -42,3 +42,26 @@ A second model, which wrote none of them, read these afterwards.
 | `wide_acls.py`, `OutageIT`, `LinkLifeIT` | Give `--vouch-producers-restarted` | As strict |
 | `RequestsTest` | A second gate is refused, where a second hold was | Fair, since holds are chained |
 | `CasesIT` | Replaced by the runner | The same cases, and an expected failure that passes still fails |
+
+A third model, which wrote none of these, read the later ones.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `ReadinessIT`, `SecurityIT` | `check` now lists `asynchronous` where it listed nothing | As strict: the list is still exact, and `check` must still pass |
+| `ProtocolTest` (d479cfec) | Holds the shapes of protocol 4, not of protocol 1 | Stricter, since it covers the calls of the only release that may be a peer |
+| `UnattendedTest` (d479cfec) | A failover waits for a newer witness; a take-back beside 0.3.1 needs no operator | As strict for the new rules. The sweep of a take-back at an older witness is gone, and no test shows that a take-back waits there too |
+| `AccessPlanTest`, `TransitionsTest` (d479cfec) | The plans and the drain are deleted | Fair. `MergeTest` has the rules that remain, and a stored `DRAINING` is still tested |
+| `SynchronousTest`'s old writer that has not rejoined (4b4406ef) | Its failover is now lossless | Stricter. The old refusal is still demanded after `--abort-open-transactions`, and after a successor that degraded |
+| `permissions/restored_standby_grants.py` | No longer a known issue; 10 s of silence count as a refusal | As strict on a machine that answers within 10 s, and new on serving again |
+| `SynchronousTest`'s first copy (845181fb) | A switchover leaves the topic behind, where it was refused | As strict: the topic is named exactly, the failover is still lossless, and the refusal is still demanded where the standby had the topic |
+| `links/changes_wait_for_the_standby.py` (db111039) | The broker's files show that a change is made, since no read may | Stricter: grants, quotas and reads are new |
+| `DeletedTopicsIT` (7af11fd4) | The restore needs `--accept-partial` | Stricter: the refusal must name the open transaction, and the rest is unchanged |
+| `flips/level_is_not_enough.py` (aaf7339d) | Its precondition looks in the files of a standby that may not serve | As strict: the demands on the verdict are unchanged |
+| `permissions/restored_standby_grants.py` (f2296306) | Waits 4 s after its backup | Fair: no demand changed. A backup from the last two stamps is a stated limit, and has no expected failure |
+
+That model changed two of the drill's rules, and another read them.
+
+| Rule | Change | Verdict |
+|---|---|---|
+| `lossless-producer-kept` | Excuses a version 1 producer's `OutOfOrderSequenceException` where an unclean election took its last record | No wider than that. It does not count repeats, so `clients-resume` must catch a producer that is stuck |
+| `suffix-quarantined` | The new writer need not save records of a history that it may never have received | A little wide at first. Since e1536579 the old writer's export must have the record |
