@@ -102,6 +102,7 @@ Another model, which also wrote no product code, ran these. The seeds were writt
 | `chaos-small` on Kafka 4.3 | 6006 |
 | `main-job` with librdkafka | 6007 |
 | `power-loss` | 6008 |
+| `chaos-small` on the last code, added before their runs | 6009, 6010 |
 
 Exploratory drills take seeds in order from 6101, and the random load from 6201. A failed seed is run again only after a mend, and both runs are listed.
 
