@@ -140,9 +140,11 @@ All are synchronous. The load is the machine's mean, on 32 cores, so no time her
 | 6004, 6005 | `chaos-small`, secured | aaf7339d | | | I ended both within seconds, since that build lacked find 20's mend |
 | 6004, after the mends | `chaos-small`, secured | f2296306 | 168 | 3, 0 | Passed |
 | 6005 | `chaos-small`, secured | f2296306 | 165 | 2, 1 | Passed |
+| 6009 | `chaos-small` | a5c4d383 | 259 | 3, 0 | Passed |
+| 6010 | `chaos-small` | a5c4d383 | 256 | 2, 1 | **Failed**: find 24 |
 
-So all eight counted seeds have passed: five at their first whole run, and three after a mend. They did so on five different commits. Each lossy failover followed a step that harms the link on purpose, and was
-refused first. In the six `chaos-small` runs that passed, the new sweep aborted 6 to 13 hanging transactions each, so find 15's mend was at work. The early fencing of a standby's broker struck four times, each time under a fault.
+Of the two seeds on the last code, one failed. The first eight have all passed: five at their first whole run, and three after a mend. They did so on five different commits. Each lossy failover followed a step that harms the link on purpose, and was
+refused first. In the passing runs of 6001 to 6006, the new sweep aborted 6 to 13 hanging transactions each, so find 15's mend was at work. The early fencing of a standby's broker struck four times, each time under a fault.
 
 Two things broke no rule:
 
@@ -160,3 +162,35 @@ Two things broke no rule:
 | 19 | The drill made no logins on a secured region that it had installed again | Mended in the drill |
 | 20 | Such a region refused applications' logins, which is fatal to a Java client, also one that lists the healthy writer | [Mended](bugs/login-at-a-rebuilt-region.md) in 4051047c |
 | 21 | All of a drill's or a Java test's nodes got the CPU of one node of a case, since Linux shares it among sessions. I first asked for `nice`, which does nothing between them | Mended in 1750d298 |
+| 22 | A librdkafka member on the consumer protocol stopped reading for good, with no error, when the new writer died 50 ms after a switchover | **Not traced.** It may be [a producer's bug](bugs/producer-forgets-the-standby.md) that was mended. Seen in 1 of 11 such deaths, and only one came after that mend |
+| 23 | A take-back before the new writer's first lease loses nothing, but reported `lossless: false` and no doubt | Seen on e1536579, and not tried again |
+| 24 | A switchover whose new driver lost its disk dropped groups' members, which then read records twice | [Open](bugs/members-lost-at-a-switchover.md) |
+
+### The random load and the stories
+
+The random load got a step that kills or freezes the new writer 0 to 2 s after a switchover has opened it.
+
+| Commit | Run | Outcome |
+|---|---|---|
+| 7cb237ff | Seed 6201: six such deaths, one broker a side | All lossless without a flag, and nothing lost. **Failed**: find 22 |
+| e1536579 | Seed 6202: four | Nothing lost. **Failed**: find 23 |
+| a5c4d383 | Seed 6203, 2 x 3 brokers: one such death, a kill and two isolations | Passed: four lossless failovers, 104,727 acknowledged records |
+
+In the stories on old metadata a writer has told clients of 60 records and offset 60, and goes back to 20. Watchers keep asking for its end and the offset, read at 50, and write.
+
+| Commit | Story | Outcome |
+|---|---|---|
+| 238cfea3 | A backup of files, isolated, in both modes | No old answer, even before the rule was built: a broker notices copied files |
+| a5c4d383 | Volumes rolled back in place: with the line cut and a new witness; with the standby dead; with both restarted, and a second start; only the broker's, with the line cut | No old answer, and the standby kept everything |
+| 238cfea3, 006c4974 | Seven whole restarts in a row, with the standby or the witness down too | No operator, and nothing lost |
+| a5c4d383 | Seed 6301: four flips in first copies, with probes on both clusters | No loss and no second writer. Two failovers were lossless and their rejoins left the topics behind. One switchover waited for the join, and one was refused while `link alter` still ran |
+
+Eleven more starts of these scripts showed nothing: librdkafka's admin client crashed in four, four found their ports in use, two had errors of mine, and I ended one.
+
+### What is left
+
+1. Mend find 24, and run seed 6010 again. Trace find 22, with librdkafka's debug log.
+2. Run the counted seeds on one commit and a quiet machine, and add a rule that a link does not degrade without a fault.
+3. Not run: any asynchronous drill on this code, a switchover that leaves topics behind, a restored standby's permissions, and two links.
+4. The commit "Report the drill's figures as their targets define them" is not in this release. It times flips from the order, and adds an `outage` step and figures for losses, stalls and the time to be
+   protected again. Its unit tests pass, but it has never run on processes. Its `Sandbox` flags are written twice, and it does not count lost offsets.
