@@ -2,46 +2,56 @@
 
 Each linked entry ends with its own longer list.
 
+## To mend first
+
+1. [Members are lost at a switchover](bugs/members-lost-at-a-switchover.md) whose new driver dies. It failed one of the two last fresh drills.
+2. [At full size the link degrades](bugs/degrades-at-full-size.md) after every switchover, and with no fault. The default protects far less there than it should.
+3. A commit whose marker an unclean election took [can still be aborted in one partition](bugs/hanging-at-a-lossless-failover.md).
+4. A failover just after `--abort-open-transactions` [is lossy](bugs/failover-just-after-a-switchover.md). With two links, an ID that alternates between them [might lose an open transaction](stale-shadows.md).
+5. An offsets shadow that returns short after the open [leaves the report saying lossless](protection-states.md).
+6. Finds 22 and 23 of the [independent check](independent-check-0.5.md): a librdkafka member that stopped, and a take-back that is not called lossless.
+
+None of 1, 2, 3 and 6 has an expected failure. No asynchronous drill has run on this code.
+
 ## Losses
 
 | Rule | State |
 |---|---|
-| [The standby is the last replica](last-replica.md) | Built, in the log simulation, and attacked on processes. The coordinators' logs are covered only by cases |
-| [Metadata that may be old](metadata-that-may-be-old.md) | **Not built,** but for a writer that knows it is a backup, and [`link.id`](bugs/backups-older-than-the-link.md). `restored-permissions` is open |
-| [Complete only on proof](complete-only-on-proof.md) | Built |
-| [Topics enter and leave at a point](topics-enter-and-leave.md) | Built, but a switchover is refused during a first copy, and a rejoin waits for topics that a failover left closed |
-| [The witness's pin](pinning-the-witness.md) | Built, under the protocol's simulation |
-| A standby that lost power; old producer IDs; the guards on commands; the limits | Built |
-| `readers-across-a-relink` | Open, and not attempted |
-| [The manual's caveats](caveats-of-the-manual.md) | Sorted by reading and listed as known issues, but not staged |
+| [The standby is the last replica](last-replica.md) | Built. The coordinators' logs are covered only by cases |
+| [Metadata that may be old](metadata-that-may-be-old.md) | Built for records and offsets. [A revoked user can still log in](bugs/restored-permissions.md) to a restored cluster |
+| [Complete only on proof](complete-only-on-proof.md) | Built. A lossy rejoin's report can name a commit that survived |
+| [Topics enter and leave at a point](topics-enter-and-leave.md) | Built. A change that also removes names still disarms for a moment, and its first copy blocks a switchover |
+| [The witness's pin](pinning-the-witness.md); a standby that lost power; old producer IDs | Built, each with a weakened form that fails. The last two are partly modelled |
+| [`readers-across-a-relink`](bugs/readers-across-a-relink.md) | Mended for stopped groups. An argument that the rest has no fix was refuted, and the entry has the untested one |
+| [The manual's caveats](caveats-of-the-manual.md) | Each has a test, and two are mended |
 
-Fifteen outside scripts failed on 0.3.1 for these bugs. On c7618df8, 14 passed, once each. The other restores a backup from before the link without setting `link.id`.
+Fifteen outside scripts failed on 0.3.1 for these bugs. On cfdb8f3b, 14 passed, once each. The other restores a backup from before the link without setting `link.id`.
 
 ## Synchronous links
 
-They are an option, and not the default. The [stream](the-writer-paces.md), [receipts](bounded-watermark.md), [states](protection-states.md),
-[coordinators' gate](holding-coordinators.md), [held changes](changes-wait-for-the-standby.md) and [lossless promotion](lossless-promotion.md) are built.
-No failover that called itself lossless lost an acknowledged record in the [independent check](independent-check-0.5.md), once all of those were in, except after a false
-`continue-alone`. But no synchronous `chaos-small` or `power-loss` drill has passed. To mend, worst first:
+They are the default. The eight drills that were chosen beforehand [have all passed](independent-check-0.5.md): five at once and three after a mend, on five different commits of an overloaded machine.
+Of two more seeds on later code, one failed. No lossless failover lost an acknowledged record.
 
-1. [A failover just after a switchover](bugs/failover-just-after-a-switchover.md) needs `--accept-loss`, and can drop acknowledged commits.
-2. [The export names finished commits](bugs/export-names-finished-commits.md) as aborted.
-3. [A version 1 producer aborts twice](bugs/version-1-aborts-twice.md), which is what fails those drills.
-4. [A writer that returns short degrades its link](bugs/short-writer-degrades.md).
-5. Reads of the metadata, `ListGroups` and `ListTransactions` show what has not crossed.
+| Figure, at 60 ms | Now | Target |
+|---|---|---|
+| [A write's p99 over stock Kafka's](cost-of-a-synchronous-link.md), at 1,000 records a second | 88 to 96 ms | 75 |
+| A transaction's | 607 to 775 ms | 240 |
+| [From a switchover's open to the first write](turning-round.md), on 2 x 3 | 0.39 s, down from 1.29 | 0.2 |
+| [A dead standby broker](a-dead-standby-broker.md), on 2 x 3: the stall; protected again | 1.2 s; up to 6.2 s | 1.5; 5 |
+| [A switchover on 2 x 48](synchronous-on-separate-machines.md), at 100 MB/s | 6 to 13 s | About 1 |
 
-The second to the fourth have no expected failure yet. Then: six `chaos-small` seeds, Kafka 4.3, the default, `check`'s warning for asynchronous links, and the cost beside
-stock Kafka and a stretched cluster. Nothing synchronous has been timed, or run on more than one machine. Asynchronous flips [are no slower](flips-0.5.md).
+Most of [the small cures of flips](small-cures-of-flips.md) have no test or timing of their own.
 
 ## Structure
 
-No package of `agent` or `core` is in a cycle. `RequestWays` lists the interceptors, [checks share threads](shared-threads.md), and the [suite](suite-time.md) runs from one queue.
+No package is in a cycle, `groups` and `mirror` have [rooms](rooms.md), [older releases are refused](oldest-peer.md), and [a newcomer](newcomers-reading.md) followed a write and a failover.
 
 - A second hold of one API first threw. Several components then needed one each, so holds are now chained in the order that `RequestWays` gives. A hold that it does not list stops
   the broker at start, as does a second gate.
 - `RequestWays` names classes in text, since most are private to their packages. It finds an interceptor's class through the lambda's nest host, which left over 90 registrations unchanged.
-- Not done: deleting the code for running beside 0.3.0 and earlier, and refusing such a peer by name; rooms in `groups` and `mirror`; one reader of a client's software; the logic that is
-  written twice; and a newcomer's reading of docs/architecture.md. `Transitions` and `Aligner` have passed 500 lines.
+- Not done: an empty standby has 27 to 29 of our threads, and should have under 25. `Aligner` has passed 500 lines.
+
+The mixed rolling upgrade from 0.3.1 passed once, shortly before the mends of the endless truncation and the late testimony.
 
 ## Commits that are in the history, but not in the code
 
@@ -49,9 +59,10 @@ They were merged with `-s ours`, so take them with `git cherry-pick`.
 
 | Commit | What | Why it is left out |
 |---|---|---|
-| d13066a8 | A writer that has started serves nothing until its first lease | Its case passes without it too, so it shows nothing yet |
-| 697a96c6 | A switchover leaves topics behind that are in their first copy | Its case passed once, and no simulation has seen it |
-| 2707dfd2 | A check by hand that routine work degrades no synchronous link | Three of its five steps passed once, and two have not run |
+| aa653f92 and those before it | [Faster transactions](faster-transactions.md): a p99 of 262 ms, down from 709 | Two of six runs died of an error that is not traced, and no fault has been run |
+| 0b1bdabd, ee3ba239 | Fewer threads on a standby | The second has never run in a broker |
+| ba0e1cbc | The drill's figures as their targets define them | It has never run on processes |
+| 073dfbc6 | The scripts that timed each step of the turn-round | They are no part of the product |
 
 ## Whole runs of the suite that failed
 
@@ -62,5 +73,8 @@ They were merged with `-s ours`, so take them with `git cherry-pick`.
 | | `SecurityIT` | Its list of an operator's calls lacked a new one |
 | | `replay/lossless_suffix.py`, `flips/needs_attention.py` | A real fault: a conflict between two changes to `Handover` was resolved by dropping the names of Flink's sinks from the report |
 | 8429034e | `DeletedTopicsIT` | A real race: [a deletion just after a failover](bugs/deletion-just-after-a-failover.md) |
+| 0de5a3b4 | `WritersDiskIT` | A real race: [an accepted restore skipped the shadows](bugs/accepted-restore-skips-shadows.md) |
+| 4234688e | Four classes that use Kafka 4.3 | A call whose type differs there. `check-kafka` shows such a thing in two seconds |
+| | `replay/start_during_the_rejoin.py` | A real race: [the rejoin outran a testimony](bugs/rejoin-outruns-a-testimony.md) |
 
-The independent check's last drill ran on 0b221eeb. The automatic failover from a short writer and those two mends came after it.
+Nearly every test that failed only at times [had found a race in the product](finding-races.md).
