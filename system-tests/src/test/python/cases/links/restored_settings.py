@@ -66,6 +66,8 @@ def check():
         p.act("restore", "east")
         p.act("start", "east")
         until(lambda: "writer-restored" in checked(p.west)[1], "the restore is noticed")
+        # Expired before the standby has compared it, it could not be shown to be the same, and would stay closed.
+        need(extent(p.east, "same") == (0, len(SAME)), "the restored writer lacks records of the unchanged topic")
         configure(p.east, "same", {"retention.ms": "1"})
         until(lambda: extent(p.east, "same")[0] == len(SAME), "the restored writer has expired records")
         time.sleep(5)
