@@ -76,5 +76,6 @@ They were merged with `-s ours`, so take them with `git cherry-pick`.
 | 0de5a3b4 | `WritersDiskIT` | A real race: [an accepted restore skipped the shadows](bugs/accepted-restore-skips-shadows.md) |
 | 4234688e | Four classes that use Kafka 4.3 | A call whose type differs there. `check-kafka` shows such a thing in two seconds |
 | | `replay/start_during_the_rejoin.py` | A real race: [the rejoin outran a testimony](bugs/rejoin-outruns-a-testimony.md) |
+| 7ac76ec4 | `links/restored_settings.py` | The case expired a topic before the standby had compared it, so it stayed closed. It now first requires that the topic is served; a second model read that change |
 
-Nearly every test that failed only at times [had found a race in the product](finding-races.md).
+Most tests that failed only at times [had found a race in the product](finding-races.md).
