@@ -23,6 +23,7 @@ import org.slf4j.LoggerFactory;
 public final class Threads implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Threads.class);
     static final int MAX_WORKERS = 1024;
+    private static final Duration NO_THREAD_PAUSE = Duration.ofMillis(100);
 
     /** Longer than most pauses, so that a thread is not made anew for each run. */
     private static final Duration IDLE = Duration.ofSeconds(15);
@@ -112,6 +113,11 @@ public final class Threads implements AutoCloseable {
      */
     public void repeat(String name, Duration pause, Runnable task) {
         repeatAfter(Duration.ZERO, name, pause, task);
+    }
+
+    /** Runs a task now, as a check is run: it is never rejected. The caller must bound how many it has under way. */
+    public void once(String name, Runnable task) {
+        dispatch(name, NO_THREAD_PAUSE, () -> guarded(name, task));
     }
 
     private void repeatAfter(Duration delay, String name, Duration pause, Runnable task) {

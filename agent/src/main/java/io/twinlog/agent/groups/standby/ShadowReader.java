@@ -36,6 +36,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BinaryOperator;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
@@ -184,6 +185,11 @@ public final class ShadowReader {
     /** Ends the wait of a read. Safe on any thread. */
     public void wake() {
         tail.wake();
+    }
+
+    /** What the next read would wait for, if nothing but the shadow's growth could give it work; otherwise null. */
+    public @Nullable CompletableFuture<?> awaited(Link link) {
+        return reachedEnd && isAtRest() && !isStale(link) ? tail.answer() : null;
     }
 
     private boolean isAtRest() {
