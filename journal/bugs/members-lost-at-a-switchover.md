@@ -11,13 +11,46 @@ group went below its commit.
 
 ## Cause
 
-Not traced. Broker 203 loaded one such group with its member 6 s before the link opened. It loaded it again 4 s after, as a classic group with no members. So a second settling of that coordinator
-may keep the offsets and drop the group. Nothing shows whether the link's mode matters.
+Probably a second settlement dismissed the members, and the link opened before it had installed them again. This is inferred from the code, and was not reproduced.
+
+### What the logs show
+
+| Time | Broker | Event |
+|---|---|---|
+| 16:26:10.7 | 202 | The next driver begins the step `settle` |
+| 16:26:14.4 | 202 | The link opens |
+| 16:26:18.2 | 203 | "Loaded classic group ... with 0 members" for groups 1, 7 and 10, all in `__consumer_offsets-1` |
+| 16:26:20.1 to 20.9 | 203 | Their members join again |
+
+From 16:26:10 to 16:26:59 Kafka finished no load of that partition, so the coordinator was not reloaded. The line probably comes from `Sessions#start`, which `Keeper#clamp` calls once the link is open.
+In that time no broker warned of an incomplete shadow, or of members that could not be carried over. A settlement logs neither its start nor a failure that can be retried.
+
+### What the code allows
+
+1. A first `Settlement` installs the members and writes the mark of the new generation.
+2. The `Keeper` settles again while the link is `PROMOTING`. It does so if the first try failed, as when the mark's write times out but stays in the log, or if the driver's cuts and the link's order
+   differ in `keepsTransactions`. Which of these happened is not known.
+3. `GroupAccess` is `CLOSED` in that phase whatever the mark, so `Settlement#clear` dismisses the members. The first mark stays.
+4. The link opens. With that mark the access is `OPEN`, so `unlessOpen` silently skips the remaining writes, among them the members.
+5. `Keeper#open` finds the mark and does not settle again. The groups have offsets and no members.
+
+One other path drops members without a warning: `Settlement#run` installs none if the shadow is not whole. The logs do not rule it out, but it fits less well, since the member had been installed once.
+
+### Which links, and since when
+
+None of the five steps asks for the link's mode, so an asynchronous link should have the bug too. None needs the turn-round, the rolling of the standby's offsets log, the shorter sessions or the early fencing,
+though these may change the timing. The code was not bisected.
 
 ## Fix
 
-None yet.
+None yet. Proposed: a settlement withdraws this generation's mark in the write that dismisses the members, ahead of their records. If the link has opened by then, the write is skipped and the first
+settlement stands. Otherwise the coordinator stays `CLOSED` until the new mark is written, as `Settlement` already assumes. Also log each repeated settlement with its reason, and a shadow that is not whole.
 
 ## Test
 
-Only the drill, once. The seed was not run again.
+Only the drill, once. The seed was not run again. To stage it, in both modes:
+
+1. Run a group on the consumer protocol, and begin a switchover.
+2. Fail its coordinator's first settlement just after the mark is written.
+3. Hold the second between `clear` and `installMembers`, and let the driver open the link without that coordinator's answer.
+4. Release it. The member must keep its epoch and partitions, and read nothing twice.
