@@ -4,11 +4,15 @@ import io.twinlog.core.link.Link;
 import io.twinlog.core.link.Mark;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Position;
+import io.twinlog.core.point.StoredPoint;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
 import org.jspecify.annotations.Nullable;
 
 /** What the usable recovery point covers, as this broker's view has it. From PROMOTING on, the point no longer moves. */
 public interface Coverage {
+    /** The same answers for a point that never moves. */
+    Coverage at(StoredPoint pinned);
+
     /** What a failover keeps of a replica: the offset of its first uncovered commit marker, or else its log end. May read the log. */
     long keepBelow(Link link, UnifiedLog log);
 

@@ -50,7 +50,8 @@ final class ReplicaCoverage implements Coverage {
 
     private final Broker broker;
     private final Loop loop;
-    private final Map<ProducerStateManager, Replica> replicas = new ConcurrentHashMap<>();
+    private final Map<ProducerStateManager, Replica> replicas;
+    private final @Nullable StoredPoint pinned;
     private final Set<TopicPartition> held = ConcurrentHashMap.newKeySet();
     /** Replicas whose readers may be held only because their log has yet to be read. */
     private final Set<UnifiedLog> unread = ConcurrentHashMap.newKeySet();
@@ -60,8 +61,20 @@ final class ReplicaCoverage implements Coverage {
     private volatile @Nullable Era listed;
 
     ReplicaCoverage(Broker broker) {
+        this(broker, broker.threads().loop("point-readers"), new ConcurrentHashMap<>(), null);
+    }
+
+    private ReplicaCoverage(
+            Broker broker, Loop loop, Map<ProducerStateManager, Replica> replicas, @Nullable StoredPoint pinned) {
         this.broker = broker;
-        this.loop = broker.threads().loop("point-readers");
+        this.loop = loop;
+        this.replicas = replicas;
+        this.pinned = pinned;
+    }
+
+    @Override
+    public Coverage at(StoredPoint point) {
+        return new ReplicaCoverage(broker, loop, replicas, point);
     }
 
     void start() {
@@ -115,7 +128,8 @@ final class ReplicaCoverage implements Coverage {
 
     /** The link's point as the broker's latest view has it. */
     StoredPoint point(Link link) {
-        StoredPoint point = points().byLink().get(link.spec().id());
+        StoredPoint point =
+                pinned != null ? pinned : points().byLink().get(link.spec().id());
         return point == null ? new StoredPoint() : point;
     }
 
