@@ -1,5 +1,6 @@
 package io.twinlog.agent.records;
 
+import org.apache.kafka.common.TopicPartition;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.call.Access;
 import io.twinlog.agent.log.Leader;
@@ -21,7 +22,14 @@ public final class ShadowEnds {
     /** To the shadow's leader. */
     record FindShadowEnd(String topic, int partition, int band) implements Call<ShadowEnd> {}
 
-    record ShadowEnd(long offset) {}
+    /** @param shrunk whether the shadow may have lost records since a lossless failover's verdict */
+    public record ShadowEnd(long offset, boolean shrunk) {}
+
+    /** What the shadow's leader asks before a coordinator settles by it. */
+    public interface Verdict {
+        /** Blocks. Returns whether the shadow may have shrunk, and the failover's report then comes to say so. */
+        boolean retractIfShrunk(Link link, TopicPartition shadow);
+    }
 
     private ShadowEnds() {}
 
@@ -31,11 +39,15 @@ public final class ShadowEnds {
 
     /** Blocks. Fails with {@link NoAnswer} until all of the shadow is replicated, and so can be read. */
     public static long find(Broker broker, Link link, Shadow shadow, int partition) {
+        return describe(broker, link, shadow, partition).offset();
+    }
+
+    /** The same, with what its leader knows of it. */
+    public static ShadowEnd describe(Broker broker, Link link, Shadow shadow, int partition) {
         String topic = shadow.topic(link.spec());
         var call = new FindShadowEnd(topic, partition, link.state().localBand());
         return broker.network()
-                .await(LogCalls.leaderOf(broker, topic, partition), call, TIMEOUT)
-                .offset();
+                .await(LogCalls.leaderOf(broker, topic, partition), call, TIMEOUT);
     }
 
     private static ShadowEnd answer(Broker broker, FindShadowEnd call) {
@@ -58,6 +70,6 @@ public final class ShadowEnds {
         if (leader.log().highWatermark() < end || !leader.leads()) {
             throw new NoAnswer("the end of " + name + " is not replicated yet");
         }
-        return new ShadowEnd(end);
+        return new ShadowEnd(end, broker.service(Verdict.class).retractIfShrunk(link, leader.name()));
     }
 }

@@ -1,5 +1,6 @@
 package io.twinlog.core.flip;
 
+import io.twinlog.core.report.FlipReport;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.twinlog.core.NoAnswer;
@@ -63,7 +64,7 @@ final class Degrading {
             if (link.phase().writerSide() != seen.phase().writerSide()) {
                 throw new NoAnswer("the link has flipped");
             }
-            if (link.phase() == Phase.WRITING) {
+            if (link.state().inOffice()) {
                 return retractVerdict(link, why);
             }
             if (!link.phase().mirrors() || link.state().protection().degraded()) {
@@ -76,14 +77,14 @@ final class Degrading {
     }
 
     private CompletableFuture<Done> retractVerdict(Link writer, String why) {
-        return Logbook.lastReport(site, writer)
-                .filter(report -> report.lossless() && report.generation() == writer.generation())
-                .map(report -> site.commit(
-                                Transitions.degrade(writer, why),
-                                new Logbook(site, writer)
-                                        .abridged(report.doubted(why))
-                                        .attachments())
-                        .thenApply(stored -> Done.DONE))
-                .orElse(completedFuture(Done.DONE));
+        FlipReport report = Logbook.lastReport(site, writer).orElse(null);
+        if (report == null || !report.lossless() || report.generation() != writer.generation()) {
+            return completedFuture(Done.DONE);
+        }
+        if (writer.phase() != Phase.WRITING) {
+            throw new NoAnswer("a switchover is under way");
+        }
+        Logbook doubted = new Logbook(site, writer).abridged(report.doubted(why));
+        return site.commit(Transitions.degrade(writer, why), doubted.attachments()).thenApply(stored -> Done.DONE);
     }
 }

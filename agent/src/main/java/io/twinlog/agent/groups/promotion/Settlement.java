@@ -64,7 +64,7 @@ public final class Settlement {
 
     /** Returns the groups that had read lost records, or that a loss of power sets back or holds. */
     public Set<String> run(Link link) {
-        if (reader.readsAll(link) && !showsSuccessor(link)) {
+        if (reader.readsAll(link) && !showsSuccessor(link) && !reader.hasShrunk()) {
             keepOwn();
             mark(null);
             return Set.of();
@@ -78,7 +78,7 @@ public final class Settlement {
                     "An offsets shadow of link {} ends short of the recovery point, so its groups may repeat committed work",
                     link.name());
         }
-        boolean holds = isShort && reader.hasLostTail(link);
+        boolean holds = reader.hasShrunk() || (isShort && reader.hasLostTail(link));
         // Before any loses its offsets.
         Set<String> known = holds ? coordinator.run((shard, records) -> Set.copyOf(shard.names())) : Set.of();
         Set<String> rewound = new ConcurrentSkipListSet<>();

@@ -85,6 +85,7 @@ public final class ShadowReader {
     private int lastEpoch = -1;
     private boolean reachedEnd;
     private boolean whole;
+    private boolean shrunk;
 
     public ShadowReader(Broker broker, LinkSpec link, int index) {
         this.broker = broker;
@@ -151,14 +152,20 @@ public final class ShadowReader {
 
     /** For such a failover. Fails until the shadow's end is known and can be read. */
     public void readAll(Link link) {
-        long end = ShadowEnds.find(broker, link, Shadow.OFFSETS, inPoint.index());
+        ShadowEnds.ShadowEnd end = ShadowEnds.describe(broker, link, Shadow.OFFSETS, inPoint.index());
+        shrunk = end.shrunk();
         boolean atEnd = false;
         while (!atEnd) {
             atEnd = read(link, Duration.ZERO);
         }
-        if (nextOffset < end) {
+        if (nextOffset < end.offset()) {
             throw new NoAnswer("offsets shadow " + inPoint.index() + " is not read to its end");
         }
+    }
+
+    /** Whether {@link #readAll} found that the shadow may have lost commits since the failover's verdict. */
+    public boolean hasShrunk() {
+        return shrunk;
     }
 
     /** Whether the shadow is known to have nothing more, so that one which is short of the point will stay so. */

@@ -1,5 +1,6 @@
 package io.twinlog.agent.mirror.replicas;
 
+import io.twinlog.agent.records.ShadowEnds;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Coverage;
 import io.twinlog.agent.broker.Levels;
@@ -33,9 +34,13 @@ public final class IntactCopies {
     /** Led by a replica that may have lost records, until it is stored that the standby is not level. */
     private final Set<TopicPartition> shrunk = ConcurrentHashMap.newKeySet();
 
+    /** Offsets shadows like that after the opening. They matter only if a coordinator has yet to settle, and so asks for their end. */
+    private final Set<TopicPartition> unread = ConcurrentHashMap.newKeySet();
+
     public IntactCopies(Broker broker, Levels levels) {
         this.broker = broker;
         this.levels = levels;
+        broker.provide(ShadowEnds.Verdict.class, this::retractIfShrunk);
     }
 
     /** Blocks. A failover between two truncations would otherwise pass for lossless, with parts of two histories. */
@@ -61,7 +66,18 @@ public final class IntactCopies {
         Link link = Logs.linkOf(view, name.topic());
         if (link != null && (!link.phase().writerSide() || awaitsPromotion(view, link, name))) {
             shrunk.add(name);
+        } else if (link != null && Logs.shadowNamed(link, name.topic()) == Shadow.OFFSETS) {
+            unread.add(name);
         }
+    }
+
+    /** Before the opening, the promotion or {@link #store} retracts it. */
+    private boolean retractIfShrunk(Link link, TopicPartition shadow) {
+        boolean belies = beliesVerdict(link, shadow);
+        if (belies && link.phase().writerSide()) {
+            Futures.await(levels.endLevel(link, mayLack(shadow)));
+        }
+        return belies;
     }
 
     private boolean awaitsPromotion(LinkView view, Link link, TopicPartition name) {
@@ -78,7 +94,7 @@ public final class IntactCopies {
 
     /** Whether a copy may have lost records since the verdict of a lossless failover, which would cut it at its end. */
     public boolean beliesVerdict(Link link, TopicPartition name) {
-        return (shrunk.contains(name)
+        return (shrunk.contains(name) || unread.contains(name)
                         || broker.view().attachmentNames(link.name()).contains(ShrunkCopies.prefix(link) + name))
                 && isLossless(link);
     }
@@ -104,6 +120,11 @@ public final class IntactCopies {
     public void store(Link link) {
         LinkView view = broker.view();
         shrunk.removeIf(name -> Logs.linkOf(view, name.topic()) == null);
+        unread.removeIf(name -> Logs.linkOf(view, name.topic()) == null);
+        List<TopicPartition> shadows = of(link, unread);
+        if (!shadows.isEmpty() && (!isLossless(link) || note(view, link, shadows))) {
+            shadows.forEach(unread::remove);
+        }
         List<TopicPartition> own = of(link, shrunk);
         if (!own.isEmpty() && (!isLossless(link) || note(view, link, own))) {
             Futures.await(levels.endLevel(link, mayLack(own.get(0))));
@@ -112,7 +133,7 @@ public final class IntactCopies {
     }
 
     public boolean isAllStored() {
-        return shrunk.isEmpty();
+        return shrunk.isEmpty() && unread.isEmpty();
     }
 
     /** @param lacking the copies that are short of the recovery point, or only part of a new copy */
