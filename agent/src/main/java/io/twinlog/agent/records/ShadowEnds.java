@@ -1,6 +1,5 @@
 package io.twinlog.agent.records;
 
-import org.apache.kafka.common.TopicPartition;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.call.Access;
 import io.twinlog.agent.log.Leader;
@@ -10,6 +9,7 @@ import io.twinlog.core.link.Link;
 import io.twinlog.core.link.Shadow;
 import java.time.Duration;
 import java.util.stream.Stream;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.image.TopicImage;
 
 /**
@@ -46,8 +46,7 @@ public final class ShadowEnds {
     public static ShadowEnd describe(Broker broker, Link link, Shadow shadow, int partition) {
         String topic = shadow.topic(link.spec());
         var call = new FindShadowEnd(topic, partition, link.state().localBand());
-        return broker.network()
-                .await(LogCalls.leaderOf(broker, topic, partition), call, TIMEOUT);
+        return broker.network().await(LogCalls.leaderOf(broker, topic, partition), call, TIMEOUT);
     }
 
     private static ShadowEnd answer(Broker broker, FindShadowEnd call) {

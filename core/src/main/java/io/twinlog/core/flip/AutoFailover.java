@@ -161,9 +161,7 @@ final class AutoFailover {
     }
 
     private CompletableFuture<Order> judged(Standing witness) {
-        return link.spec().synchronous()
-                ? Lossless.doubtAtOnce(job.site, link, witness).thenApply(doubt -> order().judged(doubt.orElse(null)))
-                : completedFuture(order());
+        return Lossless.judge(job.site, link, witness, order());
     }
 
     /** Ends with the time until the next look. */

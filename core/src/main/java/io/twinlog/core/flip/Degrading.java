@@ -1,6 +1,5 @@
 package io.twinlog.core.flip;
 
-import io.twinlog.core.report.FlipReport;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.twinlog.core.NoAnswer;
@@ -8,6 +7,7 @@ import io.twinlog.core.call.Done;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.Order;
 import io.twinlog.core.link.Phase;
+import io.twinlog.core.report.FlipReport;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
@@ -85,6 +85,7 @@ final class Degrading {
             throw new NoAnswer("a switchover is under way");
         }
         Logbook doubted = new Logbook(site, writer).abridged(report.doubted(why));
-        return site.commit(Transitions.degrade(writer, why), doubted.attachments()).thenApply(stored -> Done.DONE);
+        return site.commit(Transitions.degrade(writer, why), doubted.attachments())
+                .thenApply(stored -> Done.DONE);
     }
 }

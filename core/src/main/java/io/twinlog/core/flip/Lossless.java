@@ -44,6 +44,13 @@ final class Lossless {
         return doubt(site, standby, witness).exceptionally(silence -> Optional.of(Words.cause(silence)));
     }
 
+    /** A failover with that verdict. One of an asynchronous link has none. */
+    static CompletableFuture<Order> judge(Site site, Link standby, Standing witness, Order failover) {
+        return standby.spec().synchronous()
+                ? doubtAtOnce(site, standby, witness).thenApply(doubt -> failover.judged(doubt.orElse(null)))
+                : completedFuture(failover);
+    }
+
     /** For a status, on either side, by what this broker last heard. */
     static Optional<String> lastDoubt(Site site, Link link, Contacts contacts) {
         if (!link.state().inOffice()) {

@@ -9,6 +9,7 @@ import io.twinlog.core.link.Arming;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.Order;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 
@@ -52,9 +53,12 @@ final class TakeBack {
     /** For a link that holds. */
     CompletableFuture<?> decide(Order switchover) {
         Hold hold = new Hold(job);
-        CompletableFuture<Boolean> sealed = look().thenCompose(hold::seal);
-        Order ordered = link.state().awaited();
-        return hold.end(sealed, failover, ordered != null ? ordered : switchover.takenBackBy(ORDERED_BY));
+        Order order = Objects.requireNonNullElse(link.state().awaited(), switchover.takenBackBy(ORDERED_BY));
+        CompletableFuture<Hold.Look> looked = look();
+        CompletableFuture<Boolean> sealed = looked.thenCompose(hold::seal);
+        return looked.thenCompose(look -> Lossless.judge(job.site, link, look.witness(), order))
+                .exceptionally(unsealed -> order)
+                .thenCompose(judged -> hold.end(sealed, failover, judged));
     }
 
     /** Whether the handover could be taken back now, with nothing written under it. */

@@ -130,7 +130,7 @@ final class SimReceipts {
         } else if (stage == Stage.DEGRADED && before == Stage.HOLDING) {
             degradings++;
         }
-        if (now.state().awaited() != null) {
+        if (now.state().hold() != null) {
             claims.put(
                     now.state().hold(),
                     new Claim(
@@ -153,10 +153,11 @@ final class SimReceipts {
             verdicts.add(claims.get(was.state().hold()));
             return;
         }
+        boolean unleased = order.orderedBy().equals("the switchover's timeout")
+                || (was.state().awaited() != null && was.state().awaited().takesBack());
         boolean allowed = !was.spec().synchronous()
                 || acceptingLoss.contains(order.id())
-                || order.orderedBy().equals("the switchover's timeout")
-                || (was.state().awaited() != null && was.state().awaited().takesBack())
+                || (unleased && order.doubt() != null)
                 || (order.orderedBy().equals("automatic failover")
                         && was.spec().failover().maxLossMs() != null);
         if (!allowed) {

@@ -367,8 +367,32 @@ class SynchronousTest extends SynchronousStories {
         runUntil(() -> world.east.link().phase() == Phase.PROMOTING);
         assertThat(world.east.link().state().order())
                 .matches(Order::resumes)
+                .matches(Order::lossless)
                 .extracting(Order::orderedBy)
                 .isEqualTo("User:operator");
+    }
+
+    @Test
+    void aTimeoutTakesAHandoverBackWithoutLoss() {
+        protect(1000);
+        order(world.west, Kind.SWITCHOVER, 3000);
+        runUntil(() -> world.east.link().state().justHandedOver());
+        world.faults.kill(world.west);
+
+        runUntil(() -> world.east.link().phase() == Phase.PROMOTING);
+        assertThat(world.east.link().state().order()).matches(Order::lossless);
+    }
+
+    @Test
+    void aHandoverThatIsTakenBackNamesItsDoubt() {
+        protect(1000);
+        order(world.west, Kind.SWITCHOVER, 3000);
+        runUntil(() -> world.east.link().state().justHandedOver());
+        world.faults.kill(world.west);
+        world.east.powerLossNoted = true;
+
+        runUntil(() -> world.east.link().phase() == Phase.PROMOTING);
+        assertThat(world.east.link().state().order().doubt()).contains("lost power");
     }
 
     @Test

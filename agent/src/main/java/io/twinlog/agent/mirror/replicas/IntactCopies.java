@@ -1,6 +1,5 @@
 package io.twinlog.agent.mirror.replicas;
 
-import io.twinlog.agent.records.ShadowEnds;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Coverage;
 import io.twinlog.agent.broker.Levels;
@@ -8,6 +7,7 @@ import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.log.Attachments;
 import io.twinlog.agent.log.Logs;
 import io.twinlog.agent.mirror.copy.Copy;
+import io.twinlog.agent.records.ShadowEnds;
 import io.twinlog.core.Futures;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.PartitionId;
@@ -94,7 +94,8 @@ public final class IntactCopies {
 
     /** Whether a copy may have lost records since the verdict of a lossless failover, which would cut it at its end. */
     public boolean beliesVerdict(Link link, TopicPartition name) {
-        return (shrunk.contains(name) || unread.contains(name)
+        return (shrunk.contains(name)
+                        || unread.contains(name)
                         || broker.view().attachmentNames(link.name()).contains(ShrunkCopies.prefix(link) + name))
                 && isLossless(link);
     }
