@@ -36,6 +36,13 @@ final class FlipTimes {
         return order.withPhases(ordered.phaseMs());
     }
 
+    /** Notes a step of the standby's in the switchover that the writer is fenced for. */
+    void reached(Link fenced, String step) {
+        if (ordered != null && ordered.isFor(fenced.state().order())) {
+            ordered.reached(step);
+        }
+    }
+
     /** For the job of a state with this order. */
     Timeline of(@Nullable Order order) {
         if (running == null || !running.isFor(order)) {
@@ -49,11 +56,13 @@ final class FlipTimes {
 
     /** A broker that does not answer is waited for only briefly: this delays the report, and nothing else. */
     void opened(Link link, Timeline promotion) {
+        promotion.reached("stored_open");
         opening = Rounds.askAll(site, new DriverCalls.ConfirmView(link.at(), true), Site.QUICK)
                 .handle((all, failure) -> {
                     promotion.lap("open");
                     openedGeneration = link.generation();
                     openedMs = promotion.whole();
+                    promotion.log(link);
                     return Done.DONE;
                 });
     }

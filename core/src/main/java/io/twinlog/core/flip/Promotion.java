@@ -63,6 +63,7 @@ final class Promotion {
      * @param ends a switchover's final point, as far as it is known
      */
     CompletableFuture<Link> run(Order order, Positions ends) {
+        job.timeline.reached("promoting");
         boolean failover = order.kind() == FlipReport.Kind.FAILOVER;
         int generation = link.generation() + 1;
         CompletableFuture<Done> fenced = failover ? outlastLeases(order) : completedFuture(Done.DONE);
@@ -259,6 +260,7 @@ final class Promotion {
                 });
         Supplier<CompletableFuture<Done>> round = Rounds.coordinators(job.site, ask, ended -> {});
         Supplier<CompletableFuture<Done>> noted = () -> round.get().thenApply(all -> {
+            job.timeline.reached("transactions");
             transactionsSettled = true;
             return all;
         });

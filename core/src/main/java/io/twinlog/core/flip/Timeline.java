@@ -1,6 +1,7 @@
 package io.twinlog.core.flip;
 
 import io.twinlog.core.call.Loop;
+import io.twinlog.core.link.Link;
 import io.twinlog.core.link.Order;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -9,17 +10,22 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** What a driver remembers of one flip from state to state. A driver that takes over half-way starts afresh. */
 final class Timeline {
     /** The time in which no phase ran: storing states, and crossing the line. */
     private static final String BETWEEN = "between";
 
+    private static final Logger LOG = LoggerFactory.getLogger(Driver.class);
+
     private final Loop loop;
     private final @Nullable UUID orderId;
     private final long startNanos;
     private final Map<String, Long> phaseMs = new LinkedHashMap<>();
     private final Map<String, Long> running = new LinkedHashMap<>();
+    private final Map<String, Long> reachedMs = new LinkedHashMap<>();
     private long lastEndNanos;
     private long betweenNanos;
     private @Nullable Long handoverNanos;
@@ -87,7 +93,19 @@ final class Timeline {
         ended(phase, lastEndNanos);
     }
 
+    /** Notes for the log that a step has ended. */
+    void reached(String step) {
+        reachedMs.remove(step);
+        reachedMs.put(step, (loop.nanos() - startNanos) / 1_000_000);
+    }
+
+    /** One line with the time at which each step ended, since this driver first saw the flip. */
+    void log(Link link) {
+        LOG.info("Flip times: link={} generation={} reachedMs={}", link.name(), link.generation(), reachedMs);
+    }
+
     private void ended(String phase, long begun) {
+        reached(phase);
         lastEndNanos = loop.nanos();
         phaseMs.merge(phase, (lastEndNanos - begun) / 1_000_000, Long::sum);
     }
