@@ -8,6 +8,7 @@ import io.twinlog.lab.drill.load.Load;
 import io.twinlog.lab.drill.load.Shard;
 import io.twinlog.lab.drill.plan.Layout;
 import io.twinlog.lab.drill.plan.Profile;
+import io.twinlog.lab.drill.plan.Site;
 import io.twinlog.lab.drill.plan.Step;
 import io.twinlog.lab.drill.record.Clock;
 import io.twinlog.lab.drill.record.RecordingFiles;
@@ -27,6 +28,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
@@ -88,17 +90,14 @@ public final class ManualDrill {
      * @return how long the command took, in seconds
      */
     public double flip(Step step, Bootstraps addresses, List<String> flags) {
+        Function<Site, List<String>> connection = site -> Stream.concat(flags.stream(), Stream.of("--json", "--bootstrap-server", addresses.direct(site))).toList();
         Operator operator = new Operator(
                 layout,
                 workspace,
                 (site, arguments) -> CommandRun.of(
                         Installation.find(),
-                        Stream.of(
-                                        List.of(arguments),
-                                        flags,
-                                        List.of("--json", "--bootstrap-server", addresses.direct(site)))
-                                .flatMap(List::stream)
-                                .toList()));
+                        Stream.concat(Stream.of(arguments), connection.apply(site).stream()).toList()),
+                connection);
         if (step == Step.ELECTIONS) {
             long startUs = Clock.nowUs();
             operator.rotateLeaders(addresses);

@@ -23,16 +23,19 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** Gives the operator's commands, each in a process of its own, and keeps the timeline. */
 final class Operator {
@@ -49,16 +52,19 @@ final class Operator {
     private final Layout layout;
     private final Workspace workspace;
     private final Commands commands;
+    private final Function<Site, List<String>> connection;
     private final List<Flip> flips;
     private final List<Rejoin> rejoins;
     private final List<Fault> faults;
     private final List<String> problems;
     private final Set<Integer> vouchedFlips = ConcurrentHashMap.newKeySet();
 
-    Operator(Layout layout, Workspace workspace, Commands commands) {
+    /** @param connection the flags that {@code commands} adds for a cluster */
+    Operator(Layout layout, Workspace workspace, Commands commands, Function<Site, List<String>> connection) {
         this.layout = layout;
         this.workspace = workspace;
         this.commands = commands;
+        this.connection = connection;
         Timeline earlier = workspace.operations();
         flips = new CopyOnWriteArrayList<>(earlier.flips());
         rejoins = new CopyOnWriteArrayList<>(earlier.rejoins());
@@ -90,14 +96,19 @@ final class Operator {
         Site to = writer().other();
         String command = step == Step.SWITCHOVER ? "switchover" : "failover";
         long startUs = Clock.nowUs();
-        Optional<CommandRun> plain = step != Step.SWITCHOVER && layout.profile().sync()
-                ? Optional.of(runWithinLimit(to, command))
-                : Optional.empty();
-        Optional<CommandRun> refused = plain.filter(run -> run.exitCode() != 0);
-        refused.ifPresent(run -> workspace.save(reportFile(flips.size() + 1, "refusal"), run.stdout()));
-        JsonNode report = refused.isPresent()
-                ? order(to, command, "--accept-loss")
-                : plain.map(CommandRun::json).orElseGet(() -> order(to, command));
+        AtomicLong orderedUs = new AtomicLong(startUs);
+        if (step == Step.OUTAGE) {
+            awaitWriting(to);
+        }
+        // After an automatic failover, the command only prints its report.
+        CommandRun first = withinLimit(to, command, () -> ReadyCommand.run(
+                Stream.concat(Stream.of(command), connection.apply(to).stream()).toList(),
+                () -> orderedUs.set(Clock.nowUs())));
+        boolean refused = first.exitCode() != 0 && step != Step.SWITCHOVER && layout.profile().sync();
+        if (refused) {
+            workspace.save(reportFile(flips.size() + 1, "refusal"), first.stdout());
+        }
+        JsonNode report = refused ? order(to, command, "--accept-loss") : insist(first, startUs, to, command);
         long endUs = Clock.nowUs();
         JsonNode whole = report.path("pending").isEmpty() ? report : awaitWholeReport(to, command, report);
         Map<Integer, Long> cuts = new HashMap<>();
@@ -111,15 +122,29 @@ final class Operator {
                 step,
                 to,
                 startUs,
+ step == Step.OUTAGE ? startUs : orderedUs.get(),
                 endUs,
                 cuts,
                 aborted(whole),
                 suffixes(whole.path("suffixes")),
                 lossless,
-                refused.isPresent() || vouchedFlips.contains(flips.size()));
+                refused || vouchedFlips.contains(flips.size()));
         flips.add(flip);
         save(command, whole);
         return flip;
+    }
+
+    /** Turns automatic failover on or off. A synchronous link is left to take only a lossless one. */
+    void automate(boolean on) {
+        List<String> bound = on && !layout.profile().sync() ? List.of("--max-loss=15s") : List.of();
+        order(writer(), Stream.concat(Stream.of("link", "alter", "--auto-failover=" + (on ? "on" : "off")), bound.stream()).toArray(String[]::new));
+    }
+
+    private void awaitWriting(Site site) {
+        Await.until(
+                LIMIT,
+                () -> commands.run(site, "status").json().path("takes_writes").asBoolean(),
+                () -> site + " did not fail over by itself: " + commands.run(site, "status").json().path("problems"));
     }
 
     /** A failover whose witness has restarted since the writer was lost needs the operator's word. Runs beside it. */
@@ -194,10 +219,15 @@ final class Operator {
         saveTimeline();
     }
 
-    /** A command must succeed at once, unless faults are striking it; then it is repeated. */
     private JsonNode order(Site site, String... command) {
-        long untilUs = Clock.nowUs() + (layout.profile().faultsInFlips() ? LIMIT.toNanos() / 1_000 : 0);
-        CommandRun run = runWithinLimit(site, command);
+        long startUs = Clock.nowUs();
+        return insist(runWithinLimit(site, command), startUs, site, command);
+    }
+
+    /** A command must succeed at once, unless faults are striking it; then it is repeated. */
+    private JsonNode insist(CommandRun first, long startUs, Site site, String... command) {
+        long untilUs = startUs + (layout.profile().faultsInFlips() ? LIMIT.toNanos() / 1_000 : 0);
+        CommandRun run = first;
         while (run.exitCode() != 0 && Clock.nowUs() < untilUs) {
             run = runWithinLimit(site, command);
         }
@@ -209,8 +239,11 @@ final class Operator {
     }
 
     private CommandRun runWithinLimit(Site site, String... arguments) {
-        String command = arguments[0];
-        FutureTask<CommandRun> run = new FutureTask<>(() -> commands.run(site, arguments));
+        return withinLimit(site, arguments[0], () -> commands.run(site, arguments));
+    }
+
+    private CommandRun withinLimit(Site site, String command, Callable<CommandRun> running) {
+        FutureTask<CommandRun> run = new FutureTask<>(running);
         new Thread(run, command).start();
         try {
             return run.get(LIMIT.toSeconds(), TimeUnit.SECONDS);

@@ -41,6 +41,7 @@ final class Scenario {
     private final Load load;
     private final Consumer<String> narrator;
     private Optional<Step> regionLostBy = Optional.empty();
+    private boolean automatic;
 
     Scenario(
             Layout layout,
@@ -73,6 +74,10 @@ final class Scenario {
 
     private void play(Step step) {
         if (step != Step.REJOIN && regionLostBy.isEmpty()) {
+            if (automatic != (step == Step.OUTAGE)) {
+                automatic = !automatic;
+                operator.automate(automatic);
+            }
             operator.awaitPromotable();
         }
         load.probe(true);
@@ -118,7 +123,7 @@ final class Scenario {
             operator.during("the loss of " + from, () -> disasters.loseRegion(step, from));
             regionLostBy = Optional.of(step);
         }
-        narrator.accept("twinlog " + (step.losesRegion() ? "failover" : "switchover") + ", to " + from.other());
+        narrator.accept(step == Step.OUTAGE ? "Waiting for " + from.other() + " to fail over by itself." : "twinlog " + (step.losesRegion() ? "failover" : "switchover") + ", to " + from.other());
         Flip flip = amidFault(step, () -> operator.flip(step));
         narrator.accept("%s writes after %.1f s, with a cut offset for %d partitions. Clients follow by themselves."
                 .formatted(

@@ -27,6 +27,7 @@ public final class Checker {
 
         Evidence evidence = Evidence.of(layout, timeline, recording.general(), findings);
         FlipTimes flipTimes = new FlipTimes(evidence);
+        RecoveryFigures recovery = new RecoveryFigures(evidence, nodeLogs);
         SteadyFigures steady = new SteadyFigures(evidence);
         TransactionCheck transactions = new TransactionCheck(evidence);
         CrossingCheck crossing = new CrossingCheck(evidence);
@@ -50,6 +51,7 @@ public final class Checker {
                 lossless,
                 new BookmarkCheck(evidence),
                 flipTimes,
+                recovery,
                 steady);
         LongAdder unread = new LongAdder();
         recording.forEachPartition(layout.profile().partitions(), (number, events) -> {
@@ -76,6 +78,7 @@ public final class Checker {
         }
         List<FlipFigures> flips = flipTimes.figures();
         Map<String, Number> figures = flipFigures(timeline, flips);
+        recovery.addTo(figures);
         steady.addTo(figures);
         compaction.addTo(figures);
         books.addTo(figures);
@@ -115,6 +118,8 @@ public final class Checker {
             if (flip.step().equals(Step.SWITCHOVER.toString())) {
                 keepWorst(figures, "switchover_write_gap_s", flip.writeGapS());
             }
+            keepWorst(figures, "command_start_s", flip.commandStartS());
+            keepWorst(figures, "records_lost", flip.recordsLost());
             keepWorst(figures, "transactions_resume_s", flip.lastCommit().seconds());
             keepWorst(figures, "commit_wait_s", flip.commitWaitS());
             keepWorst(figures, "metadata_requests_per_client", flip.metadataRequests());

@@ -1,8 +1,10 @@
 package io.twinlog.lab.drill.check;
 
 /**
- * One flip as clients felt it. Times are from the command.
+ * One flip as clients felt it. Times are from the order, or in an outage from the region's death.
  *
+ * @param commandStartS how long the command took to start and connect, before the order
+ * @param commandS its whole running time
  * @param flipS until the last partition had acknowledged, the last group was reading and the last transactional producer was across
  * @param lastTransaction the last transactional producer to write to the new writer and end that transaction
  * @param lastCommit the last transactional producer to commit on the new writer
@@ -14,6 +16,7 @@ package io.twinlog.lab.drill.check;
 public record FlipFigures(
         String step,
         String to,
+        double commandStartS,
         double commandS,
         double flipS,
         Last lastWrite,

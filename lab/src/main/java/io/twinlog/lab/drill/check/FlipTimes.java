@@ -4,6 +4,7 @@ import io.twinlog.lab.drill.check.FlipFigures.Last;
 import io.twinlog.lab.drill.plan.Client;
 import io.twinlog.lab.drill.plan.Client.Role;
 import io.twinlog.lab.drill.plan.Layout;
+import io.twinlog.lab.drill.plan.Step;
 import io.twinlog.lab.drill.record.Clock;
 import io.twinlog.lab.drill.record.Event.Ended;
 import io.twinlog.lab.drill.record.Event.Outcome;
@@ -35,6 +36,7 @@ final class FlipTimes implements Check {
         final Map<Long, Long> transactionUs = new ConcurrentHashMap<>();
 
         final LongAccumulator gapUs = new LongAccumulator(Math::max, 0);
+        final LongAccumulator lastAnswerUs = new LongAccumulator(Math::max, 0);
         final LongAdder lost = new LongAdder();
     }
 
@@ -65,6 +67,9 @@ final class FlipTimes implements Check {
         long previousUs = flip.startUs();
         long probeUs = evidence.layout().profile().probeMs() * 1_000L;
         for (Sent sent : acknowledged) {
+            if (sent.doneUs() < flip.startUs()) {
+                tally.lastAnswerUs.accumulate(sent.doneUs());
+            }
             boolean kept = partition.log.holds(sent);
             if (!kept
                     && !partition.cleaned(sent.offset())
@@ -186,12 +191,14 @@ final class FlipTimes implements Check {
 
     private FlipFigures figures(Flip flip, Tally tally) {
         Layout layout = evidence.layout();
+        // Clients date a region's death by its last answer, wherever it was killed from.
+        long fromUs = flip.step() == Step.OUTAGE ? tally.lastAnswerUs.get() : flip.orderedUs();
         Last write = last(
-                flip,
+                fromUs,
                 tally.firstWriteUs,
                 partition -> layout.name(partition) + " from " + tally.firstWriter.get(partition));
-        Last read = last(flip, tally.firstReadUs, Client::withStyle);
-        Last transaction = last(flip, acrossUs(tally), Client::withStyle);
+        Last read = last(fromUs, tally.firstReadUs, Client::withStyle);
+        Last transaction = last(fromUs, acrossUs(tally), Client::withStyle);
         long untilUs = Math.min(flip.startUs() + MINUTE_US, evidence.excuses().nextFlipUs(flip));
         var busiest = evidence
                 .general(Refreshed.class)
@@ -203,12 +210,13 @@ final class FlipTimes implements Check {
         return new FlipFigures(
                 flip.step().toString(),
                 flip.to().toString(),
-                Clock.seconds(flip.endUs() - flip.startUs()),
+                Clock.seconds(flip.orderedUs() - flip.startUs()),
+Clock.seconds(flip.endUs() - flip.startUs()),
                 Math.max(Math.max(write.seconds(), read.seconds()), transaction.seconds()),
                 write,
                 read,
                 transaction,
-                last(flip, firstCommitsUs(flip), Client::withStyle),
+                last(fromUs, firstCommitsUs(flip), Client::withStyle),
                 Clock.seconds(longestCommitUs(flip)),
                 Clock.seconds(tally.gapUs.get()),
                 tally.lost.sum(),
@@ -216,7 +224,7 @@ final class FlipTimes implements Check {
                 busiest.map(e -> e.getKey().withStyle()).orElse("nobody"));
     }
 
-    private static <K> Last last(Flip flip, Map<K, Long> timesUs, Function<K, String> name) {
+    private static <K> Last last(long fromUs, Map<K, Long> timesUs, Function<K, String> name) {
         var inOrder =
                 timesUs.entrySet().stream().sorted(Map.Entry.comparingByValue()).toList();
         if (inOrder.isEmpty()) {
@@ -225,7 +233,7 @@ final class FlipTimes implements Check {
         var last = inOrder.get(inOrder.size() - 1);
         return new Last(
                 name.apply(last.getKey()),
-                Clock.seconds(last.getValue() - flip.startUs()),
-                Clock.seconds(inOrder.get(inOrder.size() / 2).getValue() - flip.startUs()));
+                Clock.seconds(last.getValue() - fromUs),
+                Clock.seconds(inOrder.get(inOrder.size() / 2).getValue() - fromUs));
     }
 }

@@ -88,14 +88,11 @@ record LosslessCheck(Evidence evidence, TransactionCheck transactions) implement
 
     @Override
     public void conclude() {
-        for (Ended end : evidence.ended().values()) {
-            if (end.outcome() == Outcome.COMMITTED
-                    && !transactions.committed(end.transaction()).orElse(true)) {
+        for (Ended end : lostCommits()) {
                 culprit(evidence.excuses().failoversDuring(end.endingUs(), end.doneUs()))
                         .ifPresent(flip -> report(
                                 Rule.LOSSLESS_COMMIT_KEPT,
                                 describeEnd(end) + " is not visible after " + flip.describe()));
-            }
         }
         evidence.general(Accounted.class)
                 .filter(account ->
@@ -120,7 +117,14 @@ record LosslessCheck(Evidence evidence, TransactionCheck transactions) implement
         }
     }
 
+    private List<Ended> lostCommits() {
+        return evidence.ended().values().stream()
+                .filter(end -> end.outcome() == Outcome.COMMITTED && !transactions.committed(end.transaction()).orElse(true))
+                .toList();
+    }
+
     void addTo(Map<String, Number> figures) {
+        figures.put("commits_lost", lostCommits().size());
         if (evidence.layout().profile().checksLossless()) {
             figures.put("lossless_failovers", failovers().filter(Flip::lossless).count());
             figures.put("lossy_failovers", failovers().filter(Flip::lossy).count());

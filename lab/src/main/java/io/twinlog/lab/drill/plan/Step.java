@@ -9,6 +9,8 @@ public enum Step {
     FAILOVER,
     /** Kills them, and fails over once their lease has run out, as it has for any operator. */
     FAILOVER_LATE,
+    /** Kills them, and leaves the failover to the standby. */
+    OUTAGE,
     /** Kills them, and each of their logs loses its own unsynced tail. */
     FAILOVER_POWER_LOSS,
     /** Freezes every node of the writer, so that its sockets stay open and say nothing. */
@@ -39,7 +41,7 @@ public enum Step {
     }
 
     public boolean losesRegion() {
-        return name().startsWith("FAILOVER");
+        return this == OUTAGE || name().startsWith("FAILOVER");
     }
 
     @Override

@@ -21,6 +21,7 @@ public record Timeline(
      * One change of writer.
      *
      * @param startUs when the command was first given
+     * @param orderedUs when it had started and connected, and gave its order
      * @param cuts the reported cut offset of each partition
      * @param aborted by partition, the first offset of each transaction reported as aborted at the cut
      * @param dropped what the new writer had received past the cut, and says that it quarantined
@@ -31,12 +32,18 @@ public record Timeline(
             Step step,
             Site to,
             long startUs,
+            long orderedUs,
             long endUs,
             Map<Integer, Long> cuts,
             Map<Integer, Set<Long>> aborted,
             Map<Integer, Suffix> dropped,
             boolean lossless,
             boolean lossAccepted) {
+        public Flip {
+            // An earlier release's timeline lacks it.
+            orderedUs = Math.max(startUs, orderedUs);
+        }
+
         public Flip(
                 Step step,
                 Site to,
@@ -45,7 +52,7 @@ public record Timeline(
                 Map<Integer, Long> cuts,
                 Map<Integer, Set<Long>> aborted,
                 Map<Integer, Suffix> dropped) {
-            this(step, to, startUs, endUs, cuts, aborted, dropped, false, false);
+            this(step, to, startUs, startUs, endUs, cuts, aborted, dropped, false, false);
         }
 
         public Site from() {

@@ -77,6 +77,7 @@ final class Story implements Recording {
     final List<Flip> laterFlips = new ArrayList<>();
     final List<Fault> faults = new ArrayList<>();
     final List<Path> logs = new ArrayList<>();
+    long orderedUs = us(40);
     long endUs = us(100);
     Step step = Step.FAILOVER;
     boolean lossless;
@@ -267,6 +268,7 @@ final class Story implements Recording {
                                         step,
                                         Site.WEST,
                                         us(40),
+orderedUs,
                                         us(45),
                                         cuts,
                                         aborted,
