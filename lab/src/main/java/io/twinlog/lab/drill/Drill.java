@@ -87,8 +87,11 @@ public record Drill(Profile profile, long seed, Path dir, int basePort, boolean 
     private void exercise(Layout layout, Workspace workspace, Sandbox sandbox, List<Verdict> further)
             throws IOException, InterruptedException {
         Bootstraps addresses = addresses(sandbox, User.APPLICATION);
-        Operator operator =
-                new Operator(layout, workspace, (site, arguments) -> sandbox.run(site.toString(), arguments), site -> List.of("--json", "--bootstrap-server", addresses.direct(site), "--command-config", sandbox.release().home().resolve("client.properties").toString()));
+        Operator operator = new Operator(
+                layout,
+                workspace,
+                (site, arguments) -> sandbox.run(site.toString(), arguments),
+                site -> sandbox.flags(site.toString()));
         narrator.accept("Linked, east writing. Creating %d partitions, which appear on west by themselves."
                 .formatted(profile.partitions()));
         Topics.create(layout, addresses);

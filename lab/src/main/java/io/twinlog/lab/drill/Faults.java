@@ -112,7 +112,8 @@ final class Faults {
             case FILL_BROKER -> fill(broker, ms);
             case OLD_DISK -> restart("put an old disk into ", driver(site), ms, sandbox::restore);
             case ISOLATE_BROKER -> hold("isolate " + broker, ms, () -> sandbox.isolate(broker), heal);
-            case KILL_CONTROLLER -> restart("kill the controller ", controller(site).name(), ms, sandbox::kill);
+            case KILL_CONTROLLER ->
+                restart("kill the controller ", controller(site).name(), ms, sandbox::kill);
             case PAUSE_CONTROLLER -> pause(controller(site).name(), ms);
             case WIPE_CONTROLLER -> wipeController(site, ms);
             case FILL_CONTROLLER -> fill(controller(site).name(), ms);

@@ -90,13 +90,16 @@ public final class ManualDrill {
      * @return how long the command took, in seconds
      */
     public double flip(Step step, Bootstraps addresses, List<String> flags) {
-        Function<Site, List<String>> connection = site -> Stream.concat(flags.stream(), Stream.of("--json", "--bootstrap-server", addresses.direct(site))).toList();
+        Function<Site, List<String>> connection =
+                site -> Stream.concat(flags.stream(), Stream.of("--json", "--bootstrap-server", addresses.direct(site)))
+                        .toList();
         Operator operator = new Operator(
                 layout,
                 workspace,
                 (site, arguments) -> CommandRun.of(
                         Installation.find(),
-                        Stream.concat(Stream.of(arguments), connection.apply(site).stream()).toList()),
+                        Stream.concat(Stream.of(arguments), connection.apply(site).stream())
+                                .toList()),
                 connection);
         if (step == Step.ELECTIONS) {
             long startUs = Clock.nowUs();

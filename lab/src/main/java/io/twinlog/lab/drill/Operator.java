@@ -101,10 +101,16 @@ final class Operator {
             awaitWriting(to);
         }
         // After an automatic failover, the command only prints its report.
-        CommandRun first = withinLimit(to, command, () -> ReadyCommand.run(
-                Stream.concat(Stream.of(command), connection.apply(to).stream()).toList(),
-                () -> orderedUs.set(Clock.nowUs())));
-        boolean refused = first.exitCode() != 0 && step != Step.SWITCHOVER && layout.profile().sync();
+        CommandRun first = withinLimit(
+                to,
+                command,
+                () -> ReadyCommand.run(
+                        Stream.concat(Stream.of(command), connection.apply(to).stream())
+                                .toList(),
+                        () -> orderedUs.set(Clock.nowUs())));
+        boolean refused = first.exitCode() != 0
+                && step != Step.SWITCHOVER
+                && layout.profile().sync();
         if (refused) {
             workspace.save(reportFile(flips.size() + 1, "refusal"), first.stdout());
         }
@@ -122,7 +128,7 @@ final class Operator {
                 step,
                 to,
                 startUs,
- step == Step.OUTAGE ? startUs : orderedUs.get(),
+                step == Step.OUTAGE ? startUs : orderedUs.get(),
                 endUs,
                 cuts,
                 aborted(whole),
@@ -137,14 +143,18 @@ final class Operator {
     /** Turns automatic failover on or off. A synchronous link is left to take only a lossless one. */
     void automate(boolean on) {
         List<String> bound = on && !layout.profile().sync() ? List.of("--max-loss=15s") : List.of();
-        order(writer(), Stream.concat(Stream.of("link", "alter", "--auto-failover=" + (on ? "on" : "off")), bound.stream()).toArray(String[]::new));
+        order(
+                writer(),
+                Stream.concat(Stream.of("link", "alter", "--auto-failover=" + (on ? "on" : "off")), bound.stream())
+                        .toArray(String[]::new));
     }
 
     private void awaitWriting(Site site) {
         Await.until(
                 LIMIT,
                 () -> commands.run(site, "status").json().path("takes_writes").asBoolean(),
-                () -> site + " did not fail over by itself: " + commands.run(site, "status").json().path("problems"));
+                () -> site + " did not fail over by itself: "
+                        + commands.run(site, "status").json().path("problems"));
     }
 
     /** A failover whose witness has restarted since the writer was lost needs the operator's word. Runs beside it. */

@@ -26,7 +26,8 @@ final class ReadyCommand {
         command.add("--await-yes");
         Process process = new ProcessBuilder(command).start();
         try {
-            Future<String> stdout = aside(() -> new String(process.getInputStream().readAllBytes(), UTF_8));
+            Future<String> stdout =
+                    aside(() -> new String(process.getInputStream().readAllBytes(), UTF_8));
             Future<String> stderr = aside(() -> answer(process, ordering));
             return new CommandRun(process.waitFor(), stdout.get(), stderr.get());
         } finally {

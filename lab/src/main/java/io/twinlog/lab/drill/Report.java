@@ -54,7 +54,13 @@ public record Report(
         List<String> lines = new ArrayList<>();
         for (FlipFigures flip : flips) {
             lines.add("%s to %s: %.2f s (the command took %.2f, of which %.2f to start), %d acknowledged records lost"
-                    .formatted(flip.step(), flip.to(), flip.flipS(), flip.commandS(), flip.commandStartS(), flip.recordsLost()));
+                    .formatted(
+                            flip.step(),
+                            flip.to(),
+                            flip.flipS(),
+                            flip.commandS(),
+                            flip.commandStartS(),
+                            flip.recordsLost()));
             lines.add("    last write  " + flip.lastWrite());
             lines.add("    last read   " + flip.lastRead());
             lines.add("    last transaction " + flip.lastTransaction());

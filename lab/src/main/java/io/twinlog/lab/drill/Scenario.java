@@ -123,7 +123,10 @@ final class Scenario {
             operator.during("the loss of " + from, () -> disasters.loseRegion(step, from));
             regionLostBy = Optional.of(step);
         }
-        narrator.accept(step == Step.OUTAGE ? "Waiting for " + from.other() + " to fail over by itself." : "twinlog " + (step.losesRegion() ? "failover" : "switchover") + ", to " + from.other());
+        narrator.accept(
+                step == Step.OUTAGE
+                        ? "Waiting for " + from.other() + " to fail over by itself."
+                        : "twinlog " + (step.losesRegion() ? "failover" : "switchover") + ", to " + from.other());
         Flip flip = amidFault(step, () -> operator.flip(step));
         narrator.accept("%s writes after %.1f s, with a cut offset for %d partitions. Clients follow by themselves."
                 .formatted(

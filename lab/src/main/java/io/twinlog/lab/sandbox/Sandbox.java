@@ -150,9 +150,22 @@ public final class Sandbox implements AutoCloseable {
                 && all.stream().noneMatch(argument -> argument.startsWith("--mode"))) {
             all.add("--mode=" + mode);
         }
-        all.addAll(List.of("--json", "--bootstrap-server", cluster(cluster).direct()));
-        all.addAll(List.of("--command-config", commandConfig.toString()));
+        all.addAll(flags(commandConfig, cluster));
         return commands.run(all);
+    }
+
+    /** What {@link #run} adds to every command. */
+    public List<String> flags(String cluster) {
+        return flags(processes.launcher().clientSettings(), cluster);
+    }
+
+    private List<String> flags(Path commandConfig, String cluster) {
+        return List.of(
+                "--json",
+                "--bootstrap-server",
+                cluster(cluster).direct(),
+                "--command-config",
+                commandConfig.toString());
     }
 
     /** Runs a command that must succeed against a cluster, and returns its JSON. */

@@ -6,12 +6,27 @@ import io.twinlog.lab.drill.record.Event.Fetched;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.LongAccumulator;
 import java.util.stream.Stream;
 
 /** P7: a counter that a coordinator has acknowledged or shown is never shown lower, unless a loss was accepted or ordered. */
-record BookmarkCheck(Evidence evidence) implements Check {
+final class BookmarkCheck implements Check {
     private record Answer(String how, long counter, long sentUs, long doneUs) {}
+
+    private final Evidence evidence;
+    private final LongAccumulator mostLost = new LongAccumulator(Math::max, -1);
+
+    BookmarkCheck(Evidence evidence) {
+        this.evidence = evidence;
+    }
+
+    void addTo(Map<String, Number> figures) {
+        if (mostLost.get() >= 0) {
+            figures.put("offsets_lost", mostLost.get());
+        }
+    }
 
     @Override
     public void examine(PartitionHistory partition) {
@@ -37,6 +52,7 @@ record BookmarkCheck(Evidence evidence) implements Check {
                 standing.removeIf(earlier -> earlier.counter() <= answer.counter());
                 standing.add(answer);
             }
+            standing.forEach(answer -> mostLost.accumulate(lost(partition, fetch, answer)));
             contradicted(standing, fetch)
                     .filter(answer -> !storedLate(partition, fetch, answer))
                     .ifPresent(answer -> partition.report(
@@ -50,6 +66,11 @@ record BookmarkCheck(Evidence evidence) implements Check {
                                             answer.how(),
                                             Clock.format(answer.doneUs()))));
         }
+    }
+
+    private long lost(PartitionHistory partition, Fetched fetch, Answer answer) {
+        long back = answer.counter() - fetch.offset();
+        return back > 0 && !storedLate(partition, fetch, answer) ? back : 0;
     }
 
     private Optional<Answer> contradicted(List<Answer> standing, Fetched fetch) {

@@ -34,6 +34,7 @@ public final class Checker {
         CompactionCheck compaction = new CompactionCheck(evidence, transactions);
         BooksCheck books = new BooksCheck(evidence);
         LosslessCheck lossless = new LosslessCheck(evidence, transactions);
+        BookmarkCheck bookmarks = new BookmarkCheck(evidence);
         List<Check> checks = List.of(
                 new WriteCheck(evidence),
                 new CopyCheck(evidence),
@@ -49,7 +50,7 @@ public final class Checker {
                 new HeadCheck(evidence),
                 books,
                 lossless,
-                new BookmarkCheck(evidence),
+                bookmarks,
                 flipTimes,
                 recovery,
                 steady);
@@ -83,6 +84,7 @@ public final class Checker {
         compaction.addTo(figures);
         books.addTo(figures);
         lossless.addTo(figures);
+        bookmarks.addTo(figures);
         figures.putAll(excused);
         return new Verdict(findings.violations(), figures, flips);
     }

@@ -211,7 +211,7 @@ final class FlipTimes implements Check {
                 flip.step().toString(),
                 flip.to().toString(),
                 Clock.seconds(flip.orderedUs() - flip.startUs()),
-Clock.seconds(flip.endUs() - flip.startUs()),
+                Clock.seconds(flip.endUs() - flip.startUs()),
                 Math.max(Math.max(write.seconds(), read.seconds()), transaction.seconds()),
                 write,
                 read,

@@ -89,10 +89,9 @@ record LosslessCheck(Evidence evidence, TransactionCheck transactions) implement
     @Override
     public void conclude() {
         for (Ended end : lostCommits()) {
-                culprit(evidence.excuses().failoversDuring(end.endingUs(), end.doneUs()))
-                        .ifPresent(flip -> report(
-                                Rule.LOSSLESS_COMMIT_KEPT,
-                                describeEnd(end) + " is not visible after " + flip.describe()));
+            culprit(evidence.excuses().failoversDuring(end.endingUs(), end.doneUs()))
+                    .ifPresent(flip -> report(
+                            Rule.LOSSLESS_COMMIT_KEPT, describeEnd(end) + " is not visible after " + flip.describe()));
         }
         evidence.general(Accounted.class)
                 .filter(account ->
@@ -119,7 +118,8 @@ record LosslessCheck(Evidence evidence, TransactionCheck transactions) implement
 
     private List<Ended> lostCommits() {
         return evidence.ended().values().stream()
-                .filter(end -> end.outcome() == Outcome.COMMITTED && !transactions.committed(end.transaction()).orElse(true))
+                .filter(end -> end.outcome() == Outcome.COMMITTED
+                        && !transactions.committed(end.transaction()).orElse(true))
                 .toList();
     }
 

@@ -59,7 +59,8 @@ final class RecoveryFigures implements Check {
     void addTo(Map<String, Number> figures) {
         evidence.timeline().flips().stream()
                 .filter(flip -> !flip.failover())
-                .forEach(flip -> logged(OPENED, flip.startUs(), evidence.excuses().nextFlipUs(flip))
+                .forEach(flip -> logged(
+                                OPENED, flip.startUs(), evidence.excuses().nextFlipUs(flip))
                         .min()
                         .ifPresent(openedUs -> logged(FOLLOWING, openedUs, Long.MAX_VALUE)
                                 .min()
@@ -69,7 +70,9 @@ final class RecoveryFigures implements Check {
                 logged(TRUNCATED, fault.startUs(), nextStepUs(fault))
                         .max()
                         .ifPresent(us -> note("unclean_truncated_s", Math.max(0, us - fault.electedUs())));
-            } else if (deaths.contains(fault) && !onWriter(fault) && evidence.layout().profile().sync()) {
+            } else if (deaths.contains(fault)
+                    && !onWriter(fault)
+                    && evidence.layout().profile().sync()) {
                 logged(LEVEL, fault.startUs(), nextStepUs(fault))
                         .max()
                         .ifPresent(us -> note("protected_again_s", us - fault.startUs()));

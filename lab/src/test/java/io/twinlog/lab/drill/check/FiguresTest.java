@@ -63,6 +63,9 @@ class FiguresTest {
 
     private static String at(long second, String text) {
         return "[%s] INFO %s"
-                .formatted(LogLines.TIME_FORMAT.format(Instant.ofEpochSecond(second).atZone(ZoneId.systemDefault())), text);
+                .formatted(
+                        LogLines.TIME_FORMAT.format(
+                                Instant.ofEpochSecond(second).atZone(ZoneId.systemDefault())),
+                        text);
     }
 }

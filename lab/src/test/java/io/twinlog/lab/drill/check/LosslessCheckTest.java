@@ -128,6 +128,7 @@ class LosslessCheckTest {
         story.events.add(new Fetched(DIRECT, BOOKMARKER, 7, us(39.05), us(39.2)));
         story.assertPasses();
         story.events.add(new Fetched(DIRECT, BOOKMARKER, 7, us(39.3), us(46)));
+        assertThat(story.check().figures()).containsEntry("offsets_lost", 1L);
         assertOnlyLossyFailoversMay(Rule.LOSSLESS_OFFSET_KEPT, "8 had been acknowledged");
     }
 

@@ -268,7 +268,7 @@ final class Story implements Recording {
                                         step,
                                         Site.WEST,
                                         us(40),
-orderedUs,
+                                        orderedUs,
                                         us(45),
                                         cuts,
                                         aborted,
