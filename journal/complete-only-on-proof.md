@@ -88,6 +88,5 @@ In the second case no version 1 transaction is replayed.
 
 ## What is left
 
-1. After a lossy failover, `UndoneCommits` should go by the new writer's outcome, so that the history, a rejoin's dry run and its report name no transaction that survived.
-2. A dry run names no application. It would have to read the shadows as a settlement does.
-3. Nobody has measured the pulses' calls to the witness on a large pair.
+1. A dry run names no application. It would have to read the shadows as a settlement does.
+2. Nobody has measured the pulses' calls to the witness on a large pair.

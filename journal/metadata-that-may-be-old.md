@@ -28,7 +28,7 @@ A standby that is not confirmed raises no stamp. Otherwise first contact would b
 | Confirm a standby by the writer's stamp | That says only whether it is a backup. The copy of permissions both tells and mends, and runs four times a second anyway |
 | Close only clusters that have an authorizer | A restored standby also gave a group offset 10 for 110 |
 | Exempt a deposed writer, whose records are old anyway | The first draft did. A backup of an old writer that heard only the witness then served revoked users |
-| Hang up on linked logins, as `ClosedCluster` does | Not built. The same users may serve unlinked topics and a link in the other direction, which an ordinary restart must not close |
+| Hang up on every linked login, as `ClosedCluster` does | The same users may serve unlinked topics and a link in the other direction, which an ordinary restart must not close. So it is done only on a listener that serves nothing else |
 
 A promotion told the witness its old generation's stamp under the new generation's ticket. That was harmless while only a standby's word was kept, and is now 0.
 
@@ -45,7 +45,7 @@ answered an end and an offset of 10 for 110.
 
 ## What is left
 
-- A revoked user can log in to an unconfirmed cluster, list its topics, describe its groups and use unlinked names.
+- A revoked user can log in to a direct listener of an unconfirmed cluster that has unlinked topics, list its topics, describe its groups and use unlinked names.
 - A failover of a restored standby opens it with the backup's permissions. `check` warns beforehand, but the report does not give their age.
 - A backup from the standby's last two stamps passes for new. The stamp stands still behind a cut line, where revocations do not cross either.
   A broker whose disks show copied files could refuse the witness's word, which would close that for backups of files.

@@ -1,7 +1,7 @@
 # `lost` names a transaction that the new writer has, after the old one's unclean election
 
 IDs: chk5-3
-State: fixed; open for the list of aborted transactions in the rejoin's report
+State: fixed
 Found by: a model testing with a secured `chaos-small`, seed 9516
 
 ## How it showed
@@ -18,7 +18,9 @@ The election took that marker from the old writer. The likely cause is that `Und
 
 A record from before the range is not gone if its producer's next marker in the new writer's log is a commit (`RangeReplay.endCrossed`). `lost` leaves it out, and a replay writes the producer's later transactions without it.
 
-The rejoin's report and the export have only the old writer's log to go by, and still name it.
+The rejoin's report and the export went by the old writer's log alone. Where a suffix begins below the cut, the rejoin now asks the new writer's leader whose markers lie in between (`SurvivingCommits`).
+The failover's own list of aborted transactions would have needed no call, but it lacks a partition that was cut late, and a part that is wrongly left out tears a replay.
+The first mend covered only transactions that commit in the suffix. The case then showed that one which stays open is saved by another path.
 
 ## Test
 

@@ -44,8 +44,8 @@ and a Java one asks again without a pause.
 
 A third hole was found and mended. A group that had stopped was set back only to the cut, and lost its epoch on the way, so it skipped the transaction that the copy had aborted. Its offset now goes where running consumers do.
 
-Two remain. A running consumer that stands between an aborted transaction's records and its marker names the writer's epoch. So does one that read those records after the relink, once they were committed.
-A check of a position carries neither the position nor the isolation level, so a leader that has just started gets the same request from both. `reader_short_of_a_marker.py` is the expected failure.
+Two more were left. A running consumer that stands between an aborted transaction's records and its marker names the writer's epoch. So does one that read those records after the relink, once they were committed.
+A check of a position carries neither the position nor the isolation level, so a leader that has just started gets the same request from both. `reader_short_of_a_marker.py` was the expected failure.
 
 | Option | Why not |
 |---|---|
@@ -55,6 +55,8 @@ A check of a position carries neither the position nor the isolation level, so a
 | End the transactions first, as a deletion does | It stops writes to a topic that stays in use, cannot wait for a long transaction, and needs a living writer |
 
 That is no proof that no fix exists, as a second reader showed: it assumes that both consumers were served the writer's epoch. The copy could give its own epoch to every batch from the first open transaction on,
-as it leaves; the epoch is outside the checksum. The consumer that skipped would then name the copy's epoch, and `ReaderRewinds` would send it back. It costs rewriting that tail on every replica. It is untested, and the next thing to try.
+as it leaves; the epoch is outside the checksum. The consumer that skipped would then name the copy's epoch, and `ReaderRewinds` would send it back. It costs rewriting that tail on every replica.
+But only the consumer needs to see that epoch, and none can pass an open transaction before the copy aborts it. So the leader now changes the epochs in its answers, and no log is rewritten (`AbortedTails`).
+Only an answer that names a transaction which was aborted across the cut is copied to the heap. The case passes; it uses librdkafka, and no Java consumer was run.
 
 Clients other than Java and librdkafka that check no position learn of a truncation only by being out of range, as after stock Kafka's unclean election. Holding that answer back would make them skip for certain.

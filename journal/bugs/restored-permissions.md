@@ -15,11 +15,13 @@ The revocation exists only on the other cluster, and a restore looks like a rest
 ## Fix
 
 A cluster that has restarted gives out no linked record or offset [until another party confirms it](../metadata-that-may-be-old.md). The witness need not carry revocations for that,
-only the stamp, so the first verdict, that no fix was possible, was half wrong. A revoked user can still log in and list topics, and a failover opens the backup's permissions, which are then all that exist.
+only the stamp, so the first verdict, that no fix was possible, was half wrong. Brokers also hang up on the link's users wherever a listener serves nothing else (`UnconfirmedLogins`).
+A direct listener beside unlinked topics must stay open through an ordinary restart, and nothing tells a revoked user from the others there. A failover opens the backup's permissions, which are then all that exist.
 
 ## Test
 
 `cases/permissions/restored_standby_grants.py`. It also requires that the revocation applies again once the line is back.
+`restored_standby_logins.py` has the hang-up; without it the revoked user listed the topic.
 
 ## Cost
 

@@ -47,4 +47,4 @@ def check():
         return "it went back for the debit"
 
 
-main(check, known="skipped the debit")
+main(check)

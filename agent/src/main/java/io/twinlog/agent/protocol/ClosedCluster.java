@@ -28,7 +28,7 @@ public final class ClosedCluster implements Component {
     private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
     /** What Twinlog's calls need. */
-    private static final Set<ApiKeys> ALWAYS_SERVED = EnumSet.of(
+    static final Set<ApiKeys> ALWAYS_SERVED = EnumSet.of(
             ApiKeys.API_VERSIONS, ApiKeys.SASL_HANDSHAKE, ApiKeys.SASL_AUTHENTICATE, ApiKeys.DESCRIBE_CLUSTER);
 
     private static final Set<ApiKeys> NEVER_SERVED = EnumSet.of(

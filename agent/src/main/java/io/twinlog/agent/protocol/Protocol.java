@@ -14,6 +14,7 @@ import io.twinlog.agent.call.Access;
 import io.twinlog.agent.call.CallServer;
 import io.twinlog.agent.call.WitnessTransport;
 import io.twinlog.agent.controller.ControllerCalls;
+import io.twinlog.agent.fence.Listeners;
 import io.twinlog.agent.log.PowerLosses;
 import io.twinlog.agent.mirror.writer.Restores;
 import io.twinlog.core.Call;
@@ -72,6 +73,7 @@ public final class Protocol implements Component {
         broker.provide(Protections.class, protections);
         broker.provide(Levels.class, protections);
         unconfirmed = new UnconfirmedLinks(broker, driver.oldMetadata(), driverLoop::nanos);
+        new UnconfirmedLogins(broker, unconfirmed, new Listeners(broker));
         broker.provide(Unconfirmed.class, unconfirmed);
         broker.provide(WitnessTransport.class, witness::call);
         broker.provide(Leases.class, link -> leases.holds(link.spec().id(), link.generation()));

@@ -30,6 +30,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
@@ -60,6 +61,7 @@ final class QuarantineStore implements Quarantine {
     private final Leftovers leftovers;
     private final ProducerNotes producers;
     private final Verdicts verdicts;
+    private final SurvivingCommits survivors;
     private final QuarantineEvents events;
     private final JournalSection<Saved> ranges;
     final HeldRanges held;
@@ -77,6 +79,7 @@ final class QuarantineStore implements Quarantine {
             ProducerNotes producers,
             Verdicts verdicts) {
         this.verdicts = verdicts;
+        survivors = new SurvivingCommits(broker, verdicts);
         this.producers = producers;
         events = new QuarantineEvents(broker);
         this.leftovers = leftovers;
@@ -117,14 +120,7 @@ final class QuarantineStore implements Quarantine {
         RangeEnd last = RangeEnd.of(log, end);
         TopicPartition source = log.topicPartition();
         Suffix range = new Suffix(source.topic(), source.partition(), start, end);
-        TransactionParts parts = isOldWriters(link, log)
-                ? new TransactionParts(
-                        log,
-                        start,
-                        undone,
-                        TransactionParts.endsInTransaction(log) ? producers.committedEpochs(link) : Map.of(),
-                        TransactionParts.endsInTransaction(log) ? verdicts.withOutcomes(link) : verdicts.of(link))
-                : null;
+        TransactionParts parts = isOldWriters(link, log) ? parts(link, log, start, undone) : null;
         // A log that a save has left shorter ends in transactions whose outcome was in that range.
         if (start >= end && (parts == null || parts.isEmpty() || hasSaved(link, source))) {
             return range;
@@ -238,15 +234,32 @@ final class QuarantineStore implements Quarantine {
     @Override
     public List<AbortedTransaction> undoneCommits(Link link, int generation, UnifiedLog log, long offset) {
         List<AbortedTransaction> undone = UndoneCommits.of(log, offset);
-        boolean finished = !undone.isEmpty()
-                && (generation > link.generation() || isOldWriters(link, log))
-                && verdicts.of(link, generation).lossless();
-        return finished ? List.of() : undone;
+        if (undone.isEmpty() || !(generation > link.generation() || isOldWriters(link, log))) {
+            return undone;
+        }
+        if (verdicts.of(link, generation).lossless()) {
+            return List.of();
+        }
+        Set<Long> ended = survivors.ended(link, generation, log, offset);
+        return undone.stream().filter(one -> !ended.contains(one.producerId())).toList();
     }
 
     @Override
     public boolean mayHoldLostCommit(Link link, UnifiedLog log) {
         return isOldWriters(link, log) && TransactionParts.endsInTransaction(log);
+    }
+
+    private TransactionParts parts(Link link, UnifiedLog log, long start, List<AbortedTransaction> undone) {
+        if (!TransactionParts.endsInTransaction(log)) {
+            return new TransactionParts(log, start, undone, Map.of(), verdicts.of(link), Set.of());
+        }
+        return new TransactionParts(
+                log,
+                start,
+                undone,
+                producers.committedEpochs(link),
+                verdicts.withOutcomes(link),
+                survivors.ended(link, link.generation(), log, start));
     }
 
     private boolean isOldWriters(Link link, UnifiedLog log) {

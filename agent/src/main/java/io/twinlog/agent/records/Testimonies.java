@@ -164,7 +164,7 @@ final class Testimonies {
                     ownReplicas(view, link));
         }
         if (tails.hasAny(link)) {
-            saveTails(link, verdicts.cuts(link));
+            saveTails(link, verdicts.cuts(link, link.generation()));
         }
         String key = KEY + link.name() + "/" + link.generation() + "/" + broker.brokerId();
         journal.put(key, new Testimony(link.name(), link.generation(), broker.brokerId(), holders(view, link)));

@@ -9,6 +9,8 @@ import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Unsupported;
 import io.twinlog.core.link.Cuts;
 import io.twinlog.core.link.Link;
+import io.twinlog.core.link.PartitionId;
+import io.twinlog.core.link.Position;
 import io.twinlog.core.link.Positions;
 import io.twinlog.core.producers.Settled;
 import io.twinlog.core.report.Event;
@@ -32,6 +34,7 @@ final class Verdicts {
     private final Broker broker;
     private final Journal journal;
     private final Map<UUID, Known> known = new HashMap<>();
+    private final Map<UUID, KnownCuts> knownCuts = new HashMap<>();
 
     /** To any broker of the new writer. */
     record AskVerdict(String link, int generation) implements Call<Verdict> {}
@@ -49,6 +52,8 @@ final class Verdicts {
     record AskCuts(String link, int generation) implements Call<Opened> {}
 
     record Opened(Positions cuts) {}
+
+    private record KnownCuts(int generation, Positions cuts) {}
 
     private record Known(int generation, Verdict verdict) {}
 
@@ -130,14 +135,24 @@ final class Verdicts {
     }
 
     /** Blocks. Where the failover cut the logs, as far as the new writer says. */
-    Positions cuts(Link link) {
+    Positions cuts(Link link, int generation) {
         try {
             return broker.network()
-                    .await(Address.peer(link.spec()), new AskCuts(link.name(), link.generation()), TIMEOUT)
+                    .await(Address.peer(link.spec()), new AskCuts(link.name(), generation), TIMEOUT)
                     .cuts();
         } catch (Unsupported earlierRelease) {
             return Positions.NONE;
         }
+    }
+
+    /** Blocks, until it has once heard this log's cut. */
+    synchronized @Nullable Position cut(Link link, int generation, PartitionId id) {
+        KnownCuts last = knownCuts.get(link.spec().id());
+        if (last == null || last.generation() != generation || last.cuts().get(id) == null) {
+            last = new KnownCuts(generation, cuts(link, generation));
+            knownCuts.put(link.spec().id(), last);
+        }
+        return last.cuts().get(id);
     }
 
     private Verdict ask(Link link, int generation) {

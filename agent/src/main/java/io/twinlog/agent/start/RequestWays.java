@@ -11,7 +11,7 @@ import org.apache.kafka.common.protocol.ApiKeys;
 final class RequestWays {
     static final List<Way> ALL = List.of(
             // Every request.
-            Way.of(ApiKeys.values()).before("ClosedCluster", "Following"),
+            Way.of(ApiKeys.values()).before("ClosedCluster", "UnconfirmedLogins", "Following"),
 
             // Records, and where to find them.
             Way.of(ApiKeys.PRODUCE)
@@ -25,7 +25,7 @@ final class RequestWays {
                             "ConnectLeaders"),
             Way.of(ApiKeys.FETCH)
                     .before("RestingCopies", "Streams", "OldPositions", "Resets", "OldBuffers", "LateStarts")
-                    .after("LateAnswers", "SuffixAnswers", "StandbyReaders"),
+                    .after("LateAnswers", "SuffixAnswers", "StandbyReaders", "AbortedTails"),
             Way.of(ApiKeys.LIST_OFFSETS)
                     .before("Resets", "StaleDeletions")
                     .after("LateAnswers", "ClosedReads", "Resets", "FirstFetches"),

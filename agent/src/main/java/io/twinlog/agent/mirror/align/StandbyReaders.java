@@ -23,6 +23,7 @@ import org.apache.kafka.common.requests.OffsetsForLeaderEpochResponse;
 import org.apache.kafka.image.TopicImage;
 import org.apache.kafka.network.Request;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a consumer of the standby in its place while a copy is truncated or made again. Told that it is out of range, it
@@ -47,9 +48,7 @@ public final class StandbyReaders {
         for (var topic : ((FetchResponse) response).data().responses()) {
             for (var answer : topic.partitions()) {
                 if (answer.errorCode() == Errors.OFFSET_OUT_OF_RANGE.code() && checksItsPosition(request)) {
-                    var topics = broker.view().image().topics();
-                    TopicImage image = topics.getTopic(topic.topicId());
-                    image = image != null || topic.topic() == null ? image : topics.getTopic(topic.topic());
+                    TopicImage image = image(broker.view(), topic);
                     if (image != null) {
                         postpone(request, ((FetchResponse) response).data(), image, answer);
                     }
@@ -57,6 +56,12 @@ public final class StandbyReaders {
             }
         }
         return response;
+    }
+
+    static @Nullable TopicImage image(LinkView view, FetchResponseData.FetchableTopicResponse topic) {
+        var topics = view.image().topics();
+        TopicImage image = topics.getTopic(topic.topicId());
+        return image != null || topic.topic() == null ? image : topics.getTopic(topic.topic());
     }
 
     /** Other consumers notice a truncation only by being out of range. */
