@@ -130,7 +130,7 @@ public final class AccessCodec {
                 false);
     }
 
-    private static AccessEntry of(StandardAcl acl) {
+    public static AccessEntry of(StandardAcl acl) {
         return new AccessEntry(
                 AccessEntry.Kind.ACL,
                 List.of(

@@ -73,7 +73,7 @@ final class MirrorTopics {
         return refused;
     }
 
-    private List<ApiMessageAndVersion> plan(TopicSpec topic) {
+    List<ApiMessageAndVersion> plan(TopicSpec topic) {
         Uuid id = LinkView.kafkaId(topic.id());
         Optional<Uuid> existing = quorum.topicId(topic.name());
         if (existing.isEmpty()) {

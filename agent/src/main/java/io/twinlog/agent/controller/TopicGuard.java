@@ -145,6 +145,9 @@ public final class TopicGuard {
                     + " are Twinlog's own.");
         }
         String what = "Cannot " + verb + " " + topic;
+        if (log.isMigrating(topic)) {
+            return refuse(what + " here: a migration is copying it; do it on the source, or after the cut-over.");
+        }
         return owner(topic)
                 .filter(link -> !leases.holds(link))
                 .flatMap(link -> link.phase().takesWrites()

@@ -87,10 +87,11 @@ public final class Fence implements Component {
         try {
             Link link = broker.view().linkOfTopic(partition.topic());
             admitted = link == null
-                    || (takesWrites(link)
+                    ? !broker.view().isMigrating(partition.topic())
+                    : takesWrites(link)
                             && EpochBands.bandOf(leaderEpoch) == link.generation()
                             && !leaving.isClosed(partition.topic())
-                            && isOpen(link, partition));
+                            && isOpen(link, partition);
         } finally {
             if (!admitted) {
                 lock.unlock();

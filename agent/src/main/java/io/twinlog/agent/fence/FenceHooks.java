@@ -33,7 +33,11 @@ public final class FenceHooks {
                 && !broker.isCurrent(broker.view())) {
             throw new NotLeaderOrFollowerException("This run of the broker does not lead " + log.topicPartition());
         }
-        return broker == null || origin != AppendOrigin.CLIENT
+        // A marker in a migration's copy would take an offset of the source's.
+        return broker == null
+                        || (origin != AppendOrigin.CLIENT
+                                && !broker.view()
+                                        .isMigrating(log.topicPartition().topic()))
                 ? null
                 : broker.service(Fence.class).admit(log.topicPartition(), leaderEpoch);
     }

@@ -113,17 +113,20 @@ public final class BatchHeaders {
         if (batches.isEmpty() || offset < from || batches.get(0).magic() < RecordBatch.MAGIC_VALUE_V2) {
             return null;
         }
-        RecordBatch batch = batches.get(0);
+        BatchId id = idOf(batches.get(0), compacted);
+        return id.holds(offset) ? id : null;
+    }
+
+    public static BatchId idOf(RecordBatch batch, boolean compacted) {
         boolean rewritten = Logs.holeEnd(batch) > batch.baseOffset()
                 || batch.deleteHorizonMs().isPresent();
-        BatchId id = new BatchId(
+        return new BatchId(
                 batch.baseOffset(),
                 batch.lastOffset(),
                 batch.producerId(),
                 batch.baseSequence(),
                 rewritten ? BatchId.REWRITTEN : batch.checksum(),
                 compacted ? lastRecords(batch) : Map.of());
-        return id.holds(offset) ? id : null;
     }
 
     private static Map<Long, Integer> lastRecords(RecordBatch batch) {

@@ -87,6 +87,10 @@ final class Admission implements TransactionOwners {
 
     Errors check(String transactionalId, Set<TopicPartition> added) {
         LinkView view = broker.view();
+        if (view.migration() != null && added.stream().anyMatch(partition -> view.isMigrating(partition.topic()))) {
+            // Its marker could not land until the cut-over.
+            return Errors.CONCURRENT_TRANSACTIONS;
+        }
         CoordinatorEpochAndTxnMetadata known =
                 view.links().isEmpty() || transactionalId == null ? null : coordinator.find(transactionalId);
         if (known == null) {

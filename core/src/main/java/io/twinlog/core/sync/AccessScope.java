@@ -8,6 +8,7 @@ import io.twinlog.core.link.NameFilter;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.regex.PatternSyntaxException;
@@ -26,7 +27,7 @@ public record AccessScope(LinkSpec link, List<Link> links, Set<String> superUser
     public boolean covers(AccessEntry entry) {
         List<String> key = entry.key();
         return switch (entry.kind()) {
-            case ACL -> coversAcl(entry);
+            case ACL -> chosen().coversAcl(entry);
             case SCRAM -> coversUser(key.get(0));
             case GROUP_SETTING -> Links.hasGroup(links, link, key.get(0));
             case QUOTA -> {
@@ -45,35 +46,56 @@ public record AccessScope(LinkSpec link, List<Link> links, Set<String> superUser
                 || (entry.kind() == AccessEntry.Kind.ACL
                         && entry.key().get(0).equals(EVERYONE)
                         && !names(link.principals().exclude(), EVERYONE)
-                        && coversResource(entry));
+                        && chosen().coversResource(entry));
     }
 
-    /** A denial crosses whoever it names, since a grant to everyone may. */
-    private boolean coversAcl(AccessEntry acl) {
-        String principal = acl.key().get(0);
-        return (acl.denies() ? !superUsers.contains(principal) : coversPrincipal(principal)) && coversResource(acl);
+    private Chosen chosen() {
+        return new Chosen(
+                link.topics(),
+                link.groups(),
+                link.principals(),
+                link::coversTopic,
+                group -> Links.hasGroup(links, link, group),
+                superUsers);
     }
 
-    /** Rights over the cluster itself stay. */
-    private boolean coversResource(AccessEntry acl) {
-        String name = acl.key().get(5);
-        String prefix = acl.prefix();
-        return switch (acl.key().get(3)) {
-            case "TOPIC" ->
-                prefix == null
-                        ? link.coversTopic(name)
-                        : !Internal.isTwinlogs(prefix) && reaches(link.topics(), prefix);
-            case "GROUP" -> prefix == null ? Links.hasGroup(links, link, name) : reaches(link.groups(), prefix);
-            case "TRANSACTIONAL_ID" -> true;
-            case "CLUSTER" -> acl.key().get(2).equals("IDEMPOTENT_WRITE");
-            default -> false;
-        };
+    /** What a link or a migration has chosen, which decides the ACLs that cross. */
+    public record Chosen(
+            NameFilter topics,
+            NameFilter groups,
+            NameFilter principals,
+            Predicate<String> hasTopic,
+            Predicate<String> hasGroup,
+            Set<String> superUsers) {
+        /** A denial crosses whoever it names, since a grant to everyone may. */
+        public boolean coversAcl(AccessEntry acl) {
+            String principal = acl.key().get(0);
+            return (acl.denies() ? !superUsers.contains(principal) : coversPrincipal(principal)) && coversResource(acl);
+        }
+
+        /** Rights over the cluster itself stay. */
+        private boolean coversResource(AccessEntry acl) {
+            String name = acl.key().get(5);
+            String prefix = acl.prefix();
+            return switch (acl.key().get(3)) {
+                case "TOPIC" ->
+                    prefix == null ? hasTopic.test(name) : !Internal.isTwinlogs(prefix) && reaches(topics, prefix);
+                case "GROUP" -> prefix == null ? hasGroup.test(name) : reaches(groups, prefix);
+                case "TRANSACTIONAL_ID" -> true;
+                case "CLUSTER" -> acl.key().get(2).equals("IDEMPOTENT_WRITE");
+                default -> false;
+            };
+        }
+
+        private boolean coversPrincipal(String principal) {
+            return !superUsers.contains(principal)
+                    && names(principals.include(), principal)
+                    && !names(principals.exclude(), principal);
+        }
     }
 
     public boolean coversPrincipal(String principal) {
-        return !superUsers.contains(principal)
-                && names(link.principals().include(), principal)
-                && !names(link.principals().exclude(), principal);
+        return chosen().coversPrincipal(principal);
     }
 
     /** A pattern may name a user with or without its type. */

@@ -242,7 +242,7 @@ public final class Cleaning {
     public boolean mayExpire(UnifiedLog log) {
         String topic = log.topicPartition().topic();
         Link link = Logs.linkOf(broker.view(), topic);
-        return link == null || (!Logs.isCopy(broker.view(), topic) && isSurelyWriter(link));
+        return !Logs.isCopy(broker.view(), topic) && (link == null || isSurelyWriter(link));
     }
 
     /** Of the segments that retention would delete, those whose records are deleted already. */

@@ -71,8 +71,7 @@ public final class Elections {
     public boolean beforeEpoch(UnifiedLog log, int localEpoch) {
         electing = null;
         List<Absences.Note> notes = newLeader ? absences.of(log) : List.of();
-        boolean linked = Logs.linkOf(broker.view(), log.topicPartition().topic()) != null;
-        if (!linked && notes.isEmpty()) {
+        if (!Logs.isMirrored(broker.view(), log.topicPartition().topic()) && notes.isEmpty()) {
             return false;
         }
         if (newLeader) {

@@ -1,0 +1,39 @@
+package io.twinlog.core.migration;
+
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/**
+ * All that a cut-over changes on the source, and what was there before. It is stored before the first change.
+ *
+ * @param limits each topic's own {@code max.message.bytes}; empty where it has none
+ * @param sizes whether the source lets this cluster change those
+ * @param acls whether it takes ACLs from this cluster
+ * @param groups those whose commits are denied
+ * @param unguarded the resources, as {@code TYPE:NAME}, that are open to all only for as long as they have no ACL
+ * @param present the ACLs of the fence that the source had already, and so keeps
+ */
+public record FencePlan(
+        Map<String, String> limits,
+        boolean sizes,
+        boolean acls,
+        Set<String> groups,
+        Set<String> unguarded,
+        Set<String> present) {
+    /** What the source refuses. */
+    public enum Level {
+        NONE,
+        /** Markers still pass, so that transactions end whole. */
+        RECORDS,
+        EVERYTHING
+    }
+
+    public FencePlan {
+        limits = new TreeMap<>(limits);
+        groups = new TreeSet<>(groups);
+        unguarded = new TreeSet<>(unguarded);
+        present = new TreeSet<>(present);
+    }
+}

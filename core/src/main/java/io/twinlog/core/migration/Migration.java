@@ -1,0 +1,166 @@
+package io.twinlog.core.migration;
+
+import com.fasterxml.jackson.annotation.JsonValue;
+import io.twinlog.core.link.Internal;
+import io.twinlog.core.link.NameFilter;
+import io.twinlog.core.link.Positions;
+import io.twinlog.core.link.StateCodec;
+import java.util.Collections;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The move of some topics into this cluster from one that has no agent. It is no link: it has no lease, no generation
+ * and no way back. A cluster stores one at a time.
+ *
+ * @param version rises with each change, which is a compare-and-set
+ * @param topics by name, those that are copied
+ * @param order the cut-over that is under way, or being undone, or done
+ * @param failure why the last cut-over was given up
+ */
+public record Migration(
+        Spec spec,
+        long version,
+        Map<String, Topic> topics,
+        Step step,
+        @Nullable Order order,
+        @Nullable String failure,
+        @Nullable Outcome outcome) {
+    public static final String OWNER = StateCodec.CLUSTER;
+    public static final String KEY = "migration";
+
+    /** An abort deletes the copies in one batch of the metadata log. */
+    public static final int MOST_TOPICS = 5_000;
+
+    public Migration {
+        topics = Collections.unmodifiableMap(new TreeMap<>(topics));
+    }
+
+    /** A cut-over goes from the second to {@link #OPEN} in order, or leaves by {@link #LIFTING} or {@link #ABORTING}. */
+    public enum Step {
+        COPYING(FencePlan.Level.NONE),
+        PREPARING(FencePlan.Level.NONE),
+        FENCING(FencePlan.Level.RECORDS),
+        DRAINING(FencePlan.Level.RECORDS),
+        SEALING(FencePlan.Level.EVERYTHING),
+        COMPARING(FencePlan.Level.EVERYTHING),
+        OPEN(FencePlan.Level.EVERYTHING),
+        /** On the way back to {@link #COPYING}. */
+        LIFTING(FencePlan.Level.NONE),
+        ABORTING(FencePlan.Level.NONE),
+        ABORTED(FencePlan.Level.NONE);
+
+        /** What the source is to refuse. */
+        public final FencePlan.Level fence;
+
+        Step(FencePlan.Level fence) {
+            this.fence = fence;
+        }
+
+        public boolean hasEnded() {
+            return this == OPEN || this == ABORTED;
+        }
+
+        /** Whether an order is being carried out. */
+        public boolean isUnderWay() {
+            return this != COPYING && !hasEnded();
+        }
+
+        @JsonValue
+        @Override
+        public String toString() {
+            return name().toLowerCase(Locale.ROOT);
+        }
+    }
+
+    /** What the operator chose. */
+    public record Choice(List<String> source, NameFilter topics, NameFilter groups, NameFilter principals) {
+        public boolean coversTopic(String topic) {
+            return !Internal.isInternal(topic) && topics.matches(topic);
+        }
+    }
+
+    /**
+     * @param band of the copies' own leader epochs, above all of the source's
+     * @param notices what the operator was told at the start
+     */
+    public record Spec(UUID id, Choice choice, String sourceClusterId, int band, List<String> notices) {}
+
+    /** @param localId a new one makes every replica of the copy start again from nothing */
+    public record Topic(UUID sourceId, UUID localId) {}
+
+    public record Version(UUID id, long version) {}
+
+    /**
+     * @param fence null until the source is about to be fenced
+     * @param aborted the transactional IDs whose transactions did not end in time
+     */
+    public record Order(
+            MigrationCalls.OrderCutover terms, @Nullable FencePlan fence, long fencedAtMs, Set<String> aborted) {
+        public Order(MigrationCalls.OrderCutover terms) {
+            this(terms, null, 0, Set.of());
+        }
+    }
+
+    /**
+     * @param cuts where each log ended, by local topic ID
+     * @param grown the later ends that the source has been seen with
+     */
+    public record Outcome(Positions cuts, long pauseMs, Positions grown) {}
+
+    public static Migration begin(Spec spec) {
+        return new Migration(spec, 1, Map.of(), Step.COPYING, null, null, null);
+    }
+
+    public Version at() {
+        return new Version(spec.id(), version);
+    }
+
+    /** Whether a topic here holds only what the source wrote, and takes nothing from clients. */
+    public boolean copies(String topic) {
+        return !step.hasEnded() && topics.containsKey(topic);
+    }
+
+    public @Nullable FencePlan fence() {
+        return order == null ? null : order.fence();
+    }
+
+    /** The topics' names, by local ID. */
+    public Map<UUID, String> names() {
+        return topics.entrySet().stream()
+                .collect(Collectors.toMap(topic -> topic.getValue().localId(), Map.Entry::getKey));
+    }
+
+    public Migration withTopics(Map<String, Topic> next) {
+        return new Migration(spec, version + 1, next, step, order, failure, outcome);
+    }
+
+    public Migration to(Step next) {
+        return to(next, order);
+    }
+
+    public Migration to(Step next, @Nullable Order under) {
+        return new Migration(
+                spec,
+                version + 1,
+                next == Step.ABORTED ? Map.of() : topics,
+                next,
+                under,
+                next == Step.COPYING ? failure : null,
+                null);
+    }
+
+    public Migration givenUp(String why) {
+        return new Migration(spec, version + 1, topics, Step.LIFTING, order, why, null);
+    }
+
+    public Migration opened(Outcome with) {
+        return new Migration(spec, version + 1, topics, Step.OPEN, order, null, with);
+    }
+}
