@@ -1,5 +1,6 @@
 package io.twinlog.cli;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.twinlog.lab.sandbox.Node;
 import io.twinlog.lab.sandbox.RemoteStore;
 import io.twinlog.lab.sandbox.Sandbox;
@@ -46,6 +47,14 @@ final class SandboxCommands {
     void down(@Mixin Folder folder, @Mixin Output output) {
         Sandbox.open(folder.dir).down();
         output.result(Map.of("done", "down"), () -> "The sandbox is down. Its logs are in " + folder.dir + ".");
+    }
+
+    @Command(description = "Start a rehearsal on the standby, and serve its clone.")
+    void rehearse(@Mixin Folder folder, @Mixin Output output) {
+        JsonNode served = Sandbox.open(folder.dir).rehearse();
+        output.result(
+                served,
+                () -> "The clone serves at " + served.path("bootstrap_servers").asText() + ".");
     }
 
     @Command(description = "Crash the target.")

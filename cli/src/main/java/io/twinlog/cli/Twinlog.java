@@ -44,6 +44,7 @@ public final class Twinlog {
             FlipCommand.Rejoin.class,
             FailbackCommand.class,
             ContinueAloneCommand.class,
+            RehearsalCommands.class,
             OpenCommand.class,
             HistoryCommand.class,
             LostCommand.class,

@@ -1,5 +1,6 @@
 package io.twinlog.core.report;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +23,8 @@ public record Event(
         List<Suffix> ranges,
         @Nullable FlipReport report,
         List<AbortedTransaction> abortedTransactions,
-        @Nullable DoubtfulCommit commit) {
+        @Nullable DoubtfulCommit commit,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable RehearsalReport rehearsal) {
     /** The kind that says that an old writer's suffixes were never acknowledged, since the failover was lossless. */
     public static final String UNACKNOWLEDGED = "unacknowledged";
 
@@ -31,6 +33,20 @@ public record Event(
 
     public Event {
         abortedTransactions = Objects.requireNonNullElse(abortedTransactions, List.of());
+    }
+
+    public Event(
+            String id,
+            long timeMs,
+            String link,
+            int generation,
+            String kind,
+            String summary,
+            List<Suffix> ranges,
+            @Nullable FlipReport report,
+            List<AbortedTransaction> abortedTransactions,
+            @Nullable DoubtfulCommit commit) {
+        this(id, timeMs, link, generation, kind, summary, ranges, report, abortedTransactions, commit, null);
     }
 
     public Event(

@@ -5,6 +5,7 @@ import static io.twinlog.lab.sandbox.Sandbox.WEST;
 import static io.twinlog.lab.sandbox.Sandbox.WITNESS;
 import static java.util.stream.Collectors.joining;
 
+import io.twinlog.client.CloneFolder;
 import io.twinlog.core.Refusal;
 import io.twinlog.lab.sandbox.relay.RelayControl;
 import java.net.URI;
@@ -131,7 +132,15 @@ final class Processes {
 
     void endAll() {
         end("KILL", all());
+        endClones();
         killAtExit = false;
+    }
+
+    private void endClones() {
+        List<CloneFolder> clones = allNodes()
+                .flatMap(node -> CloneFolder.find(node.logDirs()).stream())
+                .toList();
+        clones.forEach(CloneFolder::abandon);
     }
 
     synchronized Node addBroker(Cluster cluster) {
@@ -200,6 +209,7 @@ final class Processes {
     private void onExit() {
         if (killAtExit) {
             JavaProcess.signal("KILL", all());
+            endClones();
         }
     }
 

@@ -33,6 +33,8 @@ public final class Sandbox implements AutoCloseable {
 
     private static final Duration PROMOTABLE_LIMIT = Duration.ofMinutes(2);
 
+    /** A clone takes the upper half of a sandbox's block of ports. */
+    private static final int CLONE_PORTS = 100;
     /** All that a sandbox puts in its folder, and so all that it may delete. */
     private static final List<String> CONTENTS =
             List.of(EAST, WEST, WITNESS, "relay", "release", Security.FOLDER, Layout.FILE);
@@ -223,6 +225,18 @@ public final class Sandbox implements AutoCloseable {
                 () -> wanted.test(status.get()),
                 () -> "%s did not become %s; see the logs under %s. Its status: %s"
                         .formatted(cluster, what, dir, status.get()));
+    }
+
+    /** Starts a rehearsal on whichever cluster is the standby, and returns once its clone serves. */
+    public JsonNode rehearse() {
+        String standby = run(WEST, "status").json().path("role").asText().equals("standby") ? WEST : EAST;
+        Layout layout = processes.layout();
+        twinlog(
+                standby,
+                "rehearsal",
+                "start",
+                "--port-offset=" + Math.max(CLONE_PORTS, layout.nextPort() - layout.relayPort()));
+        return twinlog(standby, "rehearsal", "serve", "--heap=" + layout.options().heap);
     }
 
     /** Ends the target's processes at once, as a crash does. */

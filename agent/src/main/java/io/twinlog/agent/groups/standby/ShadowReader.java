@@ -59,6 +59,7 @@ public final class ShadowReader {
     private static final Comparator<Commit> BY_OFFSET = Comparator.comparingLong(Commit::offset);
 
     private final Broker broker;
+    private final Supplier<Coverage> point;
     private final PartitionId inPoint;
     private final Supplier<LogTail> fromStart;
     private final String marks;
@@ -88,6 +89,11 @@ public final class ShadowReader {
     private boolean shrunk;
 
     public ShadowReader(Broker broker, LinkSpec link, int index) {
+        this(broker, link, index, () -> broker.service(Coverage.class));
+    }
+
+    public ShadowReader(Broker broker, LinkSpec link, int index, Supplier<Coverage> point) {
+        this.point = point;
         this.broker = broker;
         inPoint = new PartitionId(Shadow.OFFSETS.pointId(), index);
         fromStart = () -> new LogTail(broker, Shadow.OFFSETS.topic(link), index);
@@ -103,7 +109,7 @@ public final class ShadowReader {
             marked = broker.service(Effects.class).safeOffsets(link, inPoint);
         }
         chunk.batches().forEach(this::apply);
-        Coverage coverage = broker.service(Coverage.class);
+        Coverage coverage = point.get();
         boolean all = coverage.keepsAll(link);
         Predicate<Position> safe = broker.service(Effects.class).safeOffsets(link, inPoint);
         boolean lostPower = broker.service(Effects.class).hasLostPower(link);
@@ -142,7 +148,7 @@ public final class ShadowReader {
 
     /** Whether every commit counts, as at a lossless failover. */
     public boolean readsAll(Link link) {
-        return broker.service(Coverage.class).keepsAll(link);
+        return point.get().keepsAll(link);
     }
 
     /** See {@link StaleShadows}. */
@@ -296,7 +302,7 @@ public final class ShadowReader {
     }
 
     private boolean covers(Link link, Position batch) {
-        return broker.service(Coverage.class).covers(link, inPoint, batch.offset(), batch.leaderEpoch());
+        return point.get().covers(link, inPoint, batch.offset(), batch.leaderEpoch());
     }
 
     private void apply(RecordBatch batch) {

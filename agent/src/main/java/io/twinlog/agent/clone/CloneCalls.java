@@ -1,0 +1,71 @@
+package io.twinlog.agent.clone;
+
+import io.twinlog.core.Call;
+import io.twinlog.core.call.Done;
+import io.twinlog.core.link.Positions;
+import io.twinlog.core.point.StoredPoint;
+import io.twinlog.core.report.RehearsalReport.Ending;
+import io.twinlog.core.report.RehearsalReport.GroupRun;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** The calls between the standby's driver and its brokers, in the order of a rehearsal's life. */
+interface CloneCalls {
+    /** Makes the folders, closes the busy segments, and waits for a recovery point that has all that has arrived. */
+    record PrepareClone(String id, String link, long expiresMs, long keepFreeBytes) implements Call<Prepared> {}
+
+    /**
+     * @param ports every port that the broker binds or advertises
+     * @param advertised by listener
+     * @param metadataOffset of a view that has such a point
+     */
+    record Prepared(String folder, Set<Integer> ports, Map<String, String> advertised, long metadataOffset) {}
+
+    /** Comes before the logs are cloned, so that no offset is past input whose results are missing. */
+    record CloneOffsets(String id, Map<String, StoredPoint.Piece> point) implements Call<ClonedOffsets> {}
+
+    record ClonedOffsets(Set<Integer> coordinators, Set<String> shareGroups) {}
+
+    record CloneLogs(String id, Set<UUID> topics) implements Call<ClonedLogs> {}
+
+    /**
+     * @param starts each log's first offset, with the leader epoch that it is to be led in
+     * @param aborted the producers whose transaction was open at the point
+     */
+    record ClonedLogs(Positions starts, Positions cuts, Set<Long> aborted) {}
+
+    /**
+     * @param logs by broker
+     * @param coordinators the broker of each partition of the offsets log
+     */
+    record FinishClone(
+            String id,
+            String clusterId,
+            int portOffset,
+            int controller,
+            String controllerHost,
+            int controllerPort,
+            Map<Integer, ClonedLogs> logs,
+            Map<Integer, Integer> coordinators)
+            implements Call<Done> {}
+
+    /** @param ending null only to look */
+    record TallyClone(String id, @Nullable Ending ending) implements Call<Tally> {}
+
+    /** @param written by topic and partition */
+    record Tally(
+            boolean served,
+            Map<String, Map<Integer, Long>> written,
+            List<GroupRun> groups,
+            @Nullable Ending ending) {}
+
+    record RemoveClone(String id) implements Call<Done> {}
+
+    /** To the driver, from a broker that has a part. With an ending, the whole rehearsal ends. */
+    record ReviewClone(String id, String link, @Nullable Ending ending) implements Call<Review> {}
+
+    record Review(boolean runs) {}
+}

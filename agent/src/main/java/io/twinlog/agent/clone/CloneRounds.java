@@ -1,0 +1,245 @@
+package io.twinlog.agent.clone;
+
+import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.broker.GroupCoordinators;
+import io.twinlog.agent.broker.LinkView;
+import io.twinlog.agent.clone.CloneCalls.CloneLogs;
+import io.twinlog.agent.clone.CloneCalls.CloneOffsets;
+import io.twinlog.agent.clone.CloneCalls.ClonedLogs;
+import io.twinlog.agent.clone.CloneCalls.ClonedOffsets;
+import io.twinlog.agent.clone.CloneCalls.FinishClone;
+import io.twinlog.agent.clone.CloneCalls.PrepareClone;
+import io.twinlog.agent.clone.CloneCalls.Prepared;
+import io.twinlog.client.CloneFolder;
+import io.twinlog.client.Endpoint;
+import io.twinlog.core.Call;
+import io.twinlog.core.Futures;
+import io.twinlog.core.NoAnswer;
+import io.twinlog.core.Refusal;
+import io.twinlog.core.call.Address;
+import io.twinlog.core.call.Rehearsals.StartRehearsal;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.link.LinkStatus;
+import io.twinlog.core.link.PartitionId;
+import io.twinlog.core.point.StoredPoint;
+import io.twinlog.core.report.RehearsalReport;
+import io.twinlog.core.sync.Names;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.config.TopicConfig;
+import org.apache.kafka.common.utils.Utils;
+import org.apache.kafka.image.TopicImage;
+
+/** The driver's making of one clone: four rounds of calls to every broker, around one pinned recovery point. */
+final class CloneRounds {
+    private static final int HIGHEST_PORT = 65_535;
+
+    private final Broker broker;
+    private final Link link;
+    private final String id;
+    private final StartRehearsal order;
+    private final Set<Integer> brokers;
+
+    CloneRounds(Broker broker, Link link, String id, StartRehearsal order) {
+        this.broker = broker;
+        this.link = link;
+        this.id = id;
+        this.order = order;
+        brokers = broker.liveBrokers();
+    }
+
+    RehearsalReport.Start run(String principal, LinkStatus status, long nowMs) throws InterruptedException {
+        long expiresMs = nowMs + order.expireAfterMs();
+        Map<Integer, Prepared> parts = askAll(new PrepareClone(id, link.name(), expiresMs, order.keepFreeBytes()));
+        int controllerPort = controllerPort(parts.values());
+        long newest = parts.values().stream()
+                .mapToLong(Prepared::metadataOffset)
+                .max()
+                .orElseThrow();
+        broker.awaitApplied(seen -> seen.image().offset() >= newest, RehearsalOrders.STEP_LIMIT.toNanos());
+
+        LinkView view = broker.view();
+        List<TopicImage> topics = view.topics(link).stream()
+                .filter(topic -> !link.spec().isJoining(topic.name()))
+                .toList();
+        Map<Integer, ClonedOffsets> offsets = askAll(new CloneOffsets(id, point(view)));
+        Map<Integer, Integer> coordinators = holders(
+                offsets,
+                ClonedOffsets::coordinators,
+                GroupCoordinators.all(view).keySet());
+        Set<PartitionId> partitions = topics.stream()
+                .flatMap(topic -> topic.partitions().keySet().stream()
+                        .map(index -> new PartitionId(LinkView.id(topic.id()), index)))
+                .collect(Collectors.toSet());
+        Map<Integer, ClonedLogs> logs = askAll(
+                new CloneLogs(id, partitions.stream().map(PartitionId::topic).collect(Collectors.toSet())));
+        holders(logs, cloned -> cloned.cuts().byPartition().keySet(), partitions);
+
+        List<RehearsalReport.Node> nodes = nodes(parts);
+        String clusterId = Uuid.randomUuid().toString();
+        askAll(new FinishClone(
+                id,
+                clusterId,
+                order.portOffset(),
+                nodes.get(0).broker(),
+                nodes.get(0).host(),
+                controllerPort,
+                logs,
+                coordinators));
+        Map<String, String> listeners = listeners(parts.values());
+        long aborted = logs.values().stream()
+                .flatMap(each -> each.aborted().stream())
+                .distinct()
+                .count();
+        return new RehearsalReport.Start(
+                id,
+                link.name(),
+                link.generation(),
+                principal,
+                CloneFolder.time(nowMs),
+                CloneFolder.time(expiresMs),
+                broker.clusterId(),
+                clusterId,
+                forApplications(listeners),
+                listeners,
+                nodes,
+                topics.size(),
+                partitions.size(),
+                failover(status, aborted),
+                leftOut(view, offsets.values()));
+    }
+
+    private <R> Map<Integer, R> askAll(Call<R> call) {
+        Map<Integer, CompletableFuture<R>> asked = new TreeMap<>();
+        brokers.forEach(
+                to -> asked.put(to, broker.network().call(new Address.Broker(to), call, RehearsalOrders.STEP_LIMIT)));
+        Futures.await(Futures.all(List.copyOf(asked.values())));
+        Map<Integer, R> answers = new TreeMap<>();
+        asked.forEach((from, answer) -> answers.put(from, answer.join()));
+        return answers;
+    }
+
+    private Map<String, StoredPoint.Piece> point(LinkView view) {
+        return view.attachmentNames(link.name()).stream()
+                .filter(name -> name.startsWith(StoredPoint.KEY_PREFIX))
+                .collect(Collectors.toMap(
+                        name -> name,
+                        name -> view.attachment(link.name(), name, StoredPoint.Piece.class)
+                                .orElseThrow()));
+    }
+
+    /** The broker of each log. Fails unless each has exactly one. */
+    private static <A, K> Map<K, Integer> holders(Map<Integer, A> answers, Function<A, Set<K>> held, Set<K> wanted) {
+        Map<K, Integer> holders = new HashMap<>();
+        answers.forEach(
+                (from, answer) -> held.apply(answer).forEach(log -> holders.merge(log, from, (one, other) -> -1)));
+        if (holders.containsValue(-1) || !holders.keySet().equals(wanted)) {
+            throw new NoAnswer("some partitions have no leader, or got a new one meanwhile");
+        }
+        return holders;
+    }
+
+    /** A rehearsed client must never be sent to a real broker. */
+    private int controllerPort(Collection<Prepared> parts) {
+        TreeSet<Integer> real =
+                parts.stream().flatMap(part -> part.ports().stream()).collect(Collectors.toCollection(TreeSet::new));
+        int controller = real.last() + 1 + order.portOffset();
+        if (controller > HIGHEST_PORT || real.stream().anyMatch(port -> real.contains(port + order.portOffset()))) {
+            throw new Refusal(
+                    "With an offset of %d the clone's ports would be the brokers' own, or too high; choose another --port-offset."
+                            .formatted(order.portOffset()));
+        }
+        return controller;
+    }
+
+    private List<RehearsalReport.Node> nodes(Map<Integer, Prepared> parts) {
+        return parts.entrySet().stream()
+                .map(part -> new RehearsalReport.Node(
+                        part.getKey(),
+                        Endpoint.parse(Objects.requireNonNull(
+                                        part.getValue().advertised().get(betweenBrokers())))
+                                .host(),
+                        part.getValue().folder()))
+                .toList();
+    }
+
+    private Map<String, String> listeners(Collection<Prepared> parts) {
+        Map<String, String> listeners = new LinkedHashMap<>();
+        parts.forEach(part -> part.advertised().forEach((name, address) -> {
+            Endpoint real = Endpoint.parse(address);
+            listeners.merge(
+                    name,
+                    Utils.formatAddress(real.host(), real.port() + order.portOffset()),
+                    (some, more) -> some + "," + more);
+        }));
+        return listeners;
+    }
+
+    private String forApplications(Map<String, String> listeners) {
+        return Stream.of(
+                        link.spec().followingListeners().stream().map(name -> name.toUpperCase(Locale.ROOT)),
+                        listeners.keySet().stream().filter(name -> !name.equals(betweenBrokers())),
+                        Stream.of(betweenBrokers()))
+                .flatMap(names -> names)
+                .map(listeners::get)
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private String betweenBrokers() {
+        return broker.server().config().interBrokerListenerName().value();
+    }
+
+    private static RehearsalReport.Failover failover(LinkStatus status, long aborted) {
+        if (status.doubt() == null && !status.protection().equals(LinkStatus.ASYNCHRONOUS)) {
+            return new RehearsalReport.Failover(true, status.protection(), null, 0L, 0L, aborted);
+        }
+        Long behind = status.lagRecords();
+        Long lost =
+                behind == null ? null : Long.valueOf(behind + status.figures().getOrDefault("records_at_risk", 0L));
+        return new RehearsalReport.Failover(false, status.protection(), status.doubt(), status.lossMs(), lost, aborted);
+    }
+
+    private List<String> leftOut(LinkView view, Collection<ClonedOffsets> offsets) {
+        List<String> names = view.topics(link).stream().map(TopicImage::name).toList();
+        Map<String, List<String>> missing = new LinkedHashMap<>();
+        missing.put(
+                "Topics in their first copy",
+                names.stream().filter(link.spec()::isJoining).toList());
+        missing.put(
+                "What only the remote tier has of",
+                names.stream()
+                        .filter(name -> Boolean.parseBoolean(view.image()
+                                .configs()
+                                .configMapForResource(new ConfigResource(ConfigResource.Type.TOPIC, name))
+                                .get(TopicConfig.REMOTE_LOG_STORAGE_ENABLE_CONFIG)))
+                        .toList());
+        missing.put(
+                "The positions of share groups",
+                offsets.stream()
+                        .flatMap(each -> each.shareGroups().stream())
+                        .sorted()
+                        .toList());
+        List<String> lines =
+                new ArrayList<>(List.of("How running clients follow a flip, and replication within the cluster."));
+        missing.values().removeIf(List::isEmpty);
+        missing.forEach((what, which) -> lines.add(what + ": " + Names.first(which) + "."));
+        return lines;
+    }
+}
