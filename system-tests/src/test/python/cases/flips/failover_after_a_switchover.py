@@ -1,42 +1,20 @@
 """The new writer of a synchronous link dies before the old one has rejoined. Whichever of its coordinators' logs have crossed,
-the failover needs no flag, keeps all that it answered, and aborts what was open, offsets included."""
-
-import asyncio
+the failover needs no flag, keeps all that it answered, and aborts what was open, offsets included.
+The same goes after a switchover that aborted transactions."""
 
 from confluent_kafka import Consumer, KafkaException, Producer, TopicPartition
 
 from lib import QUIET, attempt, main, need, pair, read, say, until, write
 from logs import commit
-from nodes import SPARE, Gateway, advertise, nodes, restart
+from misspelling import before_west
+from nodes import SPARE
 from polling import Polling
 from synchronous import await_zero_loss, make_synchronous
 
 TRANSACTIONS, OFFSETS, POINTS = b"__transaction_state", b"__consumer_offsets", b"TakePoint"
 ROUNDS = {"neither": {TRANSACTIONS, OFFSETS}, "offsets": {TRANSACTIONS}, "transactions": {OFFSETS}, "both": {POINTS}}
-
-
-class Misspelling(Gateway):
-    """The other cluster asks in vain for whatever has a hidden name."""
-
-    hidden = frozenset()
-
-    async def serve(self, reader, writer):
-        async def pump(source, sink, names):
-            while data := await source.read(1 << 16):
-                for name in names():
-                    data = data.replace(name, name.swapcase())
-                sink.write(data)
-
-        ends = [writer]
-        try:
-            far_reader, far_writer = await asyncio.open_connection("127.0.0.1", self.to)
-            ends.append(far_writer)
-            ways = (pump(reader, far_writer, lambda: self.hidden), pump(far_reader, writer, tuple))
-            await next(asyncio.as_completed(ways))
-        except OSError:
-            pass
-        for end in ends:
-            end.close()
+ABORTING = {"aborts-and-offsets": {TRANSACTIONS}, "aborts-and-transactions": {OFFSETS}}
+ROUNDS = {**ABORTING, **ROUNDS}
 
 
 def group(servers, name):
@@ -66,17 +44,24 @@ def must_abort(producer):
 def flip_and_die(p, line, topic, hidden):
     decides = TRANSACTIONS not in hidden
     undecided, decided = begin(p, topic, "undecided", True), begin(p, topic, "decided", True)
+    lone = begin(p, topic, "lone", False)
     line.hidden = hidden
-    p.command("switchover", p.west)
+    aborts = topic in ABORTING
+    report = p.command("switchover", p.west, *(["--abort-open-transactions"] if aborts else []))
+    need(len(report["aborted_transactions"]) == 3 * aborts, f"with {topic}, the switchover reports {report}")
     write(p.west, topic, ["plain"])
-    due, offsets = {"plain"}, {"undecided": False, "decided": decides, "plain": OFFSETS not in hidden}
+    due, offsets = {"plain"}, {"undecided": False, "decided": decides and not aborts, "plain": OFFSETS not in hidden}
     if offsets["plain"]:
         commit(p.west, f"{topic}-plain", "in", 1)
     if decides:
-        decided.commit_transaction(60)
+        if aborts:
+            need(must_abort(lone), f"with {topic}, the switchover left a transaction open")
+        else:
+            decided.commit_transaction(60)
+            due.add("decided")
         begin(p, topic, "new", False).commit_transaction(60)
         begin(p, topic, "left", False)
-        due |= {"decided", "new"}
+        due.add("new")
     need(p.command("status", p.east)["phase"].lower() == "rejoining", "inconclusive: the old writer has rejoined")
 
     p.act("kill", "west")
@@ -97,10 +82,7 @@ def flip_and_die(p, line, topic, hidden):
 
 def check():
     with pair("--set", "group.initial.rebalance.delay.ms=0") as p:
-        [broker] = nodes(p, "west")
-        line = Misspelling(SPARE, broker["ports"]["PEER"])
-        advertise(broker, f"127.0.0.1:{SPARE}")
-        restart(p, "west")
+        line = before_west(p)
         p.command("link alter", p.east, "--peer", f"127.0.0.1:{SPARE}")
         p.topics(**dict.fromkeys(("in", *ROUNDS), 1))
         make_synchronous(p, "never")

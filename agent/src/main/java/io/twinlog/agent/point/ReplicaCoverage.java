@@ -101,7 +101,7 @@ final class ReplicaCoverage implements Coverage {
         Order order = link.state().order();
         return link.phase() == Phase.PROMOTING
                 ? order != null && order.abortsOpen()
-                : broker.view().cuts(link).filter(Cuts::abortsOpen).isPresent();
+                : broker.view().cuts(link).filter(Cuts::keepsAll).isPresent();
     }
 
     @Override

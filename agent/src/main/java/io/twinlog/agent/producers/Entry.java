@@ -76,6 +76,11 @@ record Entry(
         return new Entry(name, id, timeoutMs, Math.max(timeMs, updatedMs), version, unfinished, renewal, bumped);
     }
 
+    /** For one that is unfinished. */
+    Entry ownedBy(Link link) {
+        return new Entry(name, id, timeoutMs, Owners.mark(link), version, unfinished, renewal, bumped);
+    }
+
     /** Its transaction, with markers to come in these partitions. An open one is aborted, and its producer fenced. */
     Entry endingIn(Set<TopicPartition> partitions) {
         Unfinished was = Objects.requireNonNull(unfinished);
@@ -141,8 +146,10 @@ record Entry(
                 || (owner != null && owner.spec().id().equals(link.spec().id()));
     }
 
-    boolean beganAfter(Entry idle) {
-        return unfinished != null && unfinished.startMs() >= idle.updatedMs;
+    boolean beganAfter(Entry other) {
+        return unfinished != null
+                && unfinished.startMs()
+                        >= (other.unfinished == null ? other.updatedMs : other.unfinished.startMs() + 1);
     }
 
     /** The ID with the last epoch that its producer is sure to have heard of. */

@@ -120,7 +120,7 @@ public final class Owners {
         return link.spec().topics().equals(NameFilter.ALL);
     }
 
-    private static long mark(Link link) {
+    static long mark(Link link) {
         return SIGNATURE | Integer.toUnsignedLong(Marking.tag(link.spec().id()));
     }
 }

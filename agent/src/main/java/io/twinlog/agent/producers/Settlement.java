@@ -69,15 +69,15 @@ final class Settlement {
         first = link.phase() == Phase.PROMOTING || Settled.isOwed(broker, link, shard.index);
     }
 
-    /** Returns the producer IDs whose transactions a lossless failover aborts. */
+    /** Returns the producer IDs whose transactions it aborts. */
     Set<Long> run() {
-        if (terms.abortsOpen() && StaleShadows.include(broker, link, Shadow.TRANSACTIONS, shard.index)) {
+        if (coverage.keepsAll(link) && StaleShadows.include(broker, link, Shadow.TRANSACTIONS, shard.index)) {
             return interruptOwn();
         }
         ShadowedIds.Contents theirs = readUpToPoint(link);
         // Partitions refuse markers from a coordinator epoch below the last that they saw for the producer ID. A
         // failover's shadow may lack the last elections.
-        int lowestEpoch = terms.lossy() || terms.abortsOpen()
+        int lowestEpoch = terms.lossy() || coverage.keepsAll(link)
                 ? EpochBands.firstEpoch(EpochBands.bandOf(theirs.coordinatorEpoch()) + 1)
                 : theirs.coordinatorEpoch();
         if (shard.epoch() < lowestEpoch) {
@@ -106,7 +106,7 @@ final class Settlement {
                 return crossed(ours, last, exact);
             }
             Logged newest = latest.get(name);
-            if (ours == null || isStray(ours, newest)) {
+            if (ours == null || isStray(ours, newest) || (own != null && isOutdatedByUse(ours, own))) {
                 return carried(succession, null, newest);
             }
             return mayReplace(ours) ? carried(succession, ours, newest) : null;
@@ -236,7 +236,7 @@ final class Settlement {
         Entry decision = logged.decision();
         Sighting seen = logged.sighting();
         return decision != null
-                        && !terms.abortsOpen()
+                        && !coverage.keepsAll(link)
                         && !coverage.covers(link, partition, seen.offset(), seen.leaderEpoch())
                 ? decision
                 : logged.entry();
@@ -259,11 +259,39 @@ final class Settlement {
         if (isInterrupting(ours)) {
             return false;
         }
+        if (isOutdated(ours, theirs)) {
+            return true;
+        }
         if (!first) {
             return ours.isRetiredBy(link) || (ours.id().mark() != null && theirs.beganAfter(ours));
         }
         return ours.id().mark() != null
                 || (ours.id().isIdle() && ours.id().producerId() != theirs.id().producerId());
+    }
+
+    /**
+     * Whether an entry only looks in use. Another link's handover has taken its producer to the other cluster, where it went
+     * on with this link before that link's rejoin could mark it.
+     */
+    private boolean isOutdated(Entry ours, Entry theirs) {
+        if (!first || ours.id().mark() != null || !theirs.id().knows(ours.id().producerId())) {
+            return false;
+        }
+        if (ours.unfinished() == null) {
+            return !ours.id().isAheadOf(theirs.id());
+        }
+        return (theirs.id().isAheadOf(ours.id()) || theirs.beganAfter(ours))
+                && others().stream()
+                        .anyMatch(other -> !other.state().inOffice() && ours.belongsTo(other, broker.view()));
+    }
+
+    /** With nothing left to end, only a later epoch is worth taking over. */
+    private boolean isOutdatedByUse(Entry ours, Logged theirs) {
+        return theirs.sighting().used()
+                && link.spec().id().equals(theirs.sighting().link())
+                && theirs.entry().id().isAheadOf(ours.id())
+                && ours.unfinished() == null
+                && isOutdated(ours, theirs.entry());
     }
 
     /** A standby of some topics lets any ID start. One that did nothing more has been succeeded if the link's writer used it later. */

@@ -13,20 +13,20 @@ import org.jspecify.annotations.Nullable;
 record Terms(
         boolean lossy, Set<Long> abortedProducers, boolean keepsTransactions, boolean takenBack, boolean abortsOpen) {
     /** Its leaders abort nothing, and its shadow holds all that a producer was told. */
-    private static final Terms LOSSLESS_FAILOVER = new Terms(false, Set.of(), true, false, true);
+    private static final Terms ABORTING = new Terms(false, Set.of(), true, false, true);
 
     /** Null unless a flip has brought the link here. Until it opens, only its driver knows whom the cuts have aborted. */
     static @Nullable Terms of(LinkView view, Link link) {
         Order order = link.state().order();
         if (link.phase() == Phase.PROMOTING && order != null) {
             boolean lossy = order.kind() == FlipReport.Kind.FAILOVER && !order.resumes();
-            return order.abortsOpen()
-                    ? LOSSLESS_FAILOVER
+            return link.state().abortsOpen()
+                    ? ABORTING
                     : new Terms(lossy, Set.of(), order.keepsTransactions(), order.takesBack(), false);
         }
         return view.cuts(link)
                 .map(cuts -> cuts.abortsOpen()
-                        ? LOSSLESS_FAILOVER
+                        ? ABORTING
                         : new Terms(
                                 cuts.lossy(),
                                 cuts.abortedProducers(),
@@ -38,8 +38,8 @@ record Terms(
 
     static Terms of(Link link, Steps.SettleTransactions call) {
         Order order = link.state().order();
-        return order != null && order.abortsOpen()
-                ? LOSSLESS_FAILOVER
+        return link.state().abortsOpen()
+                ? ABORTING
                 : new Terms(
                         call.lossy(),
                         call.abortedProducers(),

@@ -80,7 +80,7 @@ final class StoredChanges {
     private static boolean wasHandedOver(LinkView view, Link link, int generation) {
         return link.state().inOffice()
                 && view.cuts(link)
-                        .filter(cuts -> cuts.generation() == generation + 1 && !cuts.lossy() && !cuts.abortsOpen())
+                        .filter(cuts -> cuts.generation() == generation + 1 && !cuts.lossy() && !cuts.keepsAll())
                         .isPresent();
     }
 

@@ -147,12 +147,13 @@ final class Findings {
                 lossy ? new Positions(new HashMap<>(starts)) : Positions.NONE);
     }
 
-    /** The same for a lossless failover. Its leaders name each open transaction, but some of those were decided. */
-    Cuts toEnds(int generation, Set<Long> aborting, Set<PartitionId> partitions) {
+    /** The same where coordinators abort. The leaders name each open transaction, but some of those were decided. */
+    Cuts toEnds(int generation, Set<Long> aborting, Set<PartitionId> partitions, boolean handedOver) {
         aborted.addAll(unjudged);
         unjudged.clear();
         aborted.stream().filter(open -> !aborting.contains(open.producerId())).forEach(unjudged::add);
         aborted.removeAll(unjudged);
-        return Cuts.atEnds(generation, new Positions(new HashMap<>(cuts)), uncut(partitions), Set.copyOf(aborting));
+        return Cuts.atEnds(
+                generation, new Positions(new HashMap<>(cuts)), uncut(partitions), Set.copyOf(aborting), handedOver);
     }
 }

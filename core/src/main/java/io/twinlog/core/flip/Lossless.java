@@ -81,11 +81,6 @@ final class Lossless {
                             ? "the link is paused"
                             : "this cluster may lack what the writer acknowledged without waiting for it");
         }
-        Order handover = standby.state().order();
-        if (handover != null && !handover.keepsTransactions()) {
-            // A commit that was decided beyond the final point stands here, and was aborted there.
-            return Optional.of("this cluster has yet to rejoin after a switchover that aborted transactions");
-        }
         if (witness == null) {
             return Optional.of("only the witness could tell whether the writer went on without the standby");
         }

@@ -75,7 +75,7 @@ final class Promotion {
         CompletableFuture<Done> patience = job.sleep(PATIENCE)
                 .thenCompose(
                         least -> fenced.applyToEither(job.sleep(LIMIT.minus(PATIENCE.multipliedBy(2))), done -> done));
-        return (order.abortsOpen() ? keepAll(order, patience) : cutAndSettle(order, ends, patience, gaps))
+        return (link.state().abortsOpen() ? settleAborting(order, patience) : cutAndSettle(order, ends, patience, gaps))
                 .thenCompose(cuts -> {
                     job.doing(fenced.isDone() ? "opening" : awaited(order));
                     FlipReport report = Reports.of(link, order, generation, false, found, Map.of());
@@ -107,13 +107,15 @@ final class Promotion {
                                         : settleGroups(cuts).thenApply(clamped -> cuts)));
     }
 
-    /** A lossless failover cuts each log at its end, so the coordinators need not wait for the leaders. */
-    private CompletableFuture<Cuts> keepAll(Order order, CompletableFuture<Done> patience) {
+    /** Each log is cut at its end, so the coordinators need not wait for the leaders. */
+    private CompletableFuture<Cuts> settleAborting(Order order, CompletableFuture<Done> patience) {
+        boolean handedOver = order.kind() == FlipReport.Kind.SWITCHOVER;
         int generation = link.generation() + 1;
-        return settlePhase(Cuts.atEnds(generation, Positions.NONE, Set.of(), Set.of()), order)
+        return settlePhase(Cuts.atEnds(generation, Positions.NONE, Set.of(), Set.of(), handedOver), order)
                 .thenCombine(
                         cutPhase(patience),
-                        (settled, cut) -> found.toEnds(generation, aborting, Rounds.partitions(job.site, link)));
+                        (settled, cut) ->
+                                found.toEnds(generation, aborting, Rounds.partitions(job.site, link), handedOver));
     }
 
     private CompletableFuture<Done> cutPhase(CompletableFuture<Done> patience) {
@@ -204,7 +206,7 @@ final class Promotion {
         transactionsSettled = !Settled.isOwed(job.site.cluster, link);
         aborting.addAll(earlier.abortedProducers());
         aborting.addAll(Settled.abortedLate(job.site.cluster, link));
-        return found.toEnds(earlier.generation(), aborting, pending);
+        return found.toEnds(earlier.generation(), aborting, pending, earlier.handedOver());
     }
 
     /** Fails unless there is progress. A pending partition whose topic was deleted needs no cut. */

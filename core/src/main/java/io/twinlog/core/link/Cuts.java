@@ -14,6 +14,7 @@ import java.util.Set;
  * @param takenBack as {@link Order#takesBack}, for a coordinator that settles after the opening
  * @param starts after a failover, the log starts that may not have waited for the commits before them. Their groups' offsets may have stayed below it
  * @param abortsOpen whether the coordinators abort those that are undecided, as after a lossless failover
+ * @param handedOver whether they do so after a switchover
  */
 public record Cuts(
         int generation,
@@ -24,7 +25,8 @@ public record Cuts(
         boolean keepsTransactions,
         boolean takenBack,
         Positions starts,
-        boolean abortsOpen) {
+        boolean abortsOpen,
+        boolean handedOver) {
     /** The name of the attachment. */
     public static final String KEY = "cuts";
 
@@ -42,7 +44,17 @@ public record Cuts(
             boolean keepsTransactions,
             boolean takenBack,
             Positions starts) {
-        this(generation, lossy, positions, pending, abortedProducers, keepsTransactions, takenBack, starts, false);
+        this(
+                generation,
+                lossy,
+                positions,
+                pending,
+                abortedProducers,
+                keepsTransactions,
+                takenBack,
+                starts,
+                false,
+                false);
     }
 
     public Cuts(
@@ -59,9 +71,16 @@ public record Cuts(
         this(generation, lossy, positions, pending, Set.of(), false);
     }
 
-    /** Those of a lossless failover. */
-    public static Cuts atEnds(int generation, Positions ends, Set<PartitionId> pending, Set<Long> abortedProducers) {
-        return new Cuts(generation, false, ends, pending, abortedProducers, true, false, Positions.NONE, true);
+    /** Those of a promotion whose coordinators abort what is open. */
+    public static Cuts atEnds(
+            int generation, Positions ends, Set<PartitionId> pending, Set<Long> abortedProducers, boolean handedOver) {
+        return new Cuts(
+                generation, false, ends, pending, abortedProducers, true, false, Positions.NONE, true, handedOver);
+    }
+
+    /** Whether a lossless failover has kept every log to its end, whatever the point. */
+    public boolean keepsAll() {
+        return abortsOpen && !handedOver;
     }
 
     /** Whether the transactions that were open at the cut go on. */

@@ -116,6 +116,19 @@ public record LinkState(
         return justHandedOver() && order != null && order.kind() == FlipReport.Kind.FAILOVER;
     }
 
+    /**
+     * Whether this promotion leaves it to the coordinators to abort what is open. A synchronous switchover's leaders write no
+     * marker, since only a coordinator's waits until the old writer has the decision. See journal/stale-shadows.md.
+     */
+    public boolean abortsOpen() {
+        return phase == Phase.PROMOTING
+                && order != null
+                && (order.abortsOpen()
+                        || (order.kind() == FlipReport.Kind.SWITCHOVER
+                                && !order.keepsTransactions()
+                                && !protection.degraded()));
+    }
+
     public boolean promotable() {
         return phase == Phase.FOLLOWING && arming == Arming.ARMED;
     }

@@ -123,7 +123,7 @@ public record TransactionalId(
     }
 
     /** Whether this entry is certain to be later than another of the same transactional ID. */
-    boolean isAheadOf(TransactionalId other) {
+    public boolean isAheadOf(TransactionalId other) {
         return producerId == other.producerId ? liveFrom() > other.liveFrom() : previousProducerId == other.producerId;
     }
 

@@ -33,12 +33,12 @@ class FindingsTest {
         Findings found = new Findings();
         found.add(new Steps.Cut(START, List.of(aborted, unheard), List.of()));
 
-        assertThat(found.toEnds(2, Set.of(1L), Set.of(CLOSED)).abortedProducers())
+        assertThat(found.toEnds(2, Set.of(1L), Set.of(CLOSED), false).abortedProducers())
                 .containsExactly(1L);
         assertThat(found.aborted).containsExactly(aborted);
         assertThat(found.unjudged).containsExactly(unheard);
 
-        found.toEnds(2, Set.of(1L, 2L), Set.of(CLOSED));
+        found.toEnds(2, Set.of(1L, 2L), Set.of(CLOSED), false);
         assertThat(found.aborted).containsExactly(aborted, unheard);
     }
 

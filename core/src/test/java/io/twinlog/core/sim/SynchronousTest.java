@@ -320,7 +320,7 @@ class SynchronousTest extends SynchronousStories {
     }
 
     @Test
-    void anOldWriterWhoseTransactionsWereAbortedMustRejoinFirst() {
+    void anOldWriterWhoseTransactionsWereAbortedFailsOverWithoutLoss() {
         protect(1000);
         world.network.enter(
                 world.west,
@@ -329,7 +329,10 @@ class SynchronousTest extends SynchronousStories {
         runUntil(() -> world.west.brokers.stream().anyMatch(SimBroker::acceptsWrites));
         world.faults.kill(world.west);
 
-        assertThat(refusal(world.east, FAILOVER)).contains("yet to rejoin");
+        world.clock.runFor(3000);
+
+        order(world.east, Kind.FAILOVER, 0);
+        awaitLosslessTakeBack();
     }
 
     private void switchOverUntilOpen() {

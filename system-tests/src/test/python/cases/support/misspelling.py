@@ -1,0 +1,38 @@
+"""A line on which the other cluster asks in vain for chosen things."""
+
+import asyncio
+
+from nodes import SPARE, Gateway, advertise, nodes, restart
+
+
+class Misspelling(Gateway):
+    """The other cluster asks in vain for whatever has a hidden name."""
+
+    hidden = frozenset()
+    only_beside = b""
+
+    async def serve(self, reader, writer):
+        async def pump(source, sink, names):
+            while data := await source.read(1 << 16):
+                for name in names() if self.only_beside in data else ():
+                    data = data.replace(name, name.swapcase())
+                sink.write(data)
+
+        ends = [writer]
+        try:
+            far_reader, far_writer = await asyncio.open_connection("127.0.0.1", self.to)
+            ends.append(far_writer)
+            ways = (pump(reader, far_writer, lambda: self.hidden), pump(far_reader, writer, tuple))
+            await next(asyncio.as_completed(ways))
+        except OSError:
+            pass
+        for end in ends:
+            end.close()
+
+
+def before_west(p):
+    [broker] = nodes(p, "west")
+    line = Misspelling(SPARE, broker["ports"]["PEER"])
+    advertise(broker, f"127.0.0.1:{SPARE}")
+    restart(p, "west")
+    return line
