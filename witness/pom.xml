@@ -20,6 +20,12 @@
       <artifactId>httpcore5</artifactId>
       <version>5.4.4</version>
     </dependency>
+    <!-- For its reader of PEM. -->
+    <dependency>
+      <groupId>org.apache.kafka</groupId>
+      <artifactId>kafka-clients</artifactId>
+      <version>${kafka.version}</version>
+    </dependency>
   </dependencies>
 
   <build>

@@ -26,6 +26,7 @@
         <include>LICENSE</include>
         <include>docs/**</include>
         <include>monitoring/**</include>
+        <include>deploy/**</include>
       </includes>
     </fileSet>
     <fileSet>

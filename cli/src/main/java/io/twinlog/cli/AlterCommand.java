@@ -1,6 +1,7 @@
 package io.twinlog.cli;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.twinlog.core.ErrorCode;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.call.ClusterNames;
 import io.twinlog.core.call.LinkChecks;
@@ -8,7 +9,6 @@ import io.twinlog.core.call.LinkChecks.Preview;
 import io.twinlog.core.call.Operator;
 import io.twinlog.core.call.Operator.AlterLink;
 import io.twinlog.core.call.Operator.LinkInfo;
-import io.twinlog.core.call.Unsupported;
 import io.twinlog.core.link.LinkSpec;
 import io.twinlog.core.link.SpecChanges;
 import io.twinlog.core.store.Json;
@@ -74,14 +74,34 @@ final class AlterCommand extends ClusterCommand {
     @Option(names = "--drop-in-use", description = "Drop topics or groups from the link although they are in use.")
     boolean dropInUse;
 
+    record Checked(LinkInfo before, AlterLink alter, ClusterNames.NameClusters naming, Preview preview) {}
+
     @Override
     protected void run(Remote cluster) {
+        Checked checked = check(cluster);
+        Preview preview = checked.preview();
+        if (dryRun) {
+            ObjectNode json = Json.TEXT.valueToTree(preview);
+            WriteCost cost = cost(cluster, policy.apply(cluster, checked.before(), true));
+            output.result(
+                    cost.addTo(json.put("dry_run", true)),
+                    () -> cost.text() + text(checked.before().link().spec(), preview));
+            failIf(!preview.inUse().isEmpty() && !dropInUse);
+            return;
+        }
+        refuseInUse(checked);
+        LinkInfo info = carryOut(cluster, checked);
+        WriteCost cost = cost(cluster, info);
+        output.result(cost.addTo(LinkText.json(info, cluster)), () -> LinkText.of(info, cluster) + cost.text());
+    }
+
+    Checked check(Remote cluster) {
         LinkInfo before = cluster.ask(new Operator.DescribeLink(options.link()));
         LinkSpec now = before.link().spec();
         var naming = new ClusterNames.NameClusters(now.name(), name, peerName);
         policy.check(now.failover());
         AlterLink alter = alteration(now);
-        Preview found = preview(cluster, before, alter);
+        Preview found = cluster.ask(new LinkChecks.PreviewAlter(alter));
         List<String> changes = new ArrayList<>(found.changes());
         changes.addAll(SpecChanges.between(
                 now, policy.apply(cluster, before, true).link().spec()));
@@ -90,24 +110,25 @@ final class AlterCommand extends ClusterCommand {
         if (found.discarded() != null && !filters.discardDifferences) {
             throw LinkChecks.wouldDiscard(found.discarded());
         }
-        if (dryRun) {
-            ObjectNode json = Json.TEXT.valueToTree(preview);
-            WriteCost cost = cost(cluster, policy.apply(cluster, before, true));
-            output.result(cost.addTo(json.put("dry_run", true)), () -> cost.text() + text(now, preview));
-            failIf(!preview.inUse().isEmpty() && !dropInUse);
-            return;
-        }
-        if (!preview.inUse().isEmpty() && !dropInUse) {
+        return new Checked(before, alter, naming, preview);
+    }
+
+    void refuseInUse(Checked checked) {
+        List<String> inUse = checked.preview().inUse();
+        if (!inUse.isEmpty() && !dropInUse) {
             throw new Refusal(
+                    ErrorCode.IN_USE,
                     "Nothing was changed, since link '%s' would drop what is in use: %s.%s If that is meant, add --drop-in-use."
-                            .formatted(now.name(), Text.some(preview.inUse(), 3), commaHint(alter)));
+                            .formatted(checked.alter().link(), Text.some(inUse, 3), commaHint(checked.alter())));
         }
-        LinkInfo info = policy.apply(cluster, cluster.order(alter), false);
+    }
+
+    LinkInfo carryOut(Remote cluster, Checked checked) {
+        LinkInfo info = policy.apply(cluster, cluster.order(checked.alter()), false);
         if (name != null || peerName != null) {
-            cluster.name(naming);
+            cluster.name(checked.naming());
         }
-        WriteCost cost = cost(cluster, info);
-        output.result(cost.addTo(LinkText.json(info, cluster)), () -> LinkText.of(info, cluster) + cost.text());
+        return info;
     }
 
     private WriteCost cost(Remote cluster, LinkInfo info) {
@@ -128,22 +149,6 @@ final class AlterCommand extends ClusterCommand {
                 peerWitness == null ? witness : peerWitness,
                 throttle,
                 null);
-    }
-
-    /** An earlier release cannot say what is in use, so there all that is dropped counts. */
-    private Preview preview(Remote cluster, LinkInfo before, AlterLink alter) {
-        try {
-            return cluster.ask(new LinkChecks.PreviewAlter(alter));
-        } catch (Unsupported earlierRelease) {
-            if (dryRun) {
-                throw earlierRelease;
-            }
-            List<String> unknown = before.topics().stream()
-                    .filter(topic -> alter.topics() != null && !alter.topics().matches(topic.name()))
-                    .map(topic -> "topic " + topic.name() + " may be in use")
-                    .toList();
-            return new Preview(List.of(), List.of(), List.of(), unknown, null);
-        }
     }
 
     private static String commaHint(AlterLink alter) {

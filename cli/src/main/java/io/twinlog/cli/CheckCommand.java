@@ -1,6 +1,7 @@
 package io.twinlog.cli;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.twinlog.core.ErrorCode;
 import io.twinlog.core.link.LinkStatus;
 import io.twinlog.core.link.Phase;
 import io.twinlog.core.report.Problem;
@@ -22,7 +23,9 @@ final class CheckCommand extends ClusterCommand {
                 status -> {
                     ObjectNode json = Json.TEXT.valueToTree(status);
                     json.set("problems", Json.TEXT.valueToTree(problems(status)));
-                    return json.put("ready", isReady(status)).without("lags");
+                    return json.put("ready", isReady(status))
+                            .put("code", isReady(status) ? null : ErrorCode.NOT_READY)
+                            .without("lags");
                 },
                 status -> StatusText.alarm(status)
                         + verdict(isReady(status), status)

@@ -28,6 +28,8 @@ import picocli.CommandLine.Option;
             LinkCommands.ListAll.class,
             LinkCommands.Describe.class,
             AlterCommand.class,
+            ExportCommand.class,
+            ApplyCommand.class,
             LinkCommands.Pause.class,
             LinkCommands.Resume.class,
             DeletedTopicCommands.ListKept.class,
@@ -108,6 +110,17 @@ final class LinkCommands {
 
         @Override
         protected void run(Remote cluster) {
+            LinkInfo info = create(cluster, dryRun);
+            String last = dryRun
+                    ? "Dry run: every check passed, and nothing was created."
+                    : "Created. 'twinlog status' on the standby shows when it is promotable.";
+            WriteCost cost = WriteCost.of(cluster, info.link().spec());
+            output.result(
+                    cost.addTo(LinkText.json(info, cluster).put("dry_run", dryRun)),
+                    () -> LinkText.of(info, cluster) + cost.text() + last);
+        }
+
+        LinkInfo create(Remote cluster, boolean onlyCheck) {
             policy.checkForNewLink();
             String link = Objects.requireNonNullElse(options.link(), "main");
             var naming = new ClusterNames.NameClusters(link, name, standbyName);
@@ -123,22 +136,15 @@ final class LinkCommands {
                     filters.groups(NameFilter.ALL),
                     filters.principals(NameFilter.ALL),
                     filters.followingListeners(List.of()),
-                    dryRun,
+                    onlyCheck,
                     throttle,
                     filters.discardDifferences,
                     dropInUse,
                     producersRestarted));
-            if (!dryRun && (name != null || standbyName != null)) {
+            if (!onlyCheck && (name != null || standbyName != null)) {
                 cluster.name(naming);
             }
-            LinkInfo info = policy.applyToCreated(cluster, options.bootstrap, created, existed, dryRun);
-            String last = dryRun
-                    ? "Dry run: every check passed, and nothing was created."
-                    : "Created. 'twinlog status' on the standby shows when it is promotable.";
-            WriteCost cost = WriteCost.of(cluster, info.link().spec());
-            output.result(
-                    cost.addTo(LinkText.json(info, cluster).put("dry_run", dryRun)),
-                    () -> LinkText.of(info, cluster) + cost.text() + last);
+            return policy.applyToCreated(cluster, options.bootstrap, created, existed, onlyCheck);
         }
     }
 

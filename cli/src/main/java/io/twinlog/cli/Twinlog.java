@@ -3,6 +3,7 @@ package io.twinlog.cli;
 import io.twinlog.cli.quarantine.LostCommand;
 import io.twinlog.cli.quarantine.QuarantineCommands;
 import io.twinlog.client.Endpoint;
+import io.twinlog.core.ErrorCode;
 import io.twinlog.core.Futures;
 import io.twinlog.core.NoAnswer;
 import io.twinlog.core.Refusal;
@@ -10,7 +11,6 @@ import io.twinlog.core.store.Json;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ParameterException;
@@ -93,14 +93,24 @@ public final class Twinlog {
     private static CommandLine commandLine(List<Class<?>> commands) {
         CommandLine root = new CommandLine(new Twinlog());
         commands.forEach(root::addSubcommand);
-        return root.setExpandAtFiles(false)
-                .setCaseInsensitiveEnumValuesAllowed(true)
-                .registerConverter(Duration.class, Units::duration)
-                .registerConverter(Endpoint.class, Addresses::endpoint)
-                .registerConverter(Addresses.class, Addresses::parse)
+        return withConverters(root)
                 .setParameterExceptionHandler(Twinlog::wrongUsage)
                 .setExecutionExceptionHandler(
                         (failure, command, parsed) -> fail(command, parsed.originalArgs(), explain(failure), FAILED));
+    }
+
+    private static CommandLine withConverters(CommandLine command) {
+        return command.setExpandAtFiles(false)
+                .setCaseInsensitiveEnumValuesAllowed(true)
+                .registerConverter(Duration.class, Units::duration)
+                .registerConverter(Endpoint.class, Addresses::endpoint)
+                .registerConverter(Addresses.class, Addresses::parse);
+    }
+
+    /** Gives a command its flags, for another command to use it. */
+    static <C> C parsed(C command, List<String> flags) {
+        withConverters(new CommandLine(command)).parseArgs(flags.toArray(String[]::new));
+        return command;
     }
 
     private static int wrongUsage(ParameterException failure, String[] arguments) {
@@ -113,25 +123,32 @@ public final class Twinlog {
         String sentence = failure.getCause() instanceof Refusal refusal
                 ? Futures.message(refusal)
                 : failure.getMessage() + "; " + next;
-        return fail(command, List.of(arguments), sentence, WRONG_USAGE);
+        return fail(command, List.of(arguments), new Failure(sentence, ErrorCode.WRONG_USAGE), WRONG_USAGE);
     }
 
-    private static String explain(Throwable failure) {
+    private record Failure(String error, String code) {}
+
+    private static Failure explain(Throwable failure) {
         Throwable cause = Futures.cause(failure);
         if (cause instanceof Refusal || cause instanceof NoAnswer) {
-            return Futures.message(cause);
+            return new Failure(
+                    Futures.message(cause), cause instanceof Refusal refusal ? refusal.code() : ErrorCode.NO_ANSWER);
         }
         if (cause instanceof UncheckedIOException io) {
-            return "A file could not be used (" + io.getCause() + "); check its path, its permissions and free space.";
+            return new Failure(
+                    "A file could not be used (" + io.getCause() + "); check its path, its permissions and free space.",
+                    ErrorCode.BAD_FILE);
         }
         cause.printStackTrace();
-        return "Twinlog failed unexpectedly (" + cause + "); please report it with the trace above.";
+        return new Failure(
+                "Twinlog failed unexpectedly (" + cause + "); please report it with the trace above.",
+                ErrorCode.UNEXPECTED);
     }
 
-    private static int fail(CommandLine command, List<String> arguments, String sentence, int status) {
-        command.getErr().println(Text.printable(sentence));
+    private static int fail(CommandLine command, List<String> arguments, Failure failure, int status) {
+        command.getErr().println(Text.printable(failure.error()));
         if (arguments.contains("--json")) {
-            command.getOut().println(Json.write(Map.of("error", sentence)));
+            command.getOut().println(Json.write(failure));
         }
         return status;
     }

@@ -1,5 +1,6 @@
 package io.twinlog.client;
 
+import io.twinlog.core.ErrorCode;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.Spelling;
 import java.io.IOException;
@@ -45,6 +46,7 @@ public final class SettingsFile {
         }
         // What does not look like a name may be the rest of a password that was wrapped.
         throw new Refusal(
+                ErrorCode.BAD_FILE,
                 close || key.matches("[A-Za-z]+([._-][A-Za-z]+)*\\.[A-Za-z]+")
                         ? "The settings file %s has the unknown key '%s'; did you mean '%s'?"
                                 .formatted(file, key, nearest)
@@ -59,11 +61,14 @@ public final class SettingsFile {
         }
         if (value.matches("\".*\"|'.*'")) {
             throw new Refusal(
+                    ErrorCode.BAD_FILE,
                     "The settings file %s has quotes around the value of %s; remove them.".formatted(file, key));
         }
         if (value.replaceAll("\"[^\"]*\"", "").contains("\u00A0")) {
-            throw new Refusal("The settings file %s has a no-break space in the value of %s; retype its spaces."
-                    .formatted(file, key));
+            throw new Refusal(
+                    ErrorCode.BAD_FILE,
+                    "The settings file %s has a no-break space in the value of %s; retype its spaces."
+                            .formatted(file, key));
         }
     }
 
@@ -79,7 +84,8 @@ public final class SettingsFile {
     public static String text(Path file) throws IOException {
         String text = new String(Files.readAllBytes(file), StandardCharsets.UTF_8);
         if (text.contains("\0")) {
-            throw new Refusal("The file " + file + " is UTF-16, or not text at all; save it as UTF-8.");
+            throw new Refusal(
+                    ErrorCode.BAD_FILE, "The file " + file + " is UTF-16, or not text at all; save it as UTF-8.");
         }
         return text.replace("\uFEFF", "");
     }
@@ -89,16 +95,21 @@ public final class SettingsFile {
         try {
             properties.load(new java.io.StringReader(text(file)));
         } catch (IOException | IllegalArgumentException e) {
-            throw new Refusal("Cannot read the settings file " + file + " ("
-                    + e.getClass().getSimpleName() + "); check its path, permissions and backslashes.");
+            throw new Refusal(
+                    ErrorCode.BAD_FILE,
+                    "Cannot read the settings file " + file + " ("
+                            + e.getClass().getSimpleName() + "); check its path, permissions and backslashes.");
         }
         properties.forEach((key, value) -> {
             if ((key + "" + value).contains("\uFFFD")) {
-                throw new Refusal("The settings file " + file + " is not UTF-8 text; save it as UTF-8.");
+                throw new Refusal(
+                        ErrorCode.BAD_FILE, "The settings file " + file + " is not UTF-8 text; save it as UTF-8.");
             }
             if (key.toString().contains("\u00A0")) {
-                throw new Refusal("The settings file " + file
-                        + " has a no-break space in or beside a setting's name; retype its spaces.");
+                throw new Refusal(
+                        ErrorCode.BAD_FILE,
+                        "The settings file " + file
+                                + " has a no-break space in or beside a setting's name; retype its spaces.");
             }
         });
         Map<String, String> settings = new TreeMap<>();

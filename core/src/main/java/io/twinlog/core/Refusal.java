@@ -4,7 +4,19 @@ package io.twinlog.core;
 public class Refusal extends RuntimeException {
     private static final long serialVersionUID = 1L;
 
+    private final String code;
+
     public Refusal(String message) {
+        this(ErrorCode.REFUSED, message);
+    }
+
+    /** @param code an {@link ErrorCode} */
+    public Refusal(String code, String message) {
         super(message);
+        this.code = code;
+    }
+
+    public String code() {
+        return code;
     }
 }

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.security.GeneralSecurityException;
 import java.util.Map;
 import javax.net.ssl.SSLContext;
+import org.apache.kafka.common.KafkaException;
 import org.jspecify.annotations.Nullable;
 
 /** Notices when certificates or their passwords have been replaced. */
@@ -25,9 +26,10 @@ final class TlsWatcher {
             return earlier != null && earlier.fingerprint().equals(fingerprint)
                     ? earlier
                     : new Loaded(fingerprint, tls == null ? null : tls.context(), tls == null ? null : tls.admission());
-        } catch (IOException | GeneralSecurityException | IllegalArgumentException e) {
-            throw new Refusal("The key store or trust store for the witness cannot be read (" + e
-                    + "); check the ssl.* locations and passwords.");
+        } catch (IOException | GeneralSecurityException | IllegalArgumentException | KafkaException e) {
+            throw new Refusal(
+                    "The key store or trust store for the witness cannot be read (" + e
+                            + "); check the ssl.* locations and passwords. PEM files need ssl.keystore.type=PEM or ssl.truststore.type=PEM, and a PKCS#8 key.");
         }
     }
 }

@@ -2,6 +2,7 @@ package io.twinlog.agent.call;
 
 import io.twinlog.client.Carrier;
 import io.twinlog.core.Call;
+import io.twinlog.core.ErrorCode;
 import io.twinlog.core.Futures;
 import io.twinlog.core.NoAnswer;
 import io.twinlog.core.Refusal;
@@ -133,7 +134,9 @@ public final class CallServer {
                             + " follows a link, and the other cluster reaches it there; use separate listeners for applications and for the link.");
         }
         if (!auth.authorize(request.context(), access.operation, ResourceType.CLUSTER, Resource.CLUSTER_NAME)) {
-            throw new Refusal(principal + " may not do this; grant it " + access.operation + " on the cluster.");
+            throw new Refusal(
+                    ErrorCode.NOT_AUTHORIZED,
+                    principal + " may not do this; grant it " + access.operation + " on the cluster.");
         }
         return new Caller(Objects.requireNonNullElse(envelope.onBehalfOf(), principal), request.context());
     }

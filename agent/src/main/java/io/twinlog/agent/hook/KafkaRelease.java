@@ -85,9 +85,10 @@ final class KafkaRelease implements ClassFileLocator {
         return new KafkaRelease(version, lineOf(version));
     }
 
+    /** A vendor's suffix says nothing, so that build is judged by its code, as a patch release is. */
     static String lineOf(String version) {
         return SUPPORTED.stream()
-                .filter(line -> version.matches(line.replace(".", "\\.") + "\\.\\d+"))
+                .filter(line -> version.matches(line.replace(".", "\\.") + "\\.\\d+([-+._].+)?"))
                 .findFirst()
                 .orElseThrow(() -> new Refusal("Kafka " + version + " is not supported; use Apache Kafka "
                         + String.join(" or ", SUPPORTED) + "."));

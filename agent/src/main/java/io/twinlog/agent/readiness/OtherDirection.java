@@ -8,6 +8,7 @@ import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkSpec;
 import io.twinlog.core.readiness.Expiry;
 import io.twinlog.core.sync.LinkSize;
+import io.twinlog.witness.TlsSettings;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import org.apache.kafka.common.errors.InvalidConfigurationException;
 
 /**
  * Has {@code check} try the other direction: whatever lets an application, or the link, work one way is compared or
@@ -78,13 +80,22 @@ public final class OtherDirection implements Component {
             }
         });
         byUse.put("in peer.ssl.keystore", Agent.settings().peer());
-        byUse.put("in witness.ssl.keystore", Agent.settings().witness());
+        byUse.put("in witness.ssl.keystore", witnessStores());
         List<Expiry> all = new ArrayList<>();
         byUse.forEach((use, settings) -> {
             Stores.Contents contents = stores.of(settings);
             all.addAll(Chains.expiries(use, contents.presented(), contents.trusted()));
         });
         return all;
+    }
+
+    /** Empty if a file cannot be read, which the next connection reports. */
+    private static Map<String, String> witnessStores() {
+        try {
+            return TlsSettings.forKafka(Agent.settings().witness());
+        } catch (InvalidConfigurationException e) {
+            return Map.of();
+        }
     }
 
     private void report(Link link, Health.Report report) {
@@ -95,7 +106,7 @@ public final class OtherDirection implements Component {
             all.addAll(Chains.expiries(
                     "of the witness",
                     outcome.witness(),
-                    stores.of(Agent.settings().witness()).trusted()));
+                    stores.of(witnessStores()).trusted()));
         }
         Instant now = Instant.now();
         all.forEach(expiry -> expiry.problem(now).ifPresent(report.problems()::add));

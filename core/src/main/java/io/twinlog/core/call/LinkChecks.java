@@ -1,6 +1,7 @@
 package io.twinlog.core.call;
 
 import io.twinlog.core.Call;
+import io.twinlog.core.ErrorCode;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkSpec;
@@ -40,6 +41,7 @@ public interface LinkChecks {
 
     static Refusal wouldDiscard(String records) {
         return new Refusal(
+                ErrorCode.WOULD_DISCARD,
                 "Nothing was changed, since the standby has records that the writer lacks: " + records
                         + ". Link these topics from the cluster that has them, or add --discard-differences to move them to quarantine.");
     }

@@ -1,12 +1,14 @@
 package io.twinlog.core.call;
 
 import io.twinlog.core.Call;
+import io.twinlog.core.ErrorCode;
 import io.twinlog.core.Futures;
 import io.twinlog.core.NoAnswer;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.store.Packet;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Type;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,9 +16,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param misdirected whether it is refused because another cluster got it; false before release 0.5.0
  * @param unfit whether the refusal is an {@link Unfit}; false before release 0.5.0
+ * @param code a refusal's {@link ErrorCode}; null before release 0.5.0
  */
 public record Reply(
-        byte @Nullable [] body, @Nullable String error, boolean refused, boolean misdirected, boolean unfit) {
+        byte @Nullable [] body,
+        @Nullable String error,
+        boolean refused,
+        boolean misdirected,
+        boolean unfit,
+        @Nullable String code) {
     private static final ClassValue<Class<?>> ANSWER_TYPES = new ClassValue<>() {
         @Override
         protected Class<?> computeValue(Class<?> call) {
@@ -34,7 +42,7 @@ public record Reply(
     }
 
     public Reply(byte @Nullable [] body, @Nullable String error, boolean refused, boolean misdirected) {
-        this(body, error, refused, misdirected, false);
+        this(body, error, refused, misdirected, false, null);
     }
 
     public static Class<?> answerType(Class<?> call) {
@@ -47,7 +55,13 @@ public record Reply(
 
     public static Reply failed(Throwable failure) {
         Throwable cause = Futures.cause(failure);
-        return new Reply(null, Futures.message(failure), cause instanceof Refusal, false, cause instanceof Unfit);
+        return new Reply(
+                null,
+                Futures.message(failure),
+                cause instanceof Refusal,
+                false,
+                cause instanceof Unfit,
+                cause instanceof Refusal refusal ? refusal.code() : null);
     }
 
     /** The answer, or the failure thrown. */
@@ -58,7 +72,9 @@ public record Reply(
             if (!refused) {
                 throw new NoAnswer(text);
             }
-            throw unfit || Unfit.isOfRelease031(text) ? new Unfit(text) : Unsupported.orOther(text);
+            throw unfit || Unfit.isOfRelease031(text)
+                    ? new Unfit(text)
+                    : Unsupported.orOther(Objects.requireNonNullElse(code, ErrorCode.REFUSED), text);
         }
         return (R) Packet.read(body, answerType(call.getClass()));
     }

@@ -1,5 +1,6 @@
 package io.twinlog.core.call;
 
+import io.twinlog.core.ErrorCode;
 import io.twinlog.core.Refusal;
 
 /** A call that the other node's release does not have. It had no effect. */
@@ -7,7 +8,7 @@ public final class Unsupported extends Refusal {
     private static final long serialVersionUID = 1L;
 
     private Unsupported(String message) {
-        super(message);
+        super(ErrorCode.UNSUPPORTED, message);
     }
 
     /** @param server "node" or "witness" */
@@ -16,9 +17,9 @@ public final class Unsupported extends Refusal {
     }
 
     /** The first protocol marks this refusal only by its opening words, so they never change. */
-    static Refusal orOther(String refusal) {
+    static Refusal orOther(String code, String refusal) {
         return refusal.matches("This (node|witness) does not serve .*")
                 ? new Unsupported(refusal)
-                : new Refusal(refusal);
+                : new Refusal(code, refusal);
     }
 }

@@ -2,6 +2,7 @@ package io.twinlog.core.flip;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.twinlog.core.ErrorCode;
 import io.twinlog.core.NoAnswer;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.call.Done;
@@ -98,6 +99,7 @@ final class FailoverOrder {
                             order.vouched() ? "only the operator's word says that the writer has stopped" : null);
                     if (doubt != null && !goesOn) {
                         throw new Refusal(
+                                ErrorCode.NOT_LOSSLESS,
                                 "A failover of link '" + link.name() + "' may take back what clients were told, since "
                                         + doubt
                                         + ". Nothing has changed. Bring the writer back, or repeat with --accept-loss; --dry-run shows what is known of the loss.");

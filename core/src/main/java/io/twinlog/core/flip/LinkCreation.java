@@ -2,6 +2,7 @@ package io.twinlog.core.flip;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.twinlog.core.ErrorCode;
 import io.twinlog.core.NoAnswer;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.call.Address;
@@ -87,9 +88,11 @@ final class LinkCreation {
                         throw LinkChecks.wouldDiscard(discarded);
                     }
                     if (!fit.lockedOut().isEmpty() && !call.dropInUse()) {
-                        throw new Refusal("Nothing was changed, since a following listener serves only its link, and "
-                                + String.join("; ", fit.lockedOut())
-                                + ". Link these too, or move their clients to another listener and add --drop-in-use.");
+                        throw new Refusal(
+                                ErrorCode.IN_USE,
+                                "Nothing was changed, since a following listener serves only its link, and "
+                                        + String.join("; ", fit.lockedOut())
+                                        + ". Link these too, or move their clients to another listener and add --drop-in-use.");
                     }
                     if (call.dryRun()
                             && !call.producersRestarted()

@@ -1,5 +1,6 @@
 package io.twinlog.core.flip;
 
+import io.twinlog.core.call.Store;
 import io.twinlog.core.link.Link;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -46,5 +47,12 @@ final class Pilots {
         }
         links.forEach(link -> of(link).drive(link, heartbeat));
         site.signal();
+    }
+
+    Store.Links peerLinks() {
+        return new Store.Links(site.cluster.links().stream()
+                .map(link -> contacts(link).peer())
+                .filter(Objects::nonNull)
+                .toList());
     }
 }

@@ -2,6 +2,7 @@ package io.twinlog.core.flip;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.twinlog.core.ErrorCode;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.call.Done;
 import io.twinlog.core.call.LeaseCalls.Quiet;
@@ -55,9 +56,11 @@ record Renewals(long quietMs, long leftMs) {
                 return completedFuture(Done.DONE);
             }
             if (sinceOrderMs - quietMs > IN_FLIGHT.toMillis()) {
-                throw new Refusal("The writer of link '" + link.name() + "' is alive: it renewed its lease " + quietMs
-                        + " ms ago, and a failover would lose all that it has not mirrored. Run 'twinlog switchover'"
-                        + " once the clusters reach each other, or repeat with --depose-live-writer.");
+                throw new Refusal(
+                        ErrorCode.WRITER_ALIVE,
+                        "The writer of link '" + link.name() + "' is alive: it renewed its lease " + quietMs
+                                + " ms ago, and a failover would lose all that it has not mirrored. Run 'twinlog switchover'"
+                                + " once the clusters reach each other, or repeat with --depose-live-writer.");
             }
             return site.sleep(Duration.ofMillis(missingMs))
                     .thenCompose(woken -> witness == null

@@ -14,7 +14,21 @@ public final class Internal {
             "__remote_log_metadata",
             "__cluster_metadata");
 
+    /** Cruise Control's, by its own names and by Strimzi's. Each cluster writes its own. */
+    private static final Set<String> METRICS = Set.of(
+            "__CruiseControlMetrics",
+            "__KafkaCruiseControlModelTrainingSamples",
+            "__KafkaCruiseControlPartitionMetricSamples",
+            "strimzi.cruisecontrol.metrics",
+            "strimzi.cruisecontrol.modeltrainingsamples",
+            "strimzi.cruisecontrol.partitionmetricsamples");
+
     private Internal() {}
+
+    /** Unlike an internal topic, a tool's may be grown and deleted. */
+    public static boolean staysLocal(String topic) {
+        return isInternal(topic) || METRICS.contains(topic);
+    }
 
     public static boolean isTwinlogs(String topic) {
         return topic.startsWith(PREFIX);

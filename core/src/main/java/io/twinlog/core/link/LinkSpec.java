@@ -102,7 +102,7 @@ public record LinkSpec(
     }
 
     public boolean coversTopic(String topic) {
-        return !Internal.isInternal(topic) && topics.matches(topic);
+        return !Internal.staysLocal(topic) && topics.matches(topic);
     }
 
     public boolean hasJoining() {

@@ -1,5 +1,6 @@
 package io.twinlog.core.link;
 
+import io.twinlog.core.ErrorCode;
 import io.twinlog.core.Refusal;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -36,6 +37,7 @@ public final class Links {
     public static Link choose(List<Link> links, @Nullable String name, Serving serving) {
         if (links.isEmpty()) {
             throw new Refusal(
+                    ErrorCode.NO_SUCH_LINK,
                     serving.closed()
                             ? "This cluster has no link. " + serving.advice().replaceFirst("This cluster", "It")
                             : "This cluster has no link; make one with 'twinlog link create'.");
@@ -45,6 +47,7 @@ public final class Links {
                 .toList();
         if (matching.size() != 1) {
             throw new Refusal(
+                    name == null ? ErrorCode.REFUSED : ErrorCode.NO_SUCH_LINK,
                     (name == null ? "This cluster has several links" : "This cluster has no link named '" + name + "'")
                             + "; choose with --link from: "
                             + links.stream().map(Link::name).collect(Collectors.joining(", ")) + ".");

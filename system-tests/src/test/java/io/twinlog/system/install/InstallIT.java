@@ -133,6 +133,11 @@ class InstallIT {
         assertThat(start(dir, "5.0.0", kafka, settings))
                 .contains("Twinlog stops this node: Kafka 5.0.0 is not supported");
         assertThat(start(dir, "4.4.9", KAFKA_4_3, settings)).contains("Twinlog stops this node: Kafka 4.4.9 differs");
+        assertThat(start(dir, "4.4.0-vendor1", KAFKA_4_3, settings))
+                .contains("Twinlog stops this node: Kafka 4.4.0-vendor1 differs");
+        assertThat(start(dir, "4.4.0.vendor-00001", kafka, settings))
+                .contains("USAGE")
+                .doesNotContain("Twinlog stops");
         assertThat(start(dir, "4.4.9", kafka, settings)).contains("USAGE").doesNotContain("Twinlog stops");
         Files.writeString(settings, "peer.security.protocl=SSL");
         assertThat(start(dir, "4.4.0", kafka, settings)).contains("did you mean 'peer.security.protocol'");

@@ -85,6 +85,7 @@ class SecurityIT {
             "ReadQuarantine",
             "ListReads",
             "ReadNames",
+            "ReadPeerLinks",
             "LocatePeer",
             "LocatePieces");
     private static final List<String> OPERATING = List.of(
