@@ -100,13 +100,21 @@ public record GroupMark(
                 .filter(Objects::nonNull)
                 .max(Comparator.comparingInt(Failover::generation))
                 .orElse(null);
-        Integer closeAfter = earlier != null && earlier.generation() < cuts.generation() && earlier.isRecent(wallMillis)
-                ? earlier.generation()
-                : null;
+        Integer closeAfter = null;
+        if (earlier != null && earlier.generation() >= cuts.generation()) {
+            closeAfter = earlier.closeAfter();
+        } else if (earlier != null && earlier.isRecent(wallMillis)) {
+            closeAfter = earlier.generation();
+        }
         return new GroupMark(
                 true,
                 cuts.generation(),
                 cuts.lossy() ? new Failover(cuts.generation(), wallMillis, closeAfter) : earlier);
+    }
+
+    /** Replaces the mark of a promotion that is being done again. It vouches for nothing in that generation. */
+    public GroupMark withdrawn() {
+        return new GroupMark(true, generation - 1, failover);
     }
 
     public static @Nullable GroupMark of(@Nullable Commit commit) {

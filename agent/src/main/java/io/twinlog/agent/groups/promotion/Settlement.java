@@ -106,7 +106,11 @@ public final class Settlement {
                 cut.forEach((name, group) -> away.cut(name, group.kept().membership(), group.keepsMembers()));
             }
             // The members of a shadow that is not whole may be only some of a group's, so all of them rejoin.
-            installMembers(whole ? cut : Map.of());
+            if (whole) {
+                installMembers(cut);
+            } else {
+                LOG.warn("An offsets shadow of link {} is not whole, so its groups' members will rejoin", link.name());
+            }
             if (cuts.keepsTransactions()) {
                 installOpenOffsets(link);
             }
@@ -185,6 +189,12 @@ public final class Settlement {
     /** Ends what was going on here in the writer's groups: a stray consumer, or an earlier try at this. */
     private void clear(Set<String> writers, Set<String> guests) {
         OpenOffsets.abortAll(coordinator, unlessOpen(Set.of(), (shard, records) -> {
+            GroupMark earlier = shard.mark();
+            if (earlier != null && earlier.writes(cuts.generation())) {
+                // Otherwise the link's opening would open the groups too, half undone.
+                records.add(shard.marking(earlier.withdrawn()));
+                LOG.info("Settling the groups of {} again", coordinator.log().topicPartition());
+            }
             Copies.dismissMembers(
                     shard,
                     name -> shard.isCopy(name)
