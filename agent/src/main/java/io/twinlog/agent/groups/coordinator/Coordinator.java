@@ -85,6 +85,10 @@ public final class Coordinator {
         broker.service(Applications.class).note(link.id(), generation, groups);
     }
 
+    public boolean abortsOpen(Link now) {
+        return broker.view().abortsOpen(now);
+    }
+
     public int protocol() {
         return broker.view().protocol();
     }

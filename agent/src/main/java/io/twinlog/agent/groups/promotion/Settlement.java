@@ -237,7 +237,7 @@ public final class Settlement {
                     .filter(offset -> shard.covers(offset.group()) && shard.covers(offset.slot()))
                     .toList());
             OpenOffsets.install(coordinator, linked, write -> unlessOpen(Done.DONE, write));
-            if (reader.readsAll(link)) {
+            if (coordinator.abortsOpen(link)) {
                 ending.installed(linked);
             }
         }
