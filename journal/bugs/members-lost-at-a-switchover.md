@@ -1,6 +1,6 @@
 # A switchover whose new driver loses its disk drops the members of consumer groups
 
-State: open
+State: fixed
 Found by: a model's [independent check](../independent-check-0.5.md) of a5c4d383
 
 ## How it showed
@@ -11,7 +11,7 @@ group went below its commit.
 
 ## Cause
 
-Probably a second settlement dismissed the members, and the link opened before it had installed them again. This is inferred from the code, and was not reproduced.
+A second settlement dismissed the members, and the link opened before it had installed them again. That order was staged, and loses the member in both modes. That the drill met the same order is inferred from its logs.
 
 ### What the logs show
 
@@ -36,21 +36,14 @@ In that time no broker warned of an incomplete shadow, or of members that could 
 
 One other path drops members without a warning: `Settlement#run` installs none if the shadow is not whole. The logs do not rule it out, but it fits less well, since the member had been installed once.
 
-### Which links, and since when
-
-None of the five steps asks for the link's mode, so an asynchronous link should have the bug too. None needs the turn-round, the rolling of the standby's offsets log, the shorter sessions or the early fencing,
-though these may change the timing. The code was not bisected.
-
 ## Fix
 
-None yet. Proposed: a settlement withdraws this generation's mark in the write that dismisses the members, ahead of their records. If the link has opened by then, the write is skipped and the first
-settlement stands. Otherwise the coordinator stays `CLOSED` until the new mark is written, as `Settlement` already assumes. Also log each repeated settlement with its reason, and a shadow that is not whole.
+A settlement withdraws this generation's mark in the write that dismisses the members, ahead of their records. If the link has opened by then, the write is skipped and the first
+settlement stands. Otherwise the coordinator stays `CLOSED` until the new mark is written. The withdrawn mark names the generation before and keeps the last failover, so no format changed.
+A repeated settlement and a shadow that is not whole are now logged.
+
+A repeated settlement of a lossy failover also forgot that the failover before it was recent (`GroupMark.settled`). That was found by reading, and is mended too.
 
 ## Test
 
-Only the drill, once. The seed was not run again. To stage it, in both modes:
-
-1. Run a group on the consumer protocol, and begin a switchover.
-2. Fail its coordinator's first settlement just after the mark is written.
-3. Hold the second between `clear` and `installMembers`, and let the driver open the link without that coordinator's answer.
-4. Release it. The member must keep its epoch and partitions, and read nothing twice.
+`RepeatedSettlementIT` moves the coordinator during a promotion, and opens the link while the second settlement is held before its members. Without the fix the member lost its partition in both modes.

@@ -30,8 +30,8 @@ class RepeatedSettlementIT {
 
     @ParameterizedTest
     @EnumSource
-    void aMemberKeepsItsPlaceIfTheLinkOpensMeanwhile(
-            LinkMode mode, @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) throws Exception {
+    void aMemberKeepsItsPlaceIfTheLinkOpensMeanwhile(LinkMode mode, @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir)
+            throws Exception {
         SandboxOptions options = new SandboxOptions()
                 .mode(mode)
                 .brokers(2)
@@ -41,7 +41,8 @@ class RepeatedSettlementIT {
         try (Sandbox sandbox = Sandbox.up(dir, options)) {
             Clients east = Clients.direct(sandbox, EAST);
             Clients west = Clients.direct(sandbox, WEST);
-            east.admin(admin -> admin.createTopics(List.of(new NewTopic(PAY.topic(), 1, (short) 2))).all());
+            east.admin(admin -> admin.createTopics(List.of(new NewTopic(PAY.topic(), 1, (short) 2)))
+                    .all());
             List.of(EAST, WEST).forEach(cluster -> Brokers.awaitTopic(sandbox, cluster, PAY.topic()));
             try (RunningConsumer member = new RunningConsumer(Clients.following(sandbox), "payers", "consumer", PAY)) {
                 east.produce(PAY, 1);
@@ -82,7 +83,8 @@ class RepeatedSettlementIT {
     private static void elect(Clients west, TopicPartition partition, Node leader, Node follower) {
         west.place(partition, List.of(leader.id(), follower.id()));
         soon().until(() -> {
-            west.admin(admin -> admin.electLeaders(ElectionType.PREFERRED, Set.of(partition)).partitions());
+            west.admin(admin -> admin.electLeaders(ElectionType.PREFERRED, Set.of(partition))
+                    .partitions());
             return west.describe(partition).leader().id() == leader.id();
         });
     }
