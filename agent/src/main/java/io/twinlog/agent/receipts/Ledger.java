@@ -1,5 +1,6 @@
 package io.twinlog.agent.receipts;
 
+import io.twinlog.core.receipts.Progress;
 import io.twinlog.agent.broker.Protections.Holding;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.receipts.Lateness;
@@ -20,8 +21,10 @@ final class Ledger {
     private final Link first;
     private final int leaderEpoch;
     private final Lateness lateness;
+    private final Progress progress;
     private final List<Waiter> waiters = new ArrayList<>();
     private volatile long receipt = Lateness.NO_RECEIPT;
+    private volatile Progress.@Nullable Sender sender;
     private volatile long passable = Long.MAX_VALUE;
     private volatile boolean lagsBehind;
     private final AtomicBoolean handedOver = new AtomicBoolean();
@@ -30,7 +33,8 @@ final class Ledger {
 
     private record Waiter(long end, CompletableFuture<Void> crossed) {}
 
-    Ledger(Link link, Partition partition, int leaderEpoch, long nowNanos) {
+    Ledger(Link link, Partition partition, int leaderEpoch, Progress progress, long nowNanos) {
+        this.progress = progress;
         this.first = link;
         this.partition = partition;
         this.leaderEpoch = leaderEpoch;
@@ -61,7 +65,11 @@ final class Ledger {
     }
 
     /** A new leader on the standby may know less than its predecessor did, but holds as much. */
-    synchronized void receive(long end) {
+    synchronized void receive(long end, Progress.Sender from, long nowNanos) {
+        if (end > receipt || !from.equals(sender)) {
+            progress.moved(sender, from, nowNanos);
+        }
+        sender = from;
         receipt = Math.max(receipt, end);
     }
 
@@ -121,10 +129,24 @@ final class Ledger {
         if (handedOver.getAndSet(false)) {
             lateness.copyHandedOver(nowNanos);
         }
+        lateness.othersMoved(progress.movedNanos(sender));
         lateness.observe(awaited, receipt, holding == Holding.UNLESS_LATE, patience, nowNanos);
         passable = lateness.passable();
         lagsBehind = lateness.lagsBehind();
         return lateness.isOverdue();
+    }
+
+    /** For the same thread, once it has found the log overdue. */
+    String whyOverdue() {
+        Lateness.Overdue overdue = lateness.overdue().orElseThrow();
+        Progress.Sender last = sender;
+        String owed = last == null ? "its first receipt from the standby" : "the standby's broker at " + last.address();
+        String limit = switch (overdue.limit()) {
+            case NO_PROGRESS -> "which made no progress for";
+            case LONGEST_WAIT -> "and no record may wait over";
+        };
+        return "%s waited %d ms for %s, %s %d ms"
+                .formatted(partition.topicPartition(), overdue.waited().toMillis(), owed, limit, overdue.allowed().toMillis());
     }
 
     /** For the same thread, before it observes. */

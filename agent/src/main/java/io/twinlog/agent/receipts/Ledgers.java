@@ -1,5 +1,6 @@
 package io.twinlog.agent.receipts;
 
+import io.twinlog.core.receipts.Progress;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.log.Leader;
@@ -26,12 +27,17 @@ final class Ledgers {
     private final LongSupplier clock;
     private final Map<Key, Ledger> latest = new ConcurrentHashMap<>();
 
+    private final Map<String, Progress> progress = new ConcurrentHashMap<>();
     /** Also those that have been replaced, until their waiters have been told. */
     private final Set<Ledger> all = ConcurrentHashMap.newKeySet();
 
     Ledgers(Broker broker, LongSupplier clock) {
         this.broker = broker;
         this.clock = clock;
+    }
+
+    Progress progress(Link link) {
+        return progress.computeIfAbsent(link.name(), first -> new Progress(clock.getAsLong()));
     }
 
     /** Takes no lock. */
@@ -53,7 +59,7 @@ final class Ledgers {
         if (known != null) {
             return known;
         }
-        Ledger made = new Ledger(link, partition, partition.getLeaderEpoch(), clock.getAsLong());
+        Ledger made = new Ledger(link, partition, partition.getLeaderEpoch(), progress(link), clock.getAsLong());
         if (!made.serves(broker.view().link(link.name()))) {
             return null;
         }

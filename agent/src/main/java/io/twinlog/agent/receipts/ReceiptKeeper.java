@@ -1,5 +1,8 @@
 package io.twinlog.agent.receipts;
 
+import io.twinlog.core.receipts.Progress;
+import java.util.Objects;
+import org.apache.kafka.common.requests.RequestContext;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Component;
 import io.twinlog.agent.broker.Doubts;
@@ -66,7 +69,7 @@ public final class ReceiptKeeper implements Component, Receipts {
         ticker = new Ticker(loop, REVIEW, IDLE_REVIEW, this::review);
         ledgers = new Ledgers(broker, () -> awakeNanos);
         watermarks = new BoundedWatermarks(broker, protections, leases, mirror, ledgers, ticker::wake);
-        broker.calls().serve(SendReceipts.class, Access.NODE, (call, caller) -> receive(call));
+        broker.calls().serve(SendReceipts.class, Access.NODE, (call, caller) -> receive(call, Objects.requireNonNull(caller.context())));
         broker.provide(Receipts.class, this);
         metadata = new SlowMetadata(loop::nanos);
         broker.provide(SlowMetadata.class, metadata);
@@ -137,7 +140,7 @@ public final class ReceiptKeeper implements Component, Receipts {
         return ledgers.all().stream().anyMatch(ledger -> ledger.lagsBehind() && ledger.serves(link));
     }
 
-    private Done receive(SendReceipts call) {
+    private Done receive(SendReceipts call, RequestContext from) {
         LinkView view = broker.view();
         Link link = view.links().stream()
                 .filter(each -> each.spec().id().equals(call.linkId())
@@ -145,10 +148,12 @@ public final class ReceiptKeeper implements Component, Receipts {
                         && each.state().inOffice())
                 .findFirst()
                 .orElseThrow(() -> new NoAnswer("the other cluster does not write generation " + call.generation()));
+        Progress.Sender sender =
+                ledgers.progress(link).heard(from.connectionId(), from.clientAddress().getHostAddress(), awakeNanos);
         call.unpack()
                 .forEach((id, receipt) -> name(view, link, id)
                         .flatMap(name -> Logs.partition(broker, name))
-                        .ifPresent(partition -> receive(link, partition, receipt)));
+                        .ifPresent(partition -> receive(link, partition, receipt, sender)));
         call.handedOver()
                 .forEach(id -> name(view, link, id)
                         .flatMap(name -> Logs.partition(broker, name))
@@ -158,14 +163,14 @@ public final class ReceiptKeeper implements Component, Receipts {
     }
 
     /** Another leader's receipt, or one for more than this log has, speaks of other records. */
-    private void receive(Link link, Partition partition, Receipt receipt) {
+    private void receive(Link link, Partition partition, Receipt receipt, Progress.Sender sender) {
         Ledger ledger = ledgers.open(link, partition);
         var log = partition.log();
         if (ledger != null
                 && ledger.leaderEpoch() == receipt.sourceEpoch()
                 && log.isDefined()
                 && receipt.end() <= log.get().logEndOffset()) {
-            ledger.receive(receipt.end());
+            ledger.receive(receipt.end(), sender, awakeNanos);
             ledger.release(ledger.receipt());
             watermarks.raise(partition);
         }
@@ -205,7 +210,7 @@ public final class ReceiptKeeper implements Component, Receipts {
             }
         }
         overdue.forEach((link, ledger) ->
-                protections.late(link, ledger.partition.topicPartition() + " waited too long for the standby"));
+                protections.late(link, ledger.whyOverdue()));
         return waits;
     }
 

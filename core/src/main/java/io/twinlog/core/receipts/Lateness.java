@@ -1,5 +1,7 @@
 package io.twinlog.core.receipts;
 
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -33,6 +35,17 @@ public final class Lateness {
     /** The records below an end have waited since about then. */
     private record Sample(long end, long nanos) {}
 
+    /** The limit that an overdue log has passed. */
+    public enum Limit {
+        /** Neither this receipt nor any other from its copy's leader has moved for the patience. */
+        NO_PROGRESS,
+        /** A record has waited several times as long. */
+        LONGEST_WAIT
+    }
+
+    /** @param waited by the oldest record */
+    public record Overdue(Limit limit, Duration allowed, Duration waited) {}
+
     private final boolean newPartition;
 
     private final Deque<Sample> waiting = new ArrayDeque<>();
@@ -45,7 +58,7 @@ public final class Lateness {
     private long steppedNanos;
     private long stepEnd;
     private long passable;
-    private boolean overdue;
+    private @Nullable Overdue overdue;
     private boolean lags;
     private boolean late;
 
@@ -74,11 +87,16 @@ public final class Lateness {
         handoverEndNanos = nowNanos + NEW_LEADER_NANOS;
     }
 
+    /** The last {@link Progress} of the copy's leader. */
+    public void othersMoved(long nanos) {
+        movedNanos = nanos - movedNanos > 0 ? nanos : movedNanos;
+    }
+
     /**
      * @param awaited the end of the records that need a receipt; 0 if none does
      * @param received the latest receipt, or {@link #NO_RECEIPT}
      * @param degraded whether records may pass their receipt now
-     * @param patience how long the receipt may stand still while records wait
+     * @param patience how long the copy's leader may make no progress while records wait
      */
     public void observe(long awaited, long received, boolean degraded, Duration patience, long nowNanos) {
         long limit = patience.toNanos();
@@ -91,12 +109,21 @@ public final class Lateness {
         long waited = waiting.isEmpty() ? 0 : nowNanos - waiting.getFirst().nanos();
         boolean excused = receipt <= excusedReceipt && graceEndNanos - nowNanos > 0;
         boolean stalled = Math.min(waited, nowNanos - movedNanos) > limit && nowNanos - handoverEndNanos >= 0;
-        overdue = !excused && (stalled || waited > LONGEST_WAIT * limit);
+        overdue = excused ? null : judge(stalled, waited, patience);
         // Its first receipt may be far behind, and holding it again would then only stall it.
         boolean unknown = degraded && receipt == NO_RECEIPT && !waiting.isEmpty() && !newPartition;
         lags = unknown || (!excused && waited > limit / 2);
         laggedNanos = lags ? nowNanos : laggedNanos;
-        late = overdue || unknown || (late && nowNanos - laggedNanos < RECOVERY_NANOS);
+        late = overdue != null || unknown || (late && nowNanos - laggedNanos < RECOVERY_NANOS);
+    }
+
+    private static @Nullable Overdue judge(boolean stalled, long waitedNanos, Duration patience) {
+        if (stalled) {
+            return new Overdue(Limit.NO_PROGRESS, patience, Duration.ofNanos(waitedNanos));
+        }
+        return waitedNanos > LONGEST_WAIT * patience.toNanos()
+                ? new Overdue(Limit.LONGEST_WAIT, patience.multipliedBy(LONGEST_WAIT), Duration.ofNanos(waitedNanos))
+                : null;
     }
 
     private void sample(long awaited, long received, long limit, long nowNanos) {
@@ -122,7 +149,11 @@ public final class Lateness {
 
     /** Whether records have waited longer than the link allows, so that it should degrade. */
     public boolean isOverdue() {
-        return overdue;
+        return overdue != null;
+    }
+
+    public Optional<Overdue> overdue() {
+        return Optional.ofNullable(overdue);
     }
 
     /** Whether it is too early to hold this log again, if the link is degraded. */

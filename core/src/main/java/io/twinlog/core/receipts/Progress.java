@@ -1,0 +1,67 @@
+package io.twinlog.core.receipts;
+
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * When one link's standby, and each of its brokers, last got any of this broker's logs further. Among thousands of logs one
+ * is always slow, but only a broker that is lost stands still in all of its own. See journal/slow-or-lost.md.
+ */
+public final class Progress {
+    /** A live broker repeats its receipts far more often. */
+    private static final long FORGET_NANOS = TimeUnit.MINUTES.toNanos(1);
+
+    private final Map<String, Sender> byConnection = new ConcurrentHashMap<>();
+    private volatile long movedNanos;
+
+    /** A broker of the standby. */
+    public static final class Sender {
+        private final String address;
+        private volatile long heardNanos;
+        private volatile long movedNanos;
+
+        private Sender(String address, long nowNanos) {
+            this.address = address;
+            heardNanos = nowNanos;
+            movedNanos = nowNanos;
+        }
+
+        public String address() {
+            return address;
+        }
+    }
+
+    public Progress(long nowNanos) {
+        movedNanos = nowNanos;
+    }
+
+    public Sender heard(String connection, String address, long nowNanos) {
+        if (!byConnection.containsKey(connection)) {
+            byConnection.values().removeIf(old -> nowNanos - old.heardNanos > FORGET_NANOS);
+        }
+        Sender sender = byConnection.computeIfAbsent(connection, first -> new Sender(address, nowNanos));
+        sender.heardNanos = nowNanos;
+        return sender;
+    }
+
+    /**
+     * A log's receipt has risen, or its copy has a new leader. That counts for the old leader too, whose other copies are
+     * then being taken over as well.
+     *
+     * @param before who sent this log's last receipt
+     */
+    public void moved(@Nullable Sender before, Sender sender, long nowNanos) {
+        if (before != null) {
+            before.movedNanos = nowNanos;
+        }
+        sender.movedNanos = nowNanos;
+        movedNanos = nowNanos;
+    }
+
+    /** @param sender null before a log's first receipt, which any broker may owe */
+    public long movedNanos(@Nullable Sender sender) {
+        return sender == null ? movedNanos : sender.movedNanos;
+    }
+}
