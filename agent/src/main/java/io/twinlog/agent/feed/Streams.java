@@ -1,5 +1,6 @@
 package io.twinlog.agent.feed;
 
+import io.twinlog.agent.network.Express;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Component;
 import io.twinlog.agent.call.Threads;
@@ -48,12 +49,18 @@ public final class Streams implements Component {
 
     @Override
     public void start() {
+        new Express(broker.requests().apis(), broker.threads().loop("express"), broker.threads().workers(), this::continues).start();
         broker.threads().repeat("streams", ABANDONED.dividedBy(2), this::tidy);
     }
 
     @Override
     public void stop() {
         timers.shutdown();
+    }
+
+    private boolean continues(Request request) {
+        return ((FetchRequest) request.body()).metadata().sessionId() == SESSION_ID
+                && byConnection.containsKey(request.context().connectionId());
     }
 
     private boolean serve(Request request) {

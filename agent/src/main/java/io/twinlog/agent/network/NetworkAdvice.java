@@ -9,7 +9,7 @@ import org.apache.kafka.common.network.KafkaChannel.ChannelMuteEvent;
 import org.apache.kafka.common.network.NetworkReceive;
 import org.apache.kafka.network.Request;
 
-/** The advice that joins Kafka's network threads to {@link Pipelining}. */
+/** The advice that joins Kafka's network threads to {@link Pipelining} and {@link Express}. */
 final class NetworkAdvice {
     private NetworkAdvice() {}
 
@@ -24,6 +24,13 @@ final class NetworkAdvice {
         @Advice.OnMethodEnter
         static void enter(@Advice.This Processor processor) throws IOException {
             Pipelining.beforeRequests(processor);
+        }
+    }
+
+    static final class Enqueue {
+        @Advice.OnMethodEnter(skipOn = Advice.OnNonDefaultValue.class)
+        static boolean enter(@Advice.This RequestChannel channel, @Advice.Argument(0) Request request) {
+            return Express.takes(channel, request);
         }
     }
 
