@@ -1,9 +1,9 @@
 package io.twinlog.agent.feed;
 
-import io.twinlog.agent.network.Express;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Component;
 import io.twinlog.agent.call.Threads;
+import io.twinlog.agent.network.Express;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -49,7 +49,12 @@ public final class Streams implements Component {
 
     @Override
     public void start() {
-        new Express(broker.requests().apis(), broker.threads().loop("express"), broker.threads().workers(), this::continues).start();
+        new Express(
+                        broker.requests().apis(),
+                        broker.threads().loop("express"),
+                        broker.threads().workers(),
+                        this::continues)
+                .start();
         broker.threads().repeat("streams", ABANDONED.dividedBy(2), this::tidy);
     }
 

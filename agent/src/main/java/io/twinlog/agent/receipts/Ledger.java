@@ -1,9 +1,9 @@
 package io.twinlog.agent.receipts;
 
-import io.twinlog.core.receipts.Progress;
 import io.twinlog.agent.broker.Protections.Holding;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.receipts.Lateness;
+import io.twinlog.core.receipts.Progress;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -141,12 +141,18 @@ final class Ledger {
         Lateness.Overdue overdue = lateness.overdue().orElseThrow();
         Progress.Sender last = sender;
         String owed = last == null ? "its first receipt from the standby" : "the standby's broker at " + last.address();
-        String limit = switch (overdue.limit()) {
-            case NO_PROGRESS -> "which made no progress for";
-            case LONGEST_WAIT -> "and no record may wait over";
-        };
+        String limit =
+                switch (overdue.limit()) {
+                    case NO_PROGRESS -> "which made no progress for";
+                    case LONGEST_WAIT -> "and no record may wait over";
+                };
         return "%s waited %d ms for %s, %s %d ms"
-                .formatted(partition.topicPartition(), overdue.waited().toMillis(), owed, limit, overdue.allowed().toMillis());
+                .formatted(
+                        partition.topicPartition(),
+                        overdue.waited().toMillis(),
+                        owed,
+                        limit,
+                        overdue.allowed().toMillis());
     }
 
     /** For the same thread, before it observes. */

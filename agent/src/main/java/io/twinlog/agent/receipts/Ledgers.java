@@ -1,11 +1,11 @@
 package io.twinlog.agent.receipts;
 
-import io.twinlog.core.receipts.Progress;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.log.Leader;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.Shadow;
+import io.twinlog.core.receipts.Progress;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;

@@ -1,8 +1,5 @@
 package io.twinlog.agent.receipts;
 
-import io.twinlog.core.receipts.Progress;
-import java.util.Objects;
-import org.apache.kafka.common.requests.RequestContext;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Component;
 import io.twinlog.agent.broker.Doubts;
@@ -23,16 +20,19 @@ import io.twinlog.core.link.FailoverPolicy;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Shadow;
+import io.twinlog.core.receipts.Progress;
 import io.twinlog.core.receipts.Receipt;
 import io.twinlog.core.receipts.SendReceipts;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import kafka.cluster.Partition;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.requests.RequestContext;
 import org.apache.kafka.image.MetadataDelta;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
 import org.jspecify.annotations.Nullable;
@@ -69,7 +69,11 @@ public final class ReceiptKeeper implements Component, Receipts {
         ticker = new Ticker(loop, REVIEW, IDLE_REVIEW, this::review);
         ledgers = new Ledgers(broker, () -> awakeNanos);
         watermarks = new BoundedWatermarks(broker, protections, leases, mirror, ledgers, ticker::wake);
-        broker.calls().serve(SendReceipts.class, Access.NODE, (call, caller) -> receive(call, Objects.requireNonNull(caller.context())));
+        broker.calls()
+                .serve(
+                        SendReceipts.class,
+                        Access.NODE,
+                        (call, caller) -> receive(call, Objects.requireNonNull(caller.context())));
         broker.provide(Receipts.class, this);
         metadata = new SlowMetadata(loop::nanos);
         broker.provide(SlowMetadata.class, metadata);
@@ -148,8 +152,8 @@ public final class ReceiptKeeper implements Component, Receipts {
                         && each.state().inOffice())
                 .findFirst()
                 .orElseThrow(() -> new NoAnswer("the other cluster does not write generation " + call.generation()));
-        Progress.Sender sender =
-                ledgers.progress(link).heard(from.connectionId(), from.clientAddress().getHostAddress(), awakeNanos);
+        Progress.Sender sender = ledgers.progress(link)
+                .heard(from.connectionId(), from.clientAddress().getHostAddress(), awakeNanos);
         call.unpack()
                 .forEach((id, receipt) -> name(view, link, id)
                         .flatMap(name -> Logs.partition(broker, name))
@@ -209,8 +213,7 @@ public final class ReceiptKeeper implements Component, Receipts {
                 close(link, ledger);
             }
         }
-        overdue.forEach((link, ledger) ->
-                protections.late(link, ledger.whyOverdue()));
+        overdue.forEach((link, ledger) -> protections.late(link, ledger.whyOverdue()));
         return waits;
     }
 

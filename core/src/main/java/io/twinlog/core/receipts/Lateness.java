@@ -1,11 +1,11 @@
 package io.twinlog.core.receipts;
 
-import java.util.Optional;
-import org.jspecify.annotations.Nullable;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Times one leader's wait for the receipts of one log, from frequent looks at both. A log that has been overdue is late

@@ -63,6 +63,8 @@ final class ReceiptLine {
     private final Set<PartitionId> handedOver = ConcurrentHashMap.newKeySet();
     private volatile boolean stopped;
     private long repeatedNanos = System.nanoTime();
+    /** The quickest answer so far. Only a wait beyond that shows a slow writer. */
+    private long roundTripNanos = TIMEOUT.toNanos();
 
     private record Sent(SendReceipts call, long nanos) {}
 
@@ -151,7 +153,9 @@ final class ReceiptLine {
     /** The writer serves a connection's calls in turn, so a slow one gets fewer and larger calls instead of a queue. */
     private long gapNanos() {
         Sent oldest = inFlight.peekFirst();
-        return oldest == null ? GAP_NANOS : Math.max(GAP_NANOS, (System.nanoTime() - oldest.nanos()) / 8);
+        return oldest == null
+                ? GAP_NANOS
+                : Math.max(GAP_NANOS, (System.nanoTime() - oldest.nanos() - roundTripNanos) / 4);
     }
 
     private Map<PartitionId, Receipt> news() {
@@ -174,6 +178,7 @@ final class ReceiptLine {
             long waitedNanos = System.nanoTime() - inFlight.getFirst().nanos();
             boolean mustWait = inFlight.size() >= tooMany;
             if (connection.hasAnswer(mustWait ? TIMEOUT : DRAIN)) {
+                roundTripNanos = Math.min(roundTripNanos, waitedNanos);
                 Carrier.reply(endpoint, connection.receive(TIMEOUT))
                         .open(inFlight.remove().call());
             } else if (mustWait || waitedNanos > TIMEOUT.toNanos()) {
