@@ -3,6 +3,7 @@ package io.twinlog.agent.producers;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Coverage;
 import io.twinlog.agent.broker.LinkView;
+import io.twinlog.agent.log.ShortShadows;
 import io.twinlog.agent.producers.ShadowedIds.Logged;
 import io.twinlog.agent.records.ShadowEnds;
 import io.twinlog.core.NoAnswer;
@@ -75,6 +76,9 @@ final class Settlement {
             return interruptOwn();
         }
         ShadowedIds.Contents theirs = readUpToPoint(link);
+        if (first) {
+            ShortShadows.check(broker, link, Shadow.TRANSACTIONS, shard.index, theirs.whole());
+        }
         // Partitions refuse markers from a coordinator epoch below the last that they saw for the producer ID. A
         // failover's shadow may lack the last elections.
         int lowestEpoch = terms.lossy() || coverage.keepsAll(link)

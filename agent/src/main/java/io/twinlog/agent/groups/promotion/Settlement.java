@@ -71,6 +71,7 @@ public final class Settlement {
         }
         if (!reader.readsAll(link)) {
             readToEnd(link);
+            reader.requireUsable(link);
         }
         boolean isShort = cuts.lossy() && reader.isShortOfPoint(link);
         if (isShort) {

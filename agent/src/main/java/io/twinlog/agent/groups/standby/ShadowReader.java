@@ -5,6 +5,7 @@ import io.twinlog.agent.broker.Coverage;
 import io.twinlog.agent.broker.Effects;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.groups.coordinator.GroupRecords;
+import io.twinlog.agent.log.ShortShadows;
 import io.twinlog.agent.mirror.copy.LostMarks;
 import io.twinlog.agent.mirror.replicas.Refills;
 import io.twinlog.agent.records.LogTail;
@@ -149,6 +150,11 @@ public final class ShadowReader {
     /** Whether every commit counts, as at a lossless failover. */
     public boolean readsAll(Link link) {
         return point.get().keepsAll(link);
+    }
+
+    /** Blocks, and fails while the operator has to choose; see {@link ShortShadows}. */
+    public void requireUsable(Link link) {
+        ShortShadows.check(broker, link, Shadow.OFFSETS, inPoint.index(), !isShortOfPoint(link));
     }
 
     /** See {@link StaleShadows}. */

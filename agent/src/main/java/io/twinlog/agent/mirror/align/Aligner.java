@@ -142,14 +142,14 @@ public final class Aligner {
 
     /** @param restored see {@link Restores#suspects} */
     private void carryOut(Link link, SourceLogs.Described described, List<Plan> plans, boolean restored) {
-        Set<Copy> kept = lastReplica.compare(link, plans, restored);
+        Set<Copy> kept = lastReplica.compare(link, described.state(), plans, restored);
         List<Plan> changes = new ArrayList<>();
         List<Plan> aligned = new ArrayList<>();
         for (Plan plan : plans) {
             if (truncator.awaitsFollowers(plan, restored)) {
                 plan.copy().postpone(null);
             } else {
-                (plan.changesLog() ? changes : aligned).add(plan);
+                (plan.changesLog() || kept.contains(plan.copy()) ? changes : aligned).add(plan);
             }
         }
         broker.service(Restores.class)
@@ -206,10 +206,13 @@ public final class Aligner {
     private static void hold(List<Plan> changes, Predicate<Plan> held, String writer) {
         for (Plan plan : changes.stream().filter(held).toList()) {
             long keepBelow = plan.alignment().keepBelow();
-            String difference = keepBelow < plan.own().end()
-                    ? " lacks offsets " + keepBelow + " to " + plan.own().end()
-                    : " starts at " + plan.sourceStart() + ", and the copy at "
-                            + plan.own().start();
+            String difference = !plan.changesLog()
+                    ? " may have lost what it took over"
+                    : keepBelow < plan.own().end()
+                            ? " lacks offsets " + keepBelow + " to "
+                                    + plan.own().end()
+                            : " starts at " + plan.sourceStart() + ", and the copy at "
+                                    + plan.own().start();
             plan.copy().postpone(new Copy.Trouble(Copy.Trouble.Kind.RESTORED, writer + difference));
         }
         changes.removeIf(held);

@@ -41,7 +41,7 @@ final class LastReplica {
      * @param restored whether the writer is a backup, of which {@code Restores} decides for all logs at once
      * @return the copies whose plans must not be carried out
      */
-    Set<Copy> compare(Link link, List<Plan> plans, boolean restored) {
+    Set<Copy> compare(Link link, LinkState writer, List<Plan> plans, boolean restored) {
         Set<Copy> kept = new HashSet<>();
         List<Comparison> found = new ArrayList<>();
         List<Leader> vouching = new ArrayList<>();
@@ -50,7 +50,8 @@ final class LastReplica {
             if (claim == null) {
                 continue;
             }
-            if (keeps(link, plan, claim) && (claim.closed() || !restored)) {
+            if ((keeps(link, plan, claim) || mayLackSettlement(link, writer, plan, claim))
+                    && (claim.closed() || !restored)) {
                 kept.add(plan.copy());
                 if (!restored) {
                     found.add(comparison(plan, lastEpoch(plan)));
@@ -98,6 +99,17 @@ final class LastReplica {
                 && lastEpoch(plan) >= claim.droppableBelow()
                 && (claim.closed() || hasFollowed(link, plan.copy()))
                 && (plan.copy().shadow != null || endsInWritersHistory(link, plan));
+    }
+
+    /**
+     * A stale shadow cannot vouch for a coordinator that may have lost what it took over, and this cluster's own still has
+     * that. Once the writer has gone on alone, it has more.
+     */
+    private boolean mayLackSettlement(Link link, LinkState writer, Plan plan, Claim claim) {
+        return claim.closed()
+                && link.state().turnsRound()
+                && !writer.protection().degraded()
+                && plan.copy().isStale(broker, link);
     }
 
     /** Otherwise it may be left from another time, and whoever linked it or ordered its rejoin chose the writer's log. */

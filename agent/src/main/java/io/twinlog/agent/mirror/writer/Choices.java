@@ -8,11 +8,13 @@ import io.twinlog.agent.call.Access;
 import io.twinlog.agent.call.Caller;
 import io.twinlog.agent.log.Attachments;
 import io.twinlog.agent.log.Logs;
+import io.twinlog.agent.log.ShortShadows;
 import io.twinlog.core.Futures;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.call.Done;
 import io.twinlog.core.call.Operator;
 import io.twinlog.core.link.Link;
+import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Shadow;
 import io.twinlog.core.mirror.Standing;
 import io.twinlog.core.report.Event;
@@ -81,7 +83,9 @@ public final class Choices {
                                 + " over the standby's.",
                         List.of(),
                         null)));
-        Attachments.store(broker, link, Standings.notes(link, chosen));
+        Map<String, String> notes = new HashMap<>(Standings.notes(link, chosen));
+        notes.putAll(ShortShadows.choosing(ShortShadows.awaitingChoice(broker.view(), link)));
+        Attachments.store(broker, link, notes);
     }
 
     private Map<TopicPartition, Standing> closed(Link link) {
@@ -91,6 +95,15 @@ public final class Choices {
                 .closed(link)
                 .forEach(standing -> WrittenLogs.name(view, link, standing.partition())
                         .ifPresent(name -> closed.put(name, standing)));
+        for (ShortShadows.Note note : ShortShadows.awaitingChoice(view, link)) {
+            PartitionId id = new PartitionId(note.shadow().pointId(), note.partition());
+            Standing last = standings.of(link, id);
+            closed.put(
+                    note.log(),
+                    last == null
+                            ? Standing.atElection(id, 0, Standing.Kind.SHORT)
+                            : Standing.after(last, id, last.leaderEpoch(), Standing.Kind.SHORT, last.lostBelow()));
+        }
         return closed;
     }
 

@@ -1,0 +1,64 @@
+"""The new writer of a synchronous switchover loses power, before its coordinators have taken over or just after.
+The old writer must not give up its own for what is left there, and its failover must bring them back as they were.
+If the operator chooses the new writer instead, that must go on."""
+
+import os
+import signal
+
+from lib import committed, main, need, pair
+from logs import commit
+from misspelling import before_west
+from nodes import SPARE, Log, begin, pids
+from restores import await_problem
+from synchronous import await_zero_loss, make_synchronous
+from wire import Wire
+
+LOGS = ("__consumer_offsets", "__transaction_state")
+ONE_EACH = ("--set", "offsets.topic.num.partitions=1", "--set", "transaction.state.log.num.partitions=1")
+
+
+def lose_power(p, line, cluster, phase):
+    """As that cluster enters the phase. Returns a producer that was fenced just before."""
+    await_zero_loss(p)
+    zombie, successor = Wire(p.east, name="teller"), Wire(p.east, name="teller")
+    need(zombie.start() == successor.start() == 0, "inconclusive: no start")
+    commit(p.east, phase, "pay", 0)
+
+    line.hidden = {name.encode() for name in LOGS}
+    log, nodes = Log(p, cluster), pids(p, "west")
+    switchover = begin("switchover", "--bootstrap-server", p.west, "--timeout", "10m")
+    try:
+        log.wait_for(f"phase={phase}")
+        for pid in nodes:
+            os.kill(pid, signal.SIGKILL)
+    finally:
+        switchover.kill()
+    p.act("power-loss", "west")
+    line.hidden = frozenset()
+    p.act("start", "west")
+    await_problem(p.west, "writer-short", *LOGS)
+    return zombie
+
+
+def check():
+    with pair(*ONE_EACH, rtt_ms=200) as p:
+        line = before_west(p)
+        p.command("link alter", p.east, "--peer", f"127.0.0.1:{SPARE}")
+        p.topics(pay=1)
+        make_synchronous(p, "never")
+
+        zombie = lose_power(p, line, "west", "WRITING")
+        need(p.command("failover", p.east, "--depose-live-writer")["lossless"], "the failover was lossy")
+        need(zombie.add("pay") != 0, "a fenced producer is back")
+        need(committed(p.east, "WRITING", "pay") == 0, "a commit is gone")
+        p.command("rejoin", p.west)
+
+        lose_power(p, line, "east", "REJOINING")
+        p.command("link accept-restore", p.west)
+        need(Wire(p.west, name="teller").start() == 0, "no producer starts on the chosen writer")
+        commit(p.west, "later", "pay", 0)
+        await_zero_loss(p)
+        return "the old writer kept its coordinators until the operator chose"
+
+
+main(check)
