@@ -32,6 +32,8 @@ import picocli.CommandLine.Option;
             ApplyCommand.class,
             LinkCommands.Pause.class,
             LinkCommands.Resume.class,
+            ArmingCommands.Disarm.class,
+            ArmingCommands.Arm.class,
             DeletedTopicCommands.ListKept.class,
             DeletedTopicCommands.Restore.class,
             DeletedTopicCommands.Accept.class,
@@ -161,7 +163,7 @@ final class LinkCommands {
                     Integer.MAX_VALUE,
                     link -> List.of(
                             link.name(),
-                            link.phase().role() + (link.spec().paused() ? " (paused)" : ""),
+                            link.phase().role() + LinkText.marks(link),
                             link.generation(),
                             cluster.peerName(link),
                             LinkText.filter(link.spec().topics())),

@@ -21,6 +21,7 @@ final class LinkText {
         return json.put("mode", link.spec().failover().mode().name().toLowerCase(Locale.ROOT))
                 .put("role", link.phase().role())
                 .put("phase", link.phase().name())
+                .put("disarmed", link.state().disarmed())
                 .put("generation", link.generation());
     }
 
@@ -51,7 +52,7 @@ final class LinkText {
                   Automatic failover:   %s
                 """.formatted(
                         spec.name(),
-                        spec.paused() ? " (paused)" : "",
+                        marks(info.link()),
                         spec.id(),
                         cluster.name(),
                         info.link().phase().role(),
@@ -67,6 +68,10 @@ final class LinkText {
                         throttle == 0 ? "none" : Text.count(throttle, "byte") + " a second for each broker",
                         PolicyOptions.describeMode(spec.failover()),
                         PolicyOptions.describe(spec.failover()));
+    }
+
+    static String marks(Link link) {
+        return (link.spec().paused() ? " (paused)" : "") + (link.state().disarmed() ? " (disarmed)" : "");
     }
 
     static String filter(NameFilter filter) {

@@ -306,7 +306,8 @@ final class ReplayCommand extends ClusterCommand {
     private static boolean mayHaveTwin(Saved saved, Link link) {
         boolean notBackYet = link.phase().writerSide()
                 && link.generation() == saved.generation()
-                && link.state().arming().grantsItself();
+                && link.state().arming().grantsItself()
+                && !link.state().disarmed();
         return saved.link().equals(link.name()) && !notBackYet;
     }
 

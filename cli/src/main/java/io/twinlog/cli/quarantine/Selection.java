@@ -69,8 +69,8 @@ final class Selection {
     private static void checkKnown(Holdings holdings, Link link, boolean empty, Output output) {
         Optional<String> unsaved = holdings.unsaved(link);
         if (unsaved.isEmpty() && holdings.awaitsOldWriter(link)) {
-            unsaved = Optional.of("what never crossed is on the old writer of link '%s', which has not rejoined"
-                    .formatted(link.name()));
+            unsaved = Optional.of("what never crossed is on the old writer of link '%s', which has not rejoined%s"
+                    .formatted(link.name(), link.state().disarmed() ? ", or is disarmed" : ""));
         } else if (unsaved.isEmpty() && empty && holdings.mayBeDeposed(link)) {
             unsaved = Optional.of(
                     "this writer of link '%s' has no lease, and may have been replaced; see 'twinlog status'"

@@ -229,6 +229,11 @@ public interface Operator {
 
     record ContinueAlone(@Nullable String link) implements Call<LinkInfo> {}
 
+    /** To the writer: it then needs nobody, and the standby cannot be promoted. */
+    record DisarmLink(@Nullable String link, boolean vouchPeerDead) implements Call<LinkInfo> {}
+
+    record ArmLink(@Nullable String link) implements Call<LinkInfo> {}
+
     /** Answers both {@code status} and {@code check}. */
     record Status(@Nullable String link) implements Call<LinkStatus> {}
 

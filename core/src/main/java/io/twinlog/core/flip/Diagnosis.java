@@ -6,6 +6,7 @@ import io.twinlog.core.link.Arming;
 import io.twinlog.core.link.FailoverPolicy;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkState;
+import io.twinlog.core.link.Phase;
 import io.twinlog.core.report.Problem;
 import java.util.ArrayList;
 import java.util.List;
@@ -90,6 +91,13 @@ final class Diagnosis {
                     contacts.isFitter(link, other)
                             ? "This one has the later copy: run 'twinlog failover' here."
                             : "The other one has the later copy: fail over there.");
+            return;
+        }
+        if (link.state().disarmed() || (link.phase() == Phase.FOLLOWING && contacts.peerIs(LinkState::disarmed))) {
+            blocking(
+                    "disarmed",
+                    "The link is disarmed, so the standby cannot be promoted.",
+                    "Once the standby and the witness are back, run 'twinlog link arm' on the writer.");
             return;
         }
         boolean armed = link.state().arming() == Arming.ARMED;

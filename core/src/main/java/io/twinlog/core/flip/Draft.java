@@ -31,6 +31,7 @@ final class Draft {
     private @Nullable LinkSpec claim;
     private Protection protection;
     private WitnessPin pin;
+    private boolean disarmed;
     private @Nullable Order awaited;
 
     Draft(Link from, Phase... allowed) {
@@ -49,6 +50,7 @@ final class Draft {
         claim = from.state().claim();
         protection = from.state().protection();
         pin = from.state().pin();
+        disarmed = from.state().disarmed();
         whole = phase == Phase.FOLLOWING || from.state().whole();
     }
 
@@ -113,6 +115,11 @@ final class Draft {
         return this;
     }
 
+    Draft disarmed(boolean next) {
+        disarmed = next;
+        return this;
+    }
+
     Draft order(@Nullable Order next) {
         order = next;
         return this;
@@ -172,7 +179,8 @@ final class Draft {
                 undecided ? claim : null,
                 protection,
                 awaited,
-                pin);
+                pin,
+                disarmed && phase == Phase.WRITING);
         return new Transitions.Move(from, new Link(spec, state), reason, null);
     }
 }

@@ -1,5 +1,6 @@
 package io.twinlog.core.link;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.twinlog.core.report.FlipReport;
 import java.util.Objects;
 import java.util.UUID;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param hold names a standby's pause in granting leases, in which it decides whether to fail over by itself
  * @param claim the settings that a standby has agreed to, until it hears how the writer's change ended
  * @param awaited the failover of a synchronous link that the hold decides, with its verdict
+ * @param disarmed whether an operator has told this writer not to arm its standby
  */
 public record LinkState(
         long version,
@@ -33,7 +35,8 @@ public record LinkState(
         @Nullable LinkSpec claim,
         Protection protection,
         @Nullable Order awaited,
-        WitnessPin pin) {
+        WitnessPin pin,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean disarmed) {
     public LinkState {
         protection = Objects.requireNonNullElse(protection, Protection.NONE);
         pin = Objects.requireNonNullElse(pin, WitnessPin.NONE);
@@ -62,7 +65,8 @@ public record LinkState(
                 null,
                 Protection.NONE,
                 null,
-                WitnessPin.NONE);
+                WitnessPin.NONE,
+                false);
     }
 
     /** A link at rest. */

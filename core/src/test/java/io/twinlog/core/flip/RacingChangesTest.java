@@ -356,7 +356,8 @@ class RacingChangesTest {
                             was.claim(),
                             was.protection(),
                             null,
-                            was.pin()));
+                            was.pin(),
+                            false));
             links.put(side, stored);
             if (was.inOffice()) {
                 news.add(stored);

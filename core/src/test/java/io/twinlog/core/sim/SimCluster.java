@@ -226,6 +226,16 @@ final class SimCluster {
             return new Store.CommitLink(
                     commit.expected(), world.steps.rewrite.apply(before, next), commit.attachments());
         }
+        if (next != null
+                && before != null
+                && next.phase() == Phase.WRITING
+                && next.state().disarmed() != before.state().disarmed()
+                && world.weakened(
+                        next.state().disarmed() ? Weakening.DISARMS_WITHOUT_CONSENT : Weakening.ARMS_AT_ONCE)) {
+            Link hasty = forced(next, Phase.WRITING, next.state().disarmed() ? Arming.SOLO : Arming.ARMED, null);
+            return new Store.CommitLink(
+                    commit.expected(), hasty, commit.attachments(), next.state().ticket());
+        }
         if (next == null || before == null || next.phase() == before.phase()) {
             return commit;
         }

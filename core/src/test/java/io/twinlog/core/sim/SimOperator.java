@@ -43,6 +43,9 @@ final class SimOperator {
         mix.addAll(Collections.nCopies(unattended ? 6 : world.pick(0, 0, 3), this::setPolicy));
         mix.add(cluster -> send(cluster, new Steps.DescribeProtocol(LINK)));
         mix.addAll(Collections.nCopies(world.synchronous ? 1 : 0, this::setMode));
+        mix.addAll(Collections.nCopies(
+                world.maintains ? 2 : 0, cluster -> send(cluster, new Operator.DisarmLink(LINK, false))));
+        mix.addAll(Collections.nCopies(world.maintains ? 2 : 0, cluster -> send(cluster, new Operator.ArmLink(LINK))));
     }
 
     void start() {
@@ -114,6 +117,10 @@ final class SimOperator {
             flip(cluster, Kind.REJOIN, 0, false);
         } else if (advice.contains("'twinlog link replace-standby'")) {
             send(cluster, new Operator.ReplaceStandby(LINK, null, List.of("peer"), null, false));
+        } else if (advice.contains("'twinlog link arm'")) {
+            if (world.calm) {
+                send(cluster, new Operator.ArmLink(LINK));
+            }
         } else if (advice.contains("The witness has restarted")) {
             overcome(cluster, Stories.FAILOVER, "repeat with --vouch-peer-dead");
         } else if (advice.contains("'twinlog failover'")
@@ -177,7 +184,11 @@ final class SimOperator {
                                 && dead.generation() <= survivor.link().generation()));
         world.promises.oneWriterWaived |= !staysFenced;
         if (survivor.link().phase().writerSide()) {
-            send(survivor, new Operator.ContinueAlone(LINK));
+            send(
+                    survivor,
+                    world.maintains && world.random.nextBoolean()
+                            ? new Operator.DisarmLink(LINK, true)
+                            : new Operator.ContinueAlone(LINK));
         } else {
             flip(survivor, Kind.FAILOVER, 0, true);
         }

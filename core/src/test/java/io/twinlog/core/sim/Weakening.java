@@ -68,6 +68,10 @@ enum Weakening {
     SILENCE_CONFIRMS_FENCE,
     /** A new link or witness is armed although a broker has not heard of it. */
     SILENCE_CONFIRMS_LINK,
+    /** A writer that is told to disarm grants its own leases at once, without the standby's consent. */
+    DISARMS_WITHOUT_CONSENT,
+    /** A standby is armed again while its writer's last own lease may run. */
+    ARMS_AT_ONCE,
     /** A broker takes leases from whichever witness it reaches. */
     ANY_WITNESS_GRANTS,
     /** A new pin is settled although a broker has not heard of it. */

@@ -71,12 +71,17 @@ final class World {
     /** @param trace takes each thing that happens; null to run faster */
     /** Whether the storm meets the first copy of an added topic. */
     final boolean widens;
+    /** Whether the operator disarms and arms the link. */
+    final boolean maintains;
 
     World(long seed, Weakening weakening, Consumer<String> trace) {
         this.weakening = weakening;
         this.trace = trace;
         random = new SplittableRandom(seed);
         widens = weakening == Weakening.NONE && seed % 16 == 15;
+        maintains = weakening == Weakening.NONE
+                ? seed % 11 == 10
+                : weakening == Weakening.DISARMS_WITHOUT_CONSENT || weakening == Weakening.ARMS_AT_ONCE;
         Theme drawn =
                 pick(Theme.FAULTS, Theme.FAULTS, Theme.FAULTS, Theme.FORGETTING, Theme.FORGETTING, Theme.UNATTENDED);
         theme = weakening == Weakening.NONE ? seed % 7 == 6 ? Theme.TWO_WITNESSES : drawn : weakening.theme();

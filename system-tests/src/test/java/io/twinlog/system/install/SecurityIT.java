@@ -95,6 +95,8 @@ class SecurityIT {
             "ReopenListeners",
             "StartFlip",
             "ContinueAlone",
+            "DisarmLink",
+            "ArmLink",
             "StartRehearsal",
             "DiscardRehearsal",
             "AcceptDeletion",
