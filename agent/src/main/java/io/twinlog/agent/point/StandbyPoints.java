@@ -8,6 +8,7 @@ import io.twinlog.agent.mirror.Mirror;
 import io.twinlog.agent.mirror.writer.Acceptance;
 import io.twinlog.core.Futures;
 import io.twinlog.core.NoAnswer;
+import io.twinlog.core.beat.Backlog;
 import io.twinlog.core.beat.BeatFollower;
 import io.twinlog.core.beat.KeptUntil;
 import io.twinlog.core.call.Done;
@@ -73,13 +74,19 @@ final class StandbyPoints {
                 .serveOnDriverAsync(
                         Steps.AdoptFinalPoint.class,
                         Access.NODE,
-                        (call, caller) -> step(call.link(), each -> each.points.adopt(call.point())));
+                        (call, caller) -> step(call.link(), each -> each.points.adopt(call.point(), call.reached())));
         broker.calls()
                 .serveOnDriverAsync(
                         KeptUntil.AskKeptUntil.class,
                         Access.NODE,
                         (call, caller) -> CompletableFuture.supplyAsync(
                                 () -> keptUntil(broker.view().chosen(call.link())), loop));
+        broker.calls()
+                .serveOnDriver(
+                        Backlog.AskBacklog.class,
+                        Access.NODE,
+                        (call, caller) -> onLoop(broker.view().chosen(call.link()), each -> each.beats.backlog())
+                                .orElse(Backlog.UNKNOWN));
         broker.health().register(this::report);
         loop.schedule(LOG_INTERVAL, this::logStages);
     }

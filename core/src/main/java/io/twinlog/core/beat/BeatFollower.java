@@ -180,6 +180,20 @@ public final class BeatFollower {
         return lags;
     }
 
+    public Backlog backlog() {
+        long now = now();
+        long until = causes.tracks.until(Stage.REPLICATED, (partition, track) -> true);
+        Map<PartitionId, Position> written = new HashMap<>();
+        Map<PartitionId, Position> copied = new HashMap<>();
+        causes.tracks.all().forEach((partition, track) -> {
+            if (track.written().isKnown() && track.copy().isKnown()) {
+                written.put(partition, new Position(track.written().replicated(), -1));
+                copied.put(partition, new Position(track.written().replicated() - track.lacked(), -1));
+            }
+        });
+        return new Backlog(until < 0 ? null : millisSince(until, now), new Positions(written), new Positions(copied));
+    }
+
     public Progress progress() {
         long beat = causes.tracks.latestNanos();
         long offsets = causes.offsets.safeUntil(beat);

@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -81,11 +82,12 @@ final class AutoFailover {
         Hold hold = new Hold(job);
         Order awaited = Objects.requireNonNullElseGet(link.state().awaited(), this::order);
         return hold.end(
-                look().thenCompose(sight -> hold.seal(new Hold.Look(
-                        sight.witness(),
-                        sight.leftMs() <= 0
-                                && objection(sight).isEmpty()
-                                && sight.order().lossless() == awaited.lossless()))),
+                look(job.contacts::recallWitness)
+                        .thenCompose(sight -> hold.seal(new Hold.Look(
+                                sight.witness(),
+                                sight.leftMs() <= 0
+                                        && objection(sight).isEmpty()
+                                        && sight.order().lossless() == awaited.lossless()))),
                 failover,
                 awaited);
     }
@@ -100,7 +102,7 @@ final class AutoFailover {
                 && last != null
                 && able
                 && last.quietMs() >= LeaseRules.silence(link.spec()).toMillis()) {
-            pause = look().thenCompose(this::decide);
+            pause = look(job.contacts::tellWitness).thenCompose(this::decide);
         } else if (drives && able && link.spec().synchronous() && job.site.logs.writerIsShort(link)) {
             pause = job.contacts.tellWitness(link).thenCompose(this::repair);
         } else if (drives && !able && job.contacts.peerIsGone(policy.leaseMs())) {
@@ -143,12 +145,12 @@ final class AutoFailover {
         return job.contacts.witnessLine.answers() ? "its controller does not answer" : "the witness does not answer";
     }
 
-    private CompletableFuture<Sight> look() {
+    private CompletableFuture<Sight> look(Function<Link, CompletableFuture<Standing>> askWitness) {
         long askedNanos = job.site.loop.nanos();
         CompletableFuture<KeptUntil> kept = job.call(
                         Address.DRIVER, new KeptUntil.AskKeptUntil(link.name()), Site.QUICK)
                 .exceptionally(failure -> KeptUntil.UNKNOWN);
-        return kept.thenCompose(known -> job.contacts.tellWitness(link)).thenCompose(witness -> {
+        return kept.thenCompose(known -> askWitness.apply(link)).thenCompose(witness -> {
             long roundTripMs = millisSince(askedNanos);
             return job.contacts.askController(link).thenCombine(judged(witness), (own, order) -> {
                 long leftMs = Renewals.of(own, witness).leftMs();

@@ -6,6 +6,7 @@ import io.twinlog.core.ErrorCode;
 import io.twinlog.core.NoAnswer;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.call.Done;
+import io.twinlog.core.call.LeaseCalls.Quiet;
 import io.twinlog.core.call.LeaseCalls.Standing;
 import io.twinlog.core.call.Operator;
 import io.twinlog.core.call.Operator.Progress;
@@ -29,6 +30,7 @@ final class FailoverOrder {
     private final Contacts contacts;
     private final Link link;
     private final Operator.StartFlip call;
+    private CompletableFuture<Optional<String>> doubtOfCopies = completedFuture(Optional.empty());
 
     FailoverOrder(Site site, Pilot pilot, Link link, Operator.StartFlip call) {
         this.site = site;
@@ -60,12 +62,16 @@ final class FailoverOrder {
             return outcome(link);
         }
         CompletableFuture<Boolean> peerLeads = call.vouchPeerDead() ? peerLeads() : completedFuture(false);
+        CompletableFuture<Quiet> ownGrants = contacts.askController(link);
+        if (link.spec().synchronous()) {
+            doubtOfCopies = Lossless.doubtOfCopies(site, link);
+        }
         return contacts.tellWitness(link)
                 .handle((witness, failure) -> obstacle(witness)
                         .map(obstacle -> peerLeads.thenApply(leads -> vouch(order, obstacle, leads)))
                         .orElse(completedFuture(order))
-                        .thenCompose(
-                                allowed -> writerIsSilent(underWay, witness).thenApply(silent -> allowed))
+                        .thenCompose(allowed ->
+                                writerIsSilent(underWay, witness, ownGrants).thenApply(silent -> allowed))
                         .thenCompose(allowed -> underWay ? begin(allowed) : takeBackOrJudge(allowed, witness)))
                 .thenCompose(progress -> progress);
     }
@@ -93,7 +99,10 @@ final class FailoverOrder {
             return completedFuture(order);
         }
         boolean goesOn = call.acceptLoss() || call.dryRun();
-        return (goesOn ? Lossless.doubtAtOnce(site, link, witness) : Lossless.doubt(site, link, witness))
+        return Lossless.doubt(site, link, witness, () -> doubtOfCopies)
+                .exceptionallyCompose(silence -> goesOn
+                        ? completedFuture(Optional.of(Words.cause(silence)))
+                        : CompletableFuture.failedFuture(silence))
                 .thenApply(found -> {
                     String doubt = found.orElse(
                             order.vouched() ? "only the operator's word says that the writer has stopped" : null);
@@ -214,10 +223,11 @@ final class FailoverOrder {
                         .isPresent());
     }
 
-    private CompletableFuture<Done> writerIsSilent(boolean underWay, @Nullable Standing witness) {
+    private CompletableFuture<Done> writerIsSilent(
+            boolean underWay, @Nullable Standing witness, CompletableFuture<Quiet> ownGrants) {
         return underWay || call.dryRun() || call.deposeLiveWriter()
                 ? completedFuture(Done.DONE)
-                : Renewals.awaitSilence(site, link, contacts, witness);
+                : Renewals.awaitSilence(site, link, contacts, witness, ownGrants);
     }
 
     private boolean waitsForWitness() {

@@ -45,7 +45,7 @@ final class Hold {
     /** An operator's lossless failover. Only a degraded lease is in its way, since it may depose a writer that lives. */
     CompletableFuture<?> decide(Order lossless, FailoverOrder failover) {
         job.doing("confirming that the failover is lossless");
-        CompletableFuture<Standing> asked = job.contacts.tellWitness(link).thenCompose(witness -> {
+        CompletableFuture<Standing> asked = job.contacts.recallWitness(link).thenCompose(witness -> {
             Unbroken unbroken = new Unbroken(link.state().levelSince(), witness.ageMs() + VALIDITY.toMillis());
             return Lossless.doubtAtOnce(job.site, link, witness)
                     .thenCompose(doubt ->

@@ -15,6 +15,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,10 +34,19 @@ final class Lossless {
      * @param witness null if it is silent
      */
     static CompletableFuture<Optional<String>> doubt(Site site, Link standby, @Nullable Standing witness) {
+        return doubt(site, standby, witness, () -> doubtOfCopies(site, standby));
+    }
+
+    /** The same, for a caller that has asked the brokers while it waited for the witness. */
+    static CompletableFuture<Optional<String>> doubt(
+            Site site,
+            Link standby,
+            @Nullable Standing witness,
+            Supplier<CompletableFuture<Optional<String>>> ofCopies) {
         Optional<String> leases = doubtOfLeases(standby, witness);
         return leases.isPresent()
                 ? completedFuture(leases)
-                : doubtOfCopies(site, standby).thenApply(copies -> copies.or(() -> doubtOfDisks(site, standby)));
+                : ofCopies.get().thenApply(copies -> copies.or(() -> doubtOfDisks(site, standby)));
     }
 
     /** The same for a failover that does not wait for a silent broker. */

@@ -5,13 +5,11 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.twinlog.core.Futures;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.call.Done;
+import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.core.link.Change;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.Order;
 import io.twinlog.core.link.Phase;
-import io.twinlog.core.link.Positions;
-import io.twinlog.core.link.Ticket;
-import io.twinlog.core.report.FlipReport;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -38,14 +36,12 @@ final class Pilot {
     private final ReturnPauses returns;
     private final Pinning pinning;
     private @Nullable Job job;
-    private @Nullable FinalPoint finalPoint;
+    private @Nullable EarlyProof proof;
     /** Why the controller will not store what the news calls for, if it will not. */
     private @Nullable String refused;
 
     private boolean reacting;
     private boolean flushing;
-
-    private record FinalPoint(Ticket fenced, Positions ends) {}
 
     Pilot(Site site, UUID id, Driver.Archive archive, PauseWatch pauses) {
         this.pauses = pauses;
@@ -93,19 +89,15 @@ final class Pilot {
         return job != null && job.link.equals(link) ? new TakeBack(job, this).isDue() : completedFuture(false);
     }
 
-    void adopted(Link standby, Positions point) {
-        finalPoint = new FinalPoint(standby.state().ticket(), point);
-    }
-
-    /** Where this switchover's logs end, if this driver was the one that was told. */
-    private Positions endsFor(Link promoting, Order order) {
-        FinalPoint last = finalPoint;
-        finalPoint = null;
-        return last != null
-                        && last.fenced().equals(new Ticket(promoting.generation(), order.fencedTerm()))
-                        && order.kind() == FlipReport.Kind.SWITCHOVER
-                ? last.ends()
-                : Positions.NONE;
+    /** Begins it at the first call in a state of the standby. Empty beside an older release. */
+    Optional<EarlyProof> proof(Link standby) {
+        if (site.cluster.protocolWith(standby) < ProtocolVersion.FIFTH) {
+            return Optional.empty();
+        }
+        if (proof == null || !proof.standby.equals(standby)) {
+            proof = EarlyProof.begin(site, standby);
+        }
+        return Optional.of(proof);
     }
 
     void stop() {
@@ -153,7 +145,7 @@ final class Pilot {
                     case WRITING -> new Upkeep(next, archive, returns).run();
                     case DRAINING, FENCED -> new Handover(next, Objects.requireNonNull(order), pauses).run();
                     case REJOINING -> new Rejoin(next, archive).run(this);
-                    case PROMOTING -> new Promotion(next).run(Objects.requireNonNull(order), endsFor(next.link, order));
+                    case PROMOTING -> new Promotion(next).run(Objects.requireNonNull(order));
                     case FOLLOWING ->
                         next.link.state().hold() == null
                                 ? new Levelling(next).run()

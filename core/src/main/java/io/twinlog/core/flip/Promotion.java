@@ -13,14 +13,12 @@ import io.twinlog.core.link.Cuts;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.Order;
 import io.twinlog.core.link.PartitionId;
-import io.twinlog.core.link.Position;
 import io.twinlog.core.link.Positions;
 import io.twinlog.core.link.ShrunkCopies;
 import io.twinlog.core.producers.Settled;
 import io.twinlog.core.report.Attention;
 import io.twinlog.core.report.FlipReport;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Optional;
@@ -57,12 +55,8 @@ final class Promotion {
         stragglers = new Stragglers(job.site);
     }
 
-    /**
-     * For a link in PROMOTING.
-     *
-     * @param ends a switchover's final point, as far as it is known
-     */
-    CompletableFuture<Link> run(Order order, Positions ends) {
+    /** For a link in PROMOTING. */
+    CompletableFuture<Link> run(Order order) {
         job.timeline.reached("promoting");
         boolean failover = order.kind() == FlipReport.Kind.FAILOVER;
         int generation = link.generation() + 1;
@@ -75,7 +69,7 @@ final class Promotion {
         CompletableFuture<Done> patience = job.sleep(PATIENCE)
                 .thenCompose(
                         least -> fenced.applyToEither(job.sleep(LIMIT.minus(PATIENCE.multipliedBy(2))), done -> done));
-        return (link.state().abortsOpen() ? settleAborting(order, patience) : cutAndSettle(order, ends, patience, gaps))
+        return (link.state().abortsOpen() ? settleAborting(order, patience) : cutAndSettle(order, patience, gaps))
                 .thenCompose(cuts -> {
                     job.doing(fenced.isDone() ? "opening" : awaited(order));
                     FlipReport report = Reports.of(link, order, generation, false, found, Map.of());
@@ -84,8 +78,8 @@ final class Promotion {
     }
 
     private CompletableFuture<Cuts> cutAndSettle(
-            Order order, Positions ends, CompletableFuture<Done> patience, CompletableFuture<Done> gaps) {
-        Optional<CompletableFuture<Cuts>> settling = foreseenCuts(order, ends).map(cuts -> settlePhase(cuts, order));
+            Order order, CompletableFuture<Done> patience, CompletableFuture<Done> gaps) {
+        Optional<CompletableFuture<Cuts>> settling = settleAhead(order);
         return cutPhase(patience)
                 .thenCompose(cut -> found.starts.isEmpty()
                                 && found.uncut(Rounds.partitions(job.site, link))
@@ -101,10 +95,7 @@ final class Promotion {
                         Rounds.partitions(job.site, link)))
                 .thenCompose(cuts -> settling.isEmpty()
                         ? settlePhase(cuts, order)
-                        : settling.get()
-                                .thenCompose(foreseen -> foreseen.equals(cuts)
-                                        ? completedFuture(cuts)
-                                        : settleGroups(cuts).thenApply(clamped -> cuts)));
+                        : settling.get().thenApply(settled -> cuts));
     }
 
     /** Each log is cut at its end, so the coordinators need not wait for the leaders. */
@@ -123,12 +114,10 @@ final class Promotion {
     }
 
     /** A switchover that aborts nothing cuts each log at its end, so the coordinators need not wait for the leaders. */
-    private Optional<Cuts> foreseenCuts(Order order, Positions ends) {
-        Map<PartitionId, Position> linked = new HashMap<>(ends.byPartition());
-        Set<PartitionId> partitions = Rounds.partitions(job.site, link);
-        linked.keySet().retainAll(partitions);
-        return order.keepsTransactions() && !ends.equals(Positions.NONE) && linked.size() == partitions.size()
-                ? Optional.of(new Cuts(link.generation() + 1, false, new Positions(linked), Set.of(), Set.of(), true))
+    private Optional<CompletableFuture<Cuts>> settleAhead(Order order) {
+        return order.kind() == FlipReport.Kind.SWITCHOVER && order.keepsTransactions()
+                ? Optional.of(settlePhase(
+                        new Cuts(link.generation() + 1, false, Positions.NONE, Set.of(), Set.of(), true), order))
                 : Optional.empty();
     }
 

@@ -41,15 +41,22 @@ record Renewals(long quietMs, long leftMs) {
      * last lease anyway, so this costs no time.
      *
      * @param witness its latest answer; null if it is silent, and so not to be waited for again
+     * @param own asked beside the witness
      */
-    static CompletableFuture<Done> awaitSilence(Site site, Link link, Contacts contacts, @Nullable Standing witness) {
-        return look(site, link, contacts, witness, site.loop.nanos());
+    static CompletableFuture<Done> awaitSilence(
+            Site site, Link link, Contacts contacts, @Nullable Standing witness, CompletableFuture<Quiet> own) {
+        return look(site, link, contacts, witness, own, site.loop.nanos());
     }
 
     private static CompletableFuture<Done> look(
-            Site site, Link link, Contacts contacts, @Nullable Standing witness, long orderedNanos) {
+            Site site,
+            Link link,
+            Contacts contacts,
+            @Nullable Standing witness,
+            CompletableFuture<Quiet> asked,
+            long orderedNanos) {
         long sinceOrderMs = (site.loop.nanos() - orderedNanos) / 1_000_000;
-        return contacts.askController(link).thenCompose(own -> {
+        return asked.thenCompose(own -> {
             long quietMs = of(own, witness).quietMs();
             long missingMs = LeaseRules.silence(link.spec()).toMillis() - quietMs;
             if (missingMs <= 0) {
@@ -66,7 +73,8 @@ record Renewals(long quietMs, long leftMs) {
                     .thenCompose(woken -> witness == null
                             ? CompletableFuture.<Standing>completedFuture(null)
                             : contacts.tellWitness(link))
-                    .thenCompose(again -> look(site, link, contacts, again, orderedNanos));
+                    .thenCompose(
+                            again -> look(site, link, contacts, again, contacts.askController(link), orderedNanos));
         });
     }
 }

@@ -8,11 +8,13 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Tells a silent broker from one that is at work, by a greeting beside its first step. Kafka takes 9 s to notice, and
+ * Tells a silent broker from one that is at work, by a greeting beside its first slow step. Kafka takes 9 s to notice, and
  * no later step of the same promotion waits for it again.
  */
 final class Stragglers {
-    private static final Duration SILENT_AFTER = Duration.ofMillis(1500);
+    private static final Duration SILENT_AFTER = Duration.ofMillis(1300);
+
+    private static final Duration SLOW_AFTER = Duration.ofMillis(200);
 
     private final Site site;
     private final Map<Integer, CompletableFuture<?>> greetings = new HashMap<>();
@@ -23,6 +25,15 @@ final class Stragglers {
 
     <R> CompletableFuture<R> unlessSilent(int broker, CompletableFuture<R> answer) {
         CompletableFuture<R> guarded = answer.copy();
+        site.sleep(greetings.containsKey(broker) ? Duration.ZERO : SLOW_AFTER).thenRun(() -> {
+            if (!answer.isDone()) {
+                greet(broker, guarded);
+            }
+        });
+        return guarded;
+    }
+
+    private void greet(int broker, CompletableFuture<?> guarded) {
         greetings
                 .computeIfAbsent(
                         broker, id -> site.call(new Address.Broker(id), new DriverCalls.GreetCluster(), SILENT_AFTER))
@@ -32,6 +43,5 @@ final class Stragglers {
                                 .thenRun(() -> guarded.completeExceptionally(new NoAnswer("it is silent")));
                     }
                 });
-        return guarded;
     }
 }

@@ -25,7 +25,7 @@ final class WitnessSeal {
      */
     CompletableFuture<Long> make(Order order) {
         CompletableFuture<Long> sealed =
-                job.retry(() -> job.contacts.tellWitness(link).thenApply(witness -> {
+                job.retry(() -> job.contacts.recallSeal(link).thenApply(witness -> {
                     if (link.state().pin().isSealedBy(witness.boot())) {
                         return LeaseRules.left(witness);
                     }

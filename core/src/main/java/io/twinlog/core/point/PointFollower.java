@@ -146,8 +146,11 @@ public final class PointFollower {
         });
     }
 
-    /** Completes once the standby has replicated up to a switchover's final point, and stored it. */
-    public CompletableFuture<Done> adopt(Positions point) {
+    /** Completes once the standby has replicated up to a switchover's final point, and stored it.
+     *
+     * @param reached whether the first is known
+     */
+    public CompletableFuture<Done> adopt(Positions point, boolean reached) {
         Map<PartitionId, Mark> marks = new HashMap<>();
         boolean resume = firstPoint.isDone();
         point.byPartition().forEach((partition, at) -> {
@@ -159,11 +162,18 @@ public final class PointFollower {
         // A keeper of its own, since a repeated call may be older than the points that are pending.
         PointKeeper finalKeeper =
                 new PointKeeper(standby, false, standby.loop().nanos(), () -> adopted.complete(Done.DONE));
-        finalKeeper.add(PointDelta.whole(new Marks(marks)), standby.loop().nanos());
+        if (reached) {
+            finalKeeper.addReached(marks, standby.loop().nanos());
+        } else {
+            finalKeeper.add(PointDelta.whole(new Marks(marks)), standby.loop().nanos());
+        }
         standby.loop().schedule(ADOPTION_LIMIT, () -> {
             finalKeeper.close();
-            adopted.completeExceptionally(new NoAnswer("the standby has yet to replicate "
-                    + describe(finalKeeper.pending().missing(false))));
+            adopted.completeExceptionally(new NoAnswer(
+                    reached
+                            ? "the standby has yet to store the final point"
+                            : "the standby has yet to replicate "
+                                    + describe(finalKeeper.pending().missing(false))));
         });
         return adopted;
     }

@@ -86,6 +86,14 @@ final class PointKeeper {
         watch();
     }
 
+    /** Stores a first, whole point that the standby is known to have replicated. */
+    void addReached(Map<PartitionId, Mark> marks, long askedAtNanos) {
+        unsaved.putAll(marks);
+        aheadAtNanos = askedAtNanos;
+        dirty = true;
+        save();
+    }
+
     PendingPoints pending() {
         return pending;
     }
@@ -196,7 +204,7 @@ final class PointKeeper {
             markStored(freshness);
             return;
         }
-        Map<PartitionId, Mark> marks = Map.copyOf(unsaved);
+        Map<PartitionId, Mark> marks = new HashMap<>(unsaved);
         Layout layout = standby.layout();
         Map<String, String> changes = standby.stored()
                 .store(

@@ -14,7 +14,9 @@ import io.twinlog.core.call.Store;
 import io.twinlog.core.flip.DriverCalls;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.BiConsumer;
@@ -25,6 +27,7 @@ final class SimNetwork {
 
     private final World world;
     private final Map<String, Map<String, Long>> cutUntil = new HashMap<>();
+    private final Set<SimBroker> tried = new HashSet<>();
     private final double lateShare;
     private final double lostShare;
 
@@ -162,13 +165,18 @@ final class SimNetwork {
     void enter(SimCluster cluster, Call<?> call, BiConsumer<Object, Throwable> reply) {
         boolean create = call instanceof Operator.CreateLink;
         SimBroker first = cluster.brokers.get(
-                create
-                        ? cluster.image.live().stream().findFirst().orElse(0)
-                        : world.random.nextInt(cluster.brokers.size()));
+                create ? cluster.image.live().stream().findFirst().orElse(0) : chooseBroker(cluster));
         // A create that ran late would be an order to make a cluster the writer after the applications have left it.
         if (!create || first.isDriver()) {
             first.run(() -> toBroker(first, first.servedAtDriver(call) ? first.driverId() : first.id, call, reply));
         }
+    }
+
+    /** A client moves on from a broker that has failed it. The random runs do not count on that. */
+    private int chooseBroker(SimCluster cluster) {
+        int id = world.random.nextInt(cluster.brokers.size());
+        SimBroker chosen = cluster.brokers.get(id);
+        return world.calm && chosen.killed && !tried.add(chosen) ? (id + 1) % cluster.brokers.size() : id;
     }
 
     private void toBroker(SimBroker caller, int id, Call<?> call, BiConsumer<Object, Throwable> reply) {

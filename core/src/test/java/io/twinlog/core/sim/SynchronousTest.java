@@ -96,8 +96,11 @@ class SynchronousTest extends SynchronousStories {
         witness.slowMillis = 400;
         List<Object> outcome = new ArrayList<>();
         world.network.enter(world.west, FAILOVER.deposingLiveWriter(true), (ok, no) -> outcome.add(no));
-        runUntil(() -> world.west.link().state().awaited() != null);
+        // The witness's answer to the order's look is on its way.
+        world.clock.runFor(100);
+        cutLine(60_000);
         world.receipts.lateUntil = world.clock.millis() + 60_000;
+        runUntil(() -> world.west.link().state().awaited() != null);
         world.clock.runFor(10_000);
 
         assertThat(outcome).singleElement().asString().contains("--accept-loss");

@@ -50,6 +50,10 @@ enum Weakening {
     WITNESS_SEALS_ANYWAY,
     /** A switchover's rehearsal finds nothing, whatever the cut will do. */
     REHEARSAL_PASSES,
+    /** A broker lists a copy for the early proof although its cut would fall short. */
+    UNFIT_COPY_IS_LISTED,
+    /** A look that was taken after the fence proves the final point, whatever it found. */
+    ANY_LOOK_PROVES,
     /** A restarted witness believes an introduction that was meant for an earlier boot. */
     STALE_HELLO,
     /** The witness is sealed before the standby's own seal is committed, and not again. */
@@ -130,7 +134,7 @@ enum Weakening {
                     WITNESS_EXPECTS_THE_LAST_WORD,
                     ANY_FELLOW_CONFIRMS,
                     UNCONFIRMED_STAMP_RISES -> Promises.Invariant.OLD_METADATA_SERVES_NOBODY;
-            case REHEARSAL_PASSES -> Promises.Invariant.SWITCHOVER_LOSES_NOTHING;
+            case REHEARSAL_PASSES, UNFIT_COPY_IS_LISTED, ANY_LOOK_PROVES -> Promises.Invariant.SWITCHOVER_LOSES_NOTHING;
             case RESUMES_BY_OWN_GRANTS -> Promises.Invariant.RESUMES_ONLY_IF_UNTOUCHED;
             case DROPS_WHILE_LEVEL -> Promises.Invariant.NOT_LEVEL_BEFORE_A_DROP;
             default -> synchronous() ? Promises.Invariant.LOSSLESS_TAKES_NOTHING_BACK : Promises.Invariant.ONE_WRITER;

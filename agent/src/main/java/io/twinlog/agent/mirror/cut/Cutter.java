@@ -105,7 +105,16 @@ public final class Cutter {
         this.saves = saves;
         this.repairs = repairs;
         broker.calls().serve(Steps.CutPartitions.class, Access.NODE, (call, caller) -> serve(call));
+        broker.calls()
+                .serve(Steps.ListCopies.class, Access.NODE, (call, caller) -> list(broker.awaitLink(call.link())));
         broker.health().register(this::report);
+    }
+
+    private Steps.Copies list(Link link) {
+        return rehearsal.list(
+                link,
+                leader -> refills.replaced.needed(link, leader).isEmpty()
+                        && shortfall(link, leader, Logs.lineage(leader.log())).isEmpty());
     }
 
     private Steps.Cut serve(Steps.CutPartitions call) throws InterruptedException {
