@@ -55,6 +55,26 @@ setting changes. The client then takes that broker for another, and with distinc
 Default Java 4.4 producers and members, with one real broker a side and the addresses in either order, went through two switchovers, a failover and a failback. At a load average near 180, a new record came through 0.3 and 0.6 s after the failover's command, and 3.3 s
 after the failback's, which are those 3 s. TLS, other libraries and 48 brokers were not run. A resolver that shuffles the addresses sends half of all new connections to the standby first, which costs 10 s each if it is silent. So this is no default.
 
+### With TLS and a silent region
+
+That hang-up had been lost with the shelved 0.4.0. Without it, a default producer that got the standby's address first was refused on one socket for the five minutes that it was watched.
+A standby now hangs up on a Java client that dials it and then asks twice for the writer's work, and on any other client after 3 s.
+
+`cases/flips/second_addresses.py` ran the cures side by side, once: 2 x 3 secured brokers, five default Java clients of each kind, and a load average of 350. Seconds from the freeze:
+
+| The writer's names | Producers | Consumers | Transactional producers |
+|---|---|---|---|
+| Have one address | None in 150 | Three, by 42 | 61 to 144 |
+| Have the standby's second | 37 to 40 | 32 to 33 | 61 to 92 |
+| Have it first, until the failover | 38 to 41 | 31 to 32 | 61 to 63 |
+| Move to the standby at the failover | 37 to 41 | 31 to 32 | 61 to 93 |
+
+The floor is the client's own 30 s on each silent socket, and a transactional producer has its leader's and its coordinator's in turn. So no cure meets 60 s for those.
+Moving the names costs nothing in normal times, but it is a step in the disaster that nothing can check beforehand. The second address was chosen for that reason.
+A fifth form deleted the names, and proved nothing: Java resolves `localhost` by itself. The case now moves them to an address that refuses.
+
+`check` tries the names only with `--clients`. Brokers may resolve them otherwise than applications do, and a pair whose clients have the settings needs none.
+
 ## What failed
 
 The first version of the benchmark had all producers write in step, and gave tails of 1 to 13 s in no order.

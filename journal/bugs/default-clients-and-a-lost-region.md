@@ -1,7 +1,7 @@
 # Default Java producers stay with a lost region for minutes
 
 IDs: K35, K76, T3 and T6 of K84
-State: open
+State: open, unless each name has [a second address](../many-dead-brokers.md#with-tls-and-a-silent-region)
 Found by: a model testing failovers on separate machines, and the refused 0.4.0
 
 ## How it showed

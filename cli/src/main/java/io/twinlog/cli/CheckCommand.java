@@ -8,15 +8,32 @@ import io.twinlog.core.report.Problem;
 import io.twinlog.core.store.Json;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 
 @Command(
         name = "check",
         description = "Say whether a failover would work now, and at what cost. Exits with 1 if it would not.",
         footer = "  twinlog check --bootstrap-server west-1:9092")
 final class CheckCommand extends ClusterCommand {
+    @Option(
+            names = "--clients",
+            paramLabel = "HOST:PORT,...",
+            description =
+                    "A following listener. Also requires that the name of each of the writer's brokers leads to the standby too.")
+    @Nullable
+    Addresses clients;
+
+    private final List<Problem> ofClients = new ArrayList<>();
+
     @Override
     protected void run(Remote cluster) {
+        if (clients != null) {
+            try (Remote listener = options.connect(clients.list(), null)) {
+                SecondAddresses.problem(listener).ifPresent(ofClients::add);
+            }
+        }
         LinkStatuses statuses = LinkStatuses.ask(cluster, options.link());
         statuses.print(
                 output,
@@ -31,12 +48,13 @@ final class CheckCommand extends ClusterCommand {
                         + verdict(isReady(status), status)
                         + StatusText.summary(status)
                         + StatusText.section(StatusText.problems(problems(status), Integer.MAX_VALUE, "")));
-        failIf(!statuses.all().stream().allMatch(CheckCommand::isReady));
+        failIf(!statuses.all().stream().allMatch(this::isReady));
     }
 
     /** The mode may have been chosen with care, so neither status nor the alerts keep warning of it. */
     private List<Problem> problems(LinkStatus status) {
         List<Problem> problems = new ArrayList<>(status.problems());
+        problems.addAll(ofClients);
         if (status.protection().equals(LinkStatus.ASYNCHRONOUS)) {
             problems.add(new Problem(
                     LinkStatus.ASYNCHRONOUS,
@@ -49,8 +67,8 @@ final class CheckCommand extends ClusterCommand {
     }
 
     /** A standby that is joining has a blocking problem, unless a failover would work. */
-    private static boolean isReady(LinkStatus status) {
-        return status.problems().stream().noneMatch(Problem::blocking)
+    private boolean isReady(LinkStatus status) {
+        return problems(status).stream().noneMatch(Problem::blocking)
                 && (status.promotable() || status.phase().takesWrites() || status.phase() == Phase.REJOINING);
     }
 

@@ -24,7 +24,7 @@ public record Certificates(Path dir, String password) {
         Path keytool = Path.of(Installation.java()).resolveSibling("keytool");
         List<String> command = new ArrayList<>(List.of(keytool.toString(), "-genkeypair", "-keyalg", "EC"));
         Launcher.SHORT_LIVED.forEach(option -> command.add("-J" + option));
-        command.addAll(List.of("-alias", name, "-dname", "CN=" + name, "-ext", "san=ip:127.0.0.1"));
+        command.addAll(List.of("-alias", name, "-dname", "CN=" + name, "-ext", "san=ip:127.0.0.1,dns:localhost"));
         command.addAll(List.of(
                 "-validity",
                 String.valueOf(validDays),
