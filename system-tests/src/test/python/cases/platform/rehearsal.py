@@ -151,7 +151,9 @@ def check():
         p.act("kill", "east")
         need(p.command("failover", p.west, *keys.operator)["lossless"], "the failover was not lossless")
         write(clone["bootstrap_servers"], "pending", ["rehearsed"], **login)
+        need("rehearsal" in keys.problems("west", "main")[1], "check does not name the rehearsal")
         report = p.command("rehearsal discard", p.west, *keys.operator)
+        need(report["deleted"] == ["orders"], f"the report misses the deleted topic: {report}")
         west = {"bootstrap.servers": p.west, **login}
         need(read(west, "orders")[0] == orders, "the new writer lacks orders")
         until(lambda: read(west, "results") == (orders[: production.count],) * 2, "production's results on west")

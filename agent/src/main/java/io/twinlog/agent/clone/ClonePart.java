@@ -1,5 +1,6 @@
 package io.twinlog.agent.clone;
 
+import java.util.stream.Collectors;
 import io.twinlog.agent.clone.CloneCalls.Tally;
 import io.twinlog.client.CloneFolder;
 import io.twinlog.core.call.Loop;
@@ -123,7 +124,9 @@ record ClonePart(CloneFolder folder, CloneFolder.Terms terms, Loop clock) {
                 }
             }
         }
-        return new Tally(Files.exists(folder.served()), written, groups, ending().orElse(null));
+        Set<String> deleted = began.keySet().stream().filter(log -> logDirs().stream().noneMatch(dir -> Files.exists(dir.resolve(log))))
+.map(log -> log.substring(0, log.lastIndexOf('-'))).collect(Collectors.toSet());
+return new Tally(Files.exists(folder.served()), written, deleted, groups, ending().orElse(null));
     }
 
     private List<Path> logDirs() {

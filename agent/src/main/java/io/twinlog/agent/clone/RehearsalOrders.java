@@ -162,8 +162,7 @@ final class RehearsalOrders {
                         .map(Map.Entry::getKey)
                         .toList(),
                 all.stream().filter(id -> !tallies.containsKey(id)).toList(),
-                written,
-                tallies.values().stream()
+                written, tallies.values().stream().flatMap(tally -> tally.deleted().stream()).distinct().sorted().toList(), tallies.values().stream()
                         .flatMap(tally -> tally.groups().stream())
                         .sorted(Comparator.comparing(GroupRun::group).thenComparing(GroupRun::topic))
                         .toList());
@@ -208,7 +207,7 @@ final class RehearsalOrders {
                         start.orderedBy(),
                         ending == null
                                 ? "runs until " + start.expiresAt()
-                                : (ending.voided() ? "is void: " : "ended: ") + ending.reason());
+                                : (ending.voided() ? "became void at " : "ended at ") + ending.endedAt() + ": " + ending.reason());
         Futures.await(broker.service(History.class)
                 .record(new Event(
                         KIND + "-" + start.id(),

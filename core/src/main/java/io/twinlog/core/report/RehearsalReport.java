@@ -57,10 +57,11 @@ public record RehearsalReport(
      * @param served the brokers whose part has served
      * @param silent the brokers whose part is missing from these figures
      * @param written by topic, how far its offsets advanced, which counts transaction markers too
+     * @param deleted the cloned topics that were deleted on the clone, with whatever had been written to them
      */
     public record Activity(
-            List<Integer> served, List<Integer> silent, Map<String, Long> written, List<GroupRun> groups) {
-        public static final Activity NONE = new Activity(List.of(), List.of(), Map.of(), List.of());
+            List<Integer> served, List<Integer> silent, Map<String, Long> written, List<String> deleted, List<GroupRun> groups) {
+        public static final Activity NONE = new Activity(List.of(), List.of(), Map.of(), List.of(), List.of());
     }
 
     /** A group that committed on the clone. Offsets are summed over the partitions that it committed in. */
