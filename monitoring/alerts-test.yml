@@ -259,3 +259,61 @@ tests:
             exp_annotations:
               summary: "Link bad waits for an operator's decision: failover-withheld."
               description: Run 'twinlog check' for the choices.
+
+  - name: a degraded link, unless briefly or for maintenance
+    interval: 1m
+    input_series:
+      - {series: 'twinlog_link_degraded{link="bad"}', values: 1x3}
+      - {series: 'twinlog_link_degraded{link="ok"}', values: 1 0 0 0}
+      - {series: 'twinlog_link_degraded{link="planned"}', values: 1x3}
+      - {series: 'twinlog_problem{link="planned", code="disarmed"}', values: 1x3}
+    alert_rule_test:
+      - alertname: TwinlogDegraded
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {link: bad, severity: critical}
+            exp_annotations:
+              summary: Link bad is degraded, so a failover would lose acknowledged writes.
+              description: "'twinlog status' says why."
+
+  - name: many short degraded periods
+    interval: 1m
+    input_series:
+      - {series: 'twinlog_link_degraded_periods_total{link="bad"}', values: 0+1x15}
+      - {series: 'twinlog_link_degraded_periods_total{link="ok"}', values: 9x7 10x7}
+    alert_rule_test:
+      - alertname: TwinlogDegradesOften
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {link: bad, severity: warning}
+            exp_annotations:
+              summary: Link bad keeps degrading.
+              description: "'twinlog history' on the writer names the late partitions."
+
+  - name: writes that wait
+    interval: 1m
+    input_series:
+      - {series: 'twinlog_link_held_seconds{link="bad"}', values: 0 30 90}
+      - {series: 'twinlog_link_held_seconds{link="ok"}', values: 0 1 0}
+    alert_rule_test:
+      - alertname: TwinlogWritesHeld
+        eval_time: 90s
+        exp_alerts:
+          - exp_labels: {link: bad, severity: critical}
+            exp_annotations:
+              summary: Writes of link bad wait for the standby.
+              description: "Bring the standby back, or run 'twinlog link disarm' on the writer."
+
+  - name: a witness that keeps restarting
+    interval: 1m
+    input_series:
+      - {series: 'twinlog_witness_uptime_seconds{job="bad"}', values: 50 9 69 9 69 9}
+      - {series: 'twinlog_witness_uptime_seconds{job="ok"}', values: 900 9+60x4}
+    alert_rule_test:
+      - alertname: TwinlogWitnessRestarts
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {job: bad, severity: warning}
+            exp_annotations:
+              summary: The witness keeps restarting.
+              description: "Look at its log. After each restart, a failover needs your word until both clusters have reached it."

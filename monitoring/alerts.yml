@@ -121,3 +121,29 @@ groups:
         annotations:
           summary: "Link {{ $labels.link }} has the problem {{ $labels.code }}."
           description: "Run 'twinlog check' for the cause and the remedy."
+      - alert: TwinlogDegraded
+        expr: max by (link) (twinlog_link_degraded) == 1 unless on (link) twinlog_problem{code="disarmed"}
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Link {{ $labels.link }} is degraded, so a failover would lose acknowledged writes."
+          description: "'twinlog status' says why."
+      - alert: TwinlogDegradesOften
+        expr: max by (link) (increase(twinlog_link_degraded_periods_total[15m])) > 3
+        labels: {severity: warning}
+        annotations:
+          summary: "Link {{ $labels.link }} keeps degrading."
+          description: "'twinlog history' on the writer names the late partitions."
+      - alert: TwinlogWritesHeld
+        expr: max by (link) (twinlog_link_held_seconds) > 4
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: "Writes of link {{ $labels.link }} wait for the standby."
+          description: "Bring the standby back, or run 'twinlog link disarm' on the writer."
+      - alert: TwinlogWitnessRestarts
+        expr: max by (job) (resets(twinlog_witness_uptime_seconds[30m])) > 2
+        labels: {severity: warning}
+        annotations:
+          summary: "The witness keeps restarting."
+          description: "Look at its log. After each restart, a failover needs your word until both clusters have reached it."

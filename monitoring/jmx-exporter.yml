@@ -95,3 +95,62 @@ rules:
     help: 1 for each problem that status names
     type: GAUGE
     labels: {link: "$1", code: "$2"}
+  - pattern: 'twinlog<type=Link, name=ZeroLoss, link=([^,>]+)><>Value'
+    name: twinlog_link_zero_loss
+    help: 1 while a failover would lose nothing
+    type: GAUGE
+    labels: {link: "$1"}
+  - pattern: 'twinlog<type=Link, name=Degraded, link=([^,>]+)><>Value'
+    name: twinlog_link_degraded
+    help: 1 while a failover of a synchronous link would need --accept-loss
+    type: GAUGE
+    labels: {link: "$1"}
+  - pattern: 'twinlog<type=Link, name=DegradedMs, link=([^,>]+)><>Value'
+    name: twinlog_link_degraded_period_seconds
+    help: How long this cluster's degraded period has lasted, or 0
+    type: GAUGE
+    valueFactor: 0.001
+    labels: {link: "$1"}
+  - pattern: 'twinlog<type=Link, name=DegradedTotalMs, link=([^,>]+)><>Value'
+    name: twinlog_link_degraded_seconds_total
+    help: Time in degraded periods since the broker started
+    type: COUNTER
+    valueFactor: 0.001
+    labels: {link: "$1"}
+  - pattern: 'twinlog<type=Link, name=DegradedPeriodCount, link=([^,>]+)><>Value'
+    name: twinlog_link_degraded_periods_total
+    help: Degraded periods since the broker started, however short
+    type: COUNTER
+    labels: {link: "$1"}
+  - pattern: 'twinlog<type=Link, name=HeldRecords, link=([^,>]+)><>Value'
+    name: twinlog_link_held_records
+    help: Records of the link's topics whose answers wait only for the standby
+    type: GAUGE
+    labels: {link: "$1"}
+  - pattern: 'twinlog<type=Link, name=HeldMs, link=([^,>]+)><>Value'
+    name: twinlog_link_held_seconds
+    help: For how long the oldest of those has been seen waiting
+    type: GAUGE
+    valueFactor: 0.001
+    labels: {link: "$1"}
+  - pattern: 'twinlog<type=Topic, name=BytesPerSecond, link=([^,>]+), topic=([^,>]+)><>Value'
+    name: twinlog_topic_bytes_per_second
+    help: Bytes written on a writer, or copied on a standby
+    type: GAUGE
+    labels: {link: "$1", topic: "$2"}
+  - pattern: 'twinlog<type=Topic, name=RecordsPerSecond, link=([^,>]+), topic=([^,>]+)><>Value'
+    name: twinlog_topic_records_per_second
+    help: The same in records, with transaction markers
+    type: GAUGE
+    labels: {link: "$1", topic: "$2"}
+  - pattern: 'twinlog<type=Topic, name=LagRecords, link=([^,>]+), topic=([^,>]+)><>Value'
+    name: twinlog_topic_lag_records
+    help: The topic's records that the standby has yet to copy
+    type: GAUGE
+    labels: {link: "$1", topic: "$2"}
+  - pattern: 'twinlog<type=Topic, name=MaxLagMs, link=([^,>]+), topic=([^,>]+)><>Value'
+    name: twinlog_topic_max_lag_seconds
+    help: Lag of the topic's worst partition
+    type: GAUGE
+    valueFactor: 0.001
+    labels: {link: "$1", topic: "$2"}

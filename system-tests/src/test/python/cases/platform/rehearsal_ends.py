@@ -54,7 +54,7 @@ def check():
             "the disk is not guarded",
         )
         need(not os.path.exists(f"{logs}.rehearsal"), "a refused start left files")
-        need(ending(p, start(p, "--expire-after", "15s")) == ("ended", "it expired"), "it did not expire")
+        need(ending(p, start(p, "--expire-after", "25s")) == ("ended", "it expired"), "it did not expire")
 
         # Without its recovery points, Kafka recovers every segment after a crash.
         folder = start(p)

@@ -14,10 +14,15 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.AdminClientConfig;
+import org.apache.kafka.common.config.ConfigDef;
 import org.jspecify.annotations.Nullable;
 
 /** The node's own settings file, which holds its secrets. It is read at each use, so they rotate without a restart. */
 public final class NodeSettings {
+    public static final String WEBHOOK_URL = "url";
+    public static final String WEBHOOK_AUTHORIZATION = "authorization";
+
+    private static final String WEBHOOK = "webhook.";
     private static final String PROTOCOL = AdminClientConfig.SECURITY_PROTOCOL_CONFIG;
     private static final String INTERVAL = "mirror.interval.ms";
     private static final String KEPT = "deleted.topics.retention.ms";
@@ -51,6 +56,7 @@ public final class NodeSettings {
         NodeSettings settings = new NodeSettings(file == null || file.isBlank() ? null : Path.of(file));
         settings.checkNames();
         settings.checkProtocol();
+        settings.checkWebhook();
         settings.deletedTopicsRetention();
         return settings;
     }
@@ -66,7 +72,10 @@ public final class NodeSettings {
                 .toList();
         if (file != null) {
             // A config provider's own settings have names that only it knows.
-            SettingsFile.checked(file, known, key -> key.startsWith("peer.config.providers"));
+            SettingsFile.checked(
+                    file,
+                    Stream.concat(known.stream(), webhookNames()).toList(),
+                    key -> key.startsWith("peer.config.providers"));
         }
     }
 
@@ -110,6 +119,25 @@ public final class NodeSettings {
     /** A Kafka client's settings for the other cluster. */
     public Map<String, String> peer() {
         return under("peer.");
+    }
+
+    public Map<String, String> webhook() {
+        return under(WEBHOOK);
+    }
+
+    private static Stream<String> webhookNames() {
+        return Stream.concat(
+                        Stream.of(WEBHOOK_URL, WEBHOOK_AUTHORIZATION),
+                        new ConfigDef().withClientSslSupport().names().stream())
+                .map(name -> WEBHOOK + name);
+    }
+
+    private void checkWebhook() {
+        String url = webhook().get(WEBHOOK_URL);
+        if (url != null && !url.matches("https?://\\S+")) {
+            throw new Refusal(
+                    "The settings file " + file + " has no URL for webhook.url; give one that starts with https://.");
+        }
     }
 
     public Map<String, String> witness() {

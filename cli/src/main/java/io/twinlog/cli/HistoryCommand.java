@@ -61,7 +61,10 @@ final class HistoryCommand extends ClusterCommand {
                 : heading + "Ordered by " + orderedBy(event) + ".\n" + FlipText.details(report);
     }
 
-    private static String orderedBy(Event event) { if (event.rehearsal() != null) { return event.rehearsal().start().orderedBy(); }
+    private static String orderedBy(Event event) {
+        if (event.rehearsal() != null) {
+            return event.rehearsal().start().orderedBy();
+        }
         FlipReport report = event.report();
         return report == null ? "-" : report.orderedBy() + (report.vouched() ? " (vouched)" : "");
     }

@@ -102,7 +102,10 @@ final class RehearsalText {
                         "TOPIC",
                         "PARTITIONS",
                         "FIRST OFFSET",
-                        "LAST OFFSET") + (activity.deleted().isEmpty() ? "" : "Deleted on the clone, and so not counted: " + Text.some(activity.deleted(), ROWS) + ".\n");
+                        "LAST OFFSET")
+                + (activity.deleted().isEmpty()
+                        ? ""
+                        : "Deleted on the clone, and so not counted: " + Text.some(activity.deleted(), ROWS) + ".\n");
     }
 
     private static String list(String heading, List<String> lines) {

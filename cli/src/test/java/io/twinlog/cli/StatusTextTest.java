@@ -75,6 +75,7 @@ class StatusTextTest {
                 problems,
                 Map.of("broker 1", "0.3.0", "witness", "0.3.0"),
                 "degraded",
-                "the standby is behind");
+                "the standby is behind",
+                List.of());
     }
 }

@@ -54,8 +54,9 @@ public final class TlsSettings {
             TRUST_STORE_PASSWORD);
 
     /** Every setting that the witness itself reads. */
-    public static final List<String> SERVER_NAMES =
-            Stream.concat(NAMES.stream(), Stream.of(Admission.SUBJECTS)).toList();
+    public static final List<String> SERVER_NAMES = Stream.concat(
+                    NAMES.stream(), Stream.of(Admission.SUBJECTS, WitnessServer.METRICS_LISTEN))
+            .toList();
 
     private final Map<String, String> settings;
 

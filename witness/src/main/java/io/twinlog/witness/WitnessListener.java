@@ -7,6 +7,7 @@ import java.net.InetSocketAddress;
 import java.security.cert.X509Certificate;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSession;
 import org.apache.hc.core5.http.ContentType;
@@ -46,7 +47,8 @@ final class WitnessListener implements AsyncServerRequestHandler<Message<HttpReq
             .setBacklogSize(512)
             .build();
 
-    private final Calls calls;
+    private final @Nullable Calls calls;
+    private final Supplier<String> metrics;
     private final HttpAsyncServer server;
     private final int port;
 
@@ -56,7 +58,9 @@ final class WitnessListener implements AsyncServerRequestHandler<Message<HttpReq
         byte[] answer(@Nullable X509Certificate caller, byte[] request);
     }
 
-    WitnessListener(InetSocketAddress bind, @Nullable SSLContext tls, Calls calls) {
+    /** @param calls null to serve only health and metrics */
+    WitnessListener(InetSocketAddress bind, @Nullable SSLContext tls, @Nullable Calls calls, Supplier<String> metrics) {
+        this.metrics = metrics;
         this.calls = calls;
         AsyncServerBootstrap bootstrap = AsyncServerBootstrap.bootstrap()
                 .setIOReactorConfig(SOCKETS)
@@ -96,7 +100,9 @@ final class WitnessListener implements AsyncServerRequestHandler<Message<HttpReq
         AsyncResponseBuilder response = AsyncResponseBuilder.create(HttpStatus.SC_OK);
         if (path.startsWith("/health")) {
             response.setEntity("ok\n");
-        } else if (path.equals(WitnessServer.CALL_PATH) && request.getBody() != null) {
+        } else if (path.equals("/metrics")) {
+            response.setEntity(metrics.get());
+        } else if (calls != null && path.equals(WitnessServer.CALL_PATH) && request.getBody() != null) {
             SSLSession session = HttpCoreContext.cast(context).getSSLSession();
             X509Certificate caller = session == null ? null : (X509Certificate) session.getPeerCertificates()[0];
             response.setEntity(calls.answer(caller, request.getBody()), ContentType.APPLICATION_OCTET_STREAM);

@@ -11,6 +11,7 @@ import io.twinlog.core.lease.Pulse;
 import io.twinlog.core.lease.WitnessLedger;
 import io.twinlog.core.store.Packet;
 import java.net.InetSocketAddress;
+import java.net.URISyntaxException;
 import java.security.cert.X509Certificate;
 import java.util.Map;
 import java.util.Objects;
@@ -19,6 +20,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import org.apache.hc.core5.http.HttpHost;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,6 +28,9 @@ import org.slf4j.LoggerFactory;
 /** Serves a {@link WitnessLedger} over HTTP. It dials nobody and stores nothing. */
 public final class WitnessServer implements AutoCloseable {
     static final String CALL_PATH = "/call";
+    /** Where health and metrics are also served without TLS, so that a scraper needs no certificate that could stop a writer. */
+    static final String METRICS_LISTEN = "metrics.listen";
+
     private static final Logger LOG = LoggerFactory.getLogger(WitnessServer.class);
     private static final long RELOAD_SECONDS = 2;
 
@@ -33,6 +38,9 @@ public final class WitnessServer implements AutoCloseable {
     private final ScheduledExecutorService reloader = Executors.newSingleThreadScheduledExecutor();
     private final Supplier<Map<String, String>> settings;
     private final InetSocketAddress address;
+    private final WitnessMetrics metrics = new WitnessMetrics(System::nanoTime);
+    private @Nullable WitnessListener scraped;
+    private @Nullable String scrapedAt;
     private TlsWatcher.Loaded tls;
     private WitnessListener server;
 
@@ -42,6 +50,33 @@ public final class WitnessServer implements AutoCloseable {
         checkExposure(bind, tls);
         server = listen(bind, tls);
         address = new InetSocketAddress(bind.getAddress(), server.port());
+        try {
+            listenForScrapes(settings.get().get(METRICS_LISTEN));
+        } catch (Refusal e) {
+            server.close();
+            throw e;
+        }
+    }
+
+    private void listenForScrapes(@Nullable String address) {
+        if (!Objects.equals(address, scrapedAt)) {
+            WitnessListener next = address == null ? null : scrapeListener(address);
+            if (scraped != null) {
+                scraped.close();
+            }
+            scraped = next;
+            scrapedAt = address;
+        }
+    }
+
+    private WitnessListener scrapeListener(String address) {
+        try {
+            HttpHost host = HttpHost.create(address);
+            return new WitnessListener(
+                    new InetSocketAddress(host.getHostName(), host.getPort()), null, null, metrics::text);
+        } catch (URISyntaxException | IllegalArgumentException e) {
+            throw new Refusal("'" + address + "' is not HOST:PORT; correct " + METRICS_LISTEN + ".");
+        }
     }
 
     /** @param settings the {@link TlsSettings#SERVER_NAMES}, or none for plain HTTP; asked for again every few seconds */
@@ -64,6 +99,7 @@ public final class WitnessServer implements AutoCloseable {
     @Override
     public synchronized void close() {
         reloader.shutdown();
+        listenForScrapes(null);
         server.close();
     }
 
@@ -78,6 +114,7 @@ public final class WitnessServer implements AutoCloseable {
                 tls = now;
                 LOG.info("The witness loaded new certificates");
             }
+            listenForScrapes(reloader.isShutdown() ? null : settings.get().get(METRICS_LISTEN));
         } catch (RuntimeException e) {
             LOG.warn("The witness could not load its new settings, and will try again: {}", e.getMessage());
         }
@@ -98,7 +135,10 @@ public final class WitnessServer implements AutoCloseable {
 
     private WitnessListener listen(InetSocketAddress bind, TlsWatcher.Loaded tls) {
         return new WitnessListener(
-                bind, tls.context(), (caller, request) -> Packet.write(serve(caller, tls.admission(), request)));
+                bind,
+                tls.context(),
+                (caller, request) -> Packet.write(serve(caller, tls.admission(), request)),
+                metrics::text);
     }
 
     private Reply serve(@Nullable X509Certificate caller, @Nullable Admission admission, byte[] request) {
@@ -107,16 +147,18 @@ public final class WitnessServer implements AutoCloseable {
                 admission.check(Objects.requireNonNull(caller));
             }
         } catch (Refusal e) {
+            metrics.turnedAway();
             return Reply.failed(e);
         }
-        return answer(ledger, request);
+        return answer(ledger, metrics, request);
     }
 
-    static Reply answer(WitnessLedger ledger, byte[] request) {
+    static Reply answer(WitnessLedger ledger, WitnessMetrics metrics, byte[] request) {
         try {
             Envelope envelope = Packet.read(request, Envelope.class);
             if (AskWitness.class.getSimpleName().equals(envelope.type())) {
-                return Reply.of(ledger.ask(Packet.read(envelope.body(), AskWitness.class)));
+                AskWitness ask = Packet.read(envelope.body(), AskWitness.class);
+                return Reply.of(metrics.count(ask, ledger.ask(ask)));
             }
             if (TellWitness.class.getSimpleName().equals(envelope.type())) {
                 return Reply.of(ledger.tell(Packet.read(envelope.body(), TellWitness.class)));

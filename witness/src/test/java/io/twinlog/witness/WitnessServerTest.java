@@ -229,12 +229,14 @@ class WitnessServerTest {
         byte[] whole = Packet.write(Envelope.of(SEAL, Duration.ofSeconds(1), null));
         WitnessLedger ledger = new WitnessLedger(UUID::randomUUID, System::nanoTime);
 
+        WitnessMetrics metrics = new WitnessMetrics(System::nanoTime);
+
         for (int length = 0; length < whole.length; length++) {
-            assertThat(WitnessServer.answer(ledger, Arrays.copyOf(whole, length))
+            assertThat(WitnessServer.answer(ledger, metrics, Arrays.copyOf(whole, length))
                             .error())
                     .isNotBlank();
         }
-        assertThat(WitnessServer.answer(ledger, whole).error()).isNull();
+        assertThat(WitnessServer.answer(ledger, metrics, whole).error()).isNull();
     }
 
     private static void keytool(String store, String arguments) throws Exception {

@@ -6,9 +6,11 @@ import io.twinlog.core.link.Link;
 import io.twinlog.core.report.PartitionLag;
 import io.twinlog.core.report.Problem;
 import io.twinlog.core.report.SyncHealth;
+import io.twinlog.core.report.TopicTraffic;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BiConsumer;
@@ -26,7 +28,15 @@ public final class Health {
      * @param figures over brokers, the highest counts if the name ends in _ms, and otherwise the sum
      */
     public record Report(
-            List<PartitionLag> lags, Map<String, Long> figures, List<SyncHealth> syncs, List<Problem> problems) {}
+            List<PartitionLag> lags,
+            Map<String, Long> figures,
+            List<SyncHealth> syncs,
+            List<Problem> problems,
+            List<TopicTraffic> traffic) {
+        public Report {
+            traffic = Objects.requireNonNullElse(traffic, List.of());
+        }
+    }
 
     Health(Broker broker) {
         broker.calls()
@@ -41,7 +51,8 @@ public final class Health {
     }
 
     public Report report(Link link) {
-        Report report = new Report(new ArrayList<>(), new TreeMap<>(), new ArrayList<>(), new ArrayList<>());
+        Report report =
+                new Report(new ArrayList<>(), new TreeMap<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
         sources.forEach(source -> source.accept(link, report));
         return report;
     }

@@ -58,7 +58,8 @@ interface CloneCalls {
     /** @param written by topic and partition */
     record Tally(
             boolean served,
-            Map<String, Map<Integer, Long>> written, Set<String> deleted,
+            Map<String, Map<Integer, Long>> written,
+            Set<String> deleted,
             List<GroupRun> groups,
             @Nullable Ending ending) {}
 

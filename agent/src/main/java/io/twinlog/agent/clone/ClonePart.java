@@ -1,6 +1,5 @@
 package io.twinlog.agent.clone;
 
-import java.util.stream.Collectors;
 import io.twinlog.agent.clone.CloneCalls.Tally;
 import io.twinlog.client.CloneFolder;
 import io.twinlog.core.call.Loop;
@@ -19,6 +18,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Collectors;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.internals.Topic;
 import org.apache.kafka.common.utils.Utils;
@@ -124,9 +124,11 @@ record ClonePart(CloneFolder folder, CloneFolder.Terms terms, Loop clock) {
                 }
             }
         }
-        Set<String> deleted = began.keySet().stream().filter(log -> logDirs().stream().noneMatch(dir -> Files.exists(dir.resolve(log))))
-.map(log -> log.substring(0, log.lastIndexOf('-'))).collect(Collectors.toSet());
-return new Tally(Files.exists(folder.served()), written, deleted, groups, ending().orElse(null));
+        Set<String> deleted = began.keySet().stream()
+                .filter(log -> logDirs().stream().noneMatch(dir -> Files.exists(dir.resolve(log))))
+                .map(log -> log.substring(0, log.lastIndexOf('-')))
+                .collect(Collectors.toSet());
+        return new Tally(Files.exists(folder.served()), written, deleted, groups, ending().orElse(null));
     }
 
     private List<Path> logDirs() {

@@ -1,12 +1,9 @@
 package io.twinlog.agent.clone;
 
-import io.twinlog.agent.broker.Health;
-import io.twinlog.core.link.Link;
-import io.twinlog.core.report.Problem;
-import io.twinlog.core.readiness.Terms;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Component;
 import io.twinlog.agent.broker.Coverage;
+import io.twinlog.agent.broker.Health;
 import io.twinlog.agent.call.Access;
 import io.twinlog.agent.call.CallServer;
 import io.twinlog.agent.clone.CloneCalls.CloneLogs;
@@ -24,6 +21,8 @@ import io.twinlog.core.Refusal;
 import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Done;
 import io.twinlog.core.call.Loop;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.report.Problem;
 import io.twinlog.core.report.RehearsalReport.Ending;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -44,8 +43,8 @@ public final class Clones implements Component {
     private final Loop loop;
     private @Nullable CloneBuild build;
     private boolean watching;
-/** For status, which must not wait for a step. */
-private volatile CloneFolder.@Nullable Terms running;
+    /** For status, which must not wait for a step. */
+    private volatile CloneFolder.@Nullable Terms running;
 
     private interface Step<R> {
         R run(CloneBuild build) throws IOException;
@@ -65,16 +64,30 @@ private volatile CloneFolder.@Nullable Terms running;
         calls.serve(FinishClone.class, Access.NODE, (call, caller) -> step(call.id(), its -> its.finish(call)));
         calls.serve(TallyClone.class, Access.NODE, (call, caller) -> tally(call));
         calls.serve(RemoveClone.class, Access.NODE, (call, caller) -> remove(call.id()));
-        new RehearsalOrders(broker, loop).serve(calls); broker.health().register(this::report); }
+        new RehearsalOrders(broker, loop).serve(calls);
+        broker.health().register(this::report);
+    }
 
-private void report(Link link, Health.Report report) {
-CloneFolder.Terms terms = running;
-if (terms != null) {
-report.problems().add(new Problem("rehearsal", false,
-"Rehearsal %s shares the machines of the %s until %s.".formatted(terms.id(), link.phase().writerSide() ? "writer" : "standby", CloneFolder.time(terms.expiresMs())),
-"End it with 'twinlog rehearsal discard --link %s' there%s.".formatted(terms.link(), link.phase().writerSide() ? " now, since it competes with production" : " when you are done")));
-}
-}
+    private void report(Link link, Health.Report report) {
+        CloneFolder.Terms terms = running;
+        if (terms != null) {
+            report.problems()
+                    .add(new Problem(
+                            "rehearsal",
+                            false,
+                            "Rehearsal %s shares the machines of the %s until %s."
+                                    .formatted(
+                                            terms.id(),
+                                            link.phase().writerSide() ? "writer" : "standby",
+                                            CloneFolder.time(terms.expiresMs())),
+                            "End it with 'twinlog rehearsal discard --link %s' there%s."
+                                    .formatted(
+                                            terms.link(),
+                                            link.phase().writerSide()
+                                                    ? " now, since it competes with production"
+                                                    : " when you are done")));
+        }
+    }
 
     @Override
     public synchronized void start() {
@@ -88,7 +101,9 @@ report.problems().add(new Problem("rehearsal", false,
         removeAll();
         build = new CloneBuild(broker, broker.service(Coverage.class), loop, call);
         watchSoon();
-        Prepared prepared = step(call.id(), CloneBuild::prepare); running = part().map(ClonePart::terms).orElse(null); return prepared;
+        Prepared prepared = step(call.id(), CloneBuild::prepare);
+        running = part().map(ClonePart::terms).orElse(null);
+        return prepared;
     }
 
     private synchronized <R> R step(String id, Step<R> step) {
@@ -116,7 +131,8 @@ report.problems().add(new Problem("rehearsal", false,
     }
 
     private void removeAll() throws IOException {
-        build = null; running = null;
+        build = null;
+        running = null;
         part().ifPresent(part -> part.folder().abandon());
         for (String logDir : broker.server().config().logDirs()) {
             for (Path place : CloneFolder.places(Path.of(logDir).toAbsolutePath())) {
@@ -158,7 +174,8 @@ report.problems().add(new Problem("rehearsal", false,
     /** The disk is freed without anyone's answer, and even if what ran cannot be counted. */
     private synchronized Optional<ReviewClone> endIfDue() throws IOException {
         watching = false;
-        ClonePart part = part().orElse(null); running = part == null ? null : part.terms();
+        ClonePart part = part().orElse(null);
+        running = part == null ? null : part.terms();
         if (part == null) {
             return Optional.empty();
         }

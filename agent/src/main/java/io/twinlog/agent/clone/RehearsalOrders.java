@@ -108,11 +108,17 @@ final class RehearsalOrders {
 
     private synchronized RehearsalReport discard(DiscardRehearsal order, Caller caller) {
         RehearsalReport last = find(order.link(), null);
-        return last.ending() != null
-                ? last
-                : end(
-                        last,
-                        new Ending(CloneFolder.time(clock.wallMillis()), caller.principal() + " discarded it", false));
+        try {
+            return last.ending() != null
+                    ? last
+                    : end(
+                            last,
+                            new Ending(
+                                    CloneFolder.time(clock.wallMillis()), caller.principal() + " discarded it", false));
+        } catch (NoAnswer e) {
+            throw new Refusal(
+                    "The clone was told to stop, but this cluster's history could not take the report, as when a broker is down; that follows by itself, and 'twinlog rehearsal report' then shows it.");
+        }
     }
 
     /** It waits for a start that is under way. So a part that the history does not know is left over. */
@@ -162,7 +168,13 @@ final class RehearsalOrders {
                         .map(Map.Entry::getKey)
                         .toList(),
                 all.stream().filter(id -> !tallies.containsKey(id)).toList(),
-                written, tallies.values().stream().flatMap(tally -> tally.deleted().stream()).distinct().sorted().toList(), tallies.values().stream()
+                written,
+                tallies.values().stream()
+                        .flatMap(tally -> tally.deleted().stream())
+                        .distinct()
+                        .sorted()
+                        .toList(),
+                tallies.values().stream()
                         .flatMap(tally -> tally.groups().stream())
                         .sorted(Comparator.comparing(GroupRun::group).thenComparing(GroupRun::topic))
                         .toList());
@@ -207,7 +219,8 @@ final class RehearsalOrders {
                         start.orderedBy(),
                         ending == null
                                 ? "runs until " + start.expiresAt()
-                                : (ending.voided() ? "became void at " : "ended at ") + ending.endedAt() + ": " + ending.reason());
+                                : (ending.voided() ? "became void at " : "ended at ") + ending.endedAt() + ": "
+                                        + ending.reason());
         Futures.await(broker.service(History.class)
                 .record(new Event(
                         KIND + "-" + start.id(),

@@ -9,16 +9,19 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
-/** The history topic, for a driver that must not block. */
+/** The history topic and the webhook, for a driver that must not block. */
 final class HistoryArchive implements Driver.Archive {
     private final Broker broker;
+    private final Webhook webhook;
 
-    HistoryArchive(Broker broker) {
+    HistoryArchive(Broker broker, Webhook webhook) {
+        this.webhook = webhook;
         this.broker = broker;
     }
 
     @Override
     public CompletableFuture<Done> record(Event event) {
+        webhook.tell(event);
         return onWorker(history -> history.record(event)).thenCompose(recorded -> recorded);
     }
 

@@ -67,8 +67,7 @@ public final class Protocol implements Component {
         logs.add(link -> PowerLosses.isNoted(broker.view(), link)
                 ? Optional.of("a broker of the standby has lost power")
                 : Optional.empty());
-        driver = new Driver(
-                broker.network(), driverLoop, broker, leases, logs, new HistoryArchive(broker), UUID::randomUUID);
+        driver = new Driver(broker.network(), driverLoop, broker, leases, logs, archive(broker), UUID::randomUUID);
         LeasedProtections protections = new LeasedProtections(broker::view, leases, driver, logs);
         broker.provide(Protections.class, protections);
         broker.provide(Levels.class, protections);
@@ -148,5 +147,14 @@ public final class Protocol implements Component {
             case NODE -> broker.calls().serveOnDriverAsync(type, Access.NODE, served);
             case NODE_AT_ANY_BROKER -> broker.calls().serveAsync(type, Access.NODE, served);
         }
+    }
+
+    private static HistoryArchive archive(Broker broker) {
+        Webhook webhook = new Webhook(
+                () -> Agent.settings().webhook(),
+                broker.clusterId(),
+                broker.threads().loop("webhook"));
+        broker.health().register(webhook::report);
+        return new HistoryArchive(broker, webhook);
     }
 }

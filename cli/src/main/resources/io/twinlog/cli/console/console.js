@@ -3,6 +3,7 @@
 
 const REFRESH_MS = 1000;
 const ANSWER_LIMIT_MS = 5000;
+const MOST_TOPICS = 10;
 const byId = (id) => document.getElementById(id);
 const number = (value) => (value == null ? "unknown" : value.toLocaleString("en-US"));
 const clock = (ms) => new Date(ms).toLocaleTimeString();
@@ -34,7 +35,16 @@ function card(title, tone, role, facts) {
 
 const writes = (status) => status != null && (status.takes_writes ?? status.role === "writer");
 const has = (status, code) => status.problems.some((problem) => problem.code === code);
-const loss = (status) => (status.loss_ms == null ? "unknown" : `up to ${span(status.loss_ms)}`);
+const loss = (status) => (status.protection === "zero-loss" ? "nothing" : status.loss_ms == null ? "unknown" : `up to ${span(status.loss_ms)}`);
+
+const protection = (status) => status.protection + (status.doubt && status.figures.degraded_ms ? ` for ${span(status.figures.degraded_ms)}` : "");
+const held = (figures) => `${number(figures.held_records)} records${figures.held_ms ? `, for ${span(figures.held_ms)}` : ""}`;
+
+function rate(traffic) {
+  if (traffic.length === 0) return "unknown";
+  const bytes = traffic.reduce((sum, topic) => sum + topic.bytes_per_second, 0);
+  return bytes < 1e6 ? `${(bytes / 1e3).toFixed(1)} KB/s` : `${(bytes / 1e6).toFixed(1)} MB/s`;
+}
 
 function releases(status) {
   const own = Object.entries(status.releases).filter(([node]) => /^(broker|controller) /.test(node));
@@ -51,6 +61,8 @@ function regionCard(region, nowMs) {
   if (status.activity) facts.push(["Under way", status.activity]);
   if (status.paused) facts.push(["Mirroring", "paused"]);
   facts.push(["Partitions", `${number(status.partitions)} in ${number(status.topics)} topics`]);
+  facts.push(["Protection", protection(status)], [status.role === "standby" ? "Copying" : "Writing", rate(status.traffic)]);
+  if (status.role === "writer" && status.protection !== "asynchronous") facts.push(["Held for the standby", held(status.figures)]);
   facts.push(["Twinlog", releases(status)]);
   if (writes(status)) return card(region.address, "good", "Writer", facts);
   if (status.role === "writer") return card(region.address, "bad", "Writer without a lease", facts);
@@ -159,6 +171,27 @@ function drawMap(worstFirst) {
   if (!canvas.matches(":hover")) caption(null);
 }
 
+// Those that are furthest behind come first, by whole seconds so that the rows keep still, and then the busiest.
+function drawTopics(statuses) {
+  const standby = statuses.find((status) => status.role === "standby");
+  const writer = statuses.find(writes);
+  const topics = new Map();
+  for (const lag of (standby ?? writer)?.lags ?? []) {
+    const topic = topics.get(lag.topic) ?? { name: lag.topic, records: 0, ms: 0, written: [], copied: [] };
+    topic.records += lag.lag_records ?? Infinity;
+    topic.ms = Math.max(topic.ms, lag.lag_ms ?? Infinity);
+    topics.set(lag.topic, topic);
+  }
+  writer?.traffic.forEach((each) => topics.get(each.topic)?.written.push(each));
+  standby?.traffic.forEach((each) => topics.get(each.topic)?.copied.push(each));
+  const busy = (topic) => topic.written[0]?.bytes_per_second ?? 0;
+  const known = (value) => (value === Infinity ? null : value);
+  const first = [...topics.values()].sort((a, b) => Math.floor(b.ms / 1000) - Math.floor(a.ms / 1000) || busy(b) - busy(a));
+  const cells = (topic) => [topic.name, rate(topic.written), rate(topic.copied), number(known(topic.records)), span(known(topic.ms))];
+  const row = (topic) => element("tr", "", ...cells(topic).map((text) => element("td", "", text)));
+  byId("topics").replaceChildren(...first.slice(0, MOST_TOPICS).map(row));
+}
+
 function drawEvents(events) {
   const tones = { switchover: "good", rejoin: "good", failover: "bad", truncation: "warn", gap: "warn" };
   const items = events.map((event) => {
@@ -185,6 +218,7 @@ function draw(picture) {
   drawChart(byId("lag"), picture.samples, "lag_records");
   drawChart(byId("point"), picture.samples, "point_age_ms");
   drawMap((statuses.find((status) => status.role === "standby") ?? statuses[0])?.lags ?? []);
+  drawTopics(statuses);
   drawEvents(picture.events);
 }
 

@@ -12,6 +12,7 @@ import io.twinlog.core.link.Phase;
 import io.twinlog.core.report.PartitionLag;
 import io.twinlog.core.report.Problem;
 import io.twinlog.core.report.SyncHealth;
+import io.twinlog.core.report.TopicTraffic;
 import java.io.File;
 import java.io.IOException;
 import java.net.Socket;
@@ -78,6 +79,7 @@ class ConsoleTest {
                 .contains("No cluster that answers is the writer.", "Standby, promotable", "12,000 in 120 topics")
                 .contains("<dt>Lag in records</dt><dd>unknown</dd>")
                 .contains("Problem &lt;u id=planted&gt;", "Summary &lt;u id=planted&gt;", "Error &lt;u id=planted&gt;")
+                .contains("<dt>Protection</dt><dd>degraded</dd>", "&lt;/u&gt;0</td><td>unknown</td><td>2.5 MB/s</td>")
                 .containsOnlyOnce("Problem &lt;u")
                 .doesNotContain("<u ");
     }
@@ -110,7 +112,8 @@ class ConsoleTest {
                         new Problem("code", true, "The writer reports: Problem " + MARKUP, MARKUP)),
                 Map.of("broker 1", MARKUP),
                 "degraded",
-                MARKUP);
+                MARKUP,
+                List.of(new TopicTraffic(MARKUP + 0, 2_500_000, 100)));
         return new Picture(
                 MARKUP,
                 MARKUP,

@@ -3,6 +3,7 @@ package io.twinlog.core.link;
 import io.twinlog.core.report.PartitionLag;
 import io.twinlog.core.report.Problem;
 import io.twinlog.core.report.SyncHealth;
+import io.twinlog.core.report.TopicTraffic;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -41,10 +42,12 @@ public record LinkStatus(
         List<Problem> problems,
         Map<String, String> releases,
         String protection,
-        @Nullable String doubt) {
+        @Nullable String doubt,
+        List<TopicTraffic> traffic) {
     public static final String ASYNCHRONOUS = "asynchronous";
 
     public LinkStatus {
+        traffic = Objects.requireNonNullElse(traffic, List.of());
         releases = Objects.requireNonNullElse(releases, Map.of());
         protection = Objects.requireNonNullElse(protection, ASYNCHRONOUS);
     }

@@ -60,7 +60,11 @@ public record RehearsalReport(
      * @param deleted the cloned topics that were deleted on the clone, with whatever had been written to them
      */
     public record Activity(
-            List<Integer> served, List<Integer> silent, Map<String, Long> written, List<String> deleted, List<GroupRun> groups) {
+            List<Integer> served,
+            List<Integer> silent,
+            Map<String, Long> written,
+            List<String> deleted,
+            List<GroupRun> groups) {
         public static final Activity NONE = new Activity(List.of(), List.of(), Map.of(), List.of(), List.of());
     }
 

@@ -4,6 +4,7 @@ import io.twinlog.core.call.LocalCluster;
 import io.twinlog.core.report.PartitionLag;
 import io.twinlog.core.report.Problem;
 import io.twinlog.core.report.SyncHealth;
+import io.twinlog.core.report.TopicTraffic;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -23,7 +24,11 @@ import org.jspecify.annotations.Nullable;
  * @param figures over brokers, the highest counts if the name ends in _ms, and otherwise the sum
  */
 public record Findings(
-        List<PartitionLag> lags, Map<String, Long> figures, List<SyncHealth> syncs, List<Problem> problems) {
+        List<PartitionLag> lags,
+        Map<String, Long> figures,
+        List<SyncHealth> syncs,
+        List<Problem> problems,
+        List<TopicTraffic> traffic) {
     private static final Comparator<@Nullable Long> UNKNOWN_OR_HIGHEST_FIRST =
             Comparator.nullsFirst(Comparator.<Long>reverseOrder());
 
@@ -32,6 +37,15 @@ public record Findings(
             .thenComparing(PartitionLag::lagMs, UNKNOWN_OR_HIGHEST_FIRST)
             .thenComparing(PartitionLag::topic)
             .thenComparingInt(PartitionLag::partition);
+
+    public Findings {
+        traffic = Objects.requireNonNullElse(traffic, List.of());
+    }
+
+    public Findings(
+            List<PartitionLag> lags, Map<String, Long> figures, List<SyncHealth> syncs, List<Problem> problems) {
+        this(lags, figures, syncs, problems, List.of());
+    }
 
     /** One entry for each partition and each kind of sync: the worst that any broker reported. */
     public static Findings merge(List<Findings> brokers) {
@@ -51,7 +65,8 @@ public record Findings(
                 lags.values().stream().sorted(WORST_FIRST).toList(),
                 figures,
                 List.copyOf(syncs.values()),
-                List.copyOf(problems));
+                List.copyOf(problems),
+                TopicTraffic.sum(brokers.stream().flatMap(broker -> broker.traffic.stream())));
     }
 
     private static SyncHealth worse(SyncHealth one, SyncHealth other) {
@@ -72,7 +87,7 @@ public record Findings(
                         .filter(index -> !reported.contains(List.<Object>of(topic.name(), index)))
                         .mapToObj(index -> new PartitionLag(topic.name(), index, null, null)));
         return new Findings(
-                Stream.concat(lags.stream(), missing).sorted(WORST_FIRST).toList(), figures, syncs, problems);
+                Stream.concat(lags.stream(), missing).sorted(WORST_FIRST).toList(), figures, syncs, problems, traffic);
     }
 
     /**
@@ -94,12 +109,12 @@ public record Findings(
                             time.lagMs(),
                             time.keptMs());
         });
-        return new Findings(timed.sorted(WORST_FIRST).toList(), figures, syncs, problems);
+        return new Findings(timed.sorted(WORST_FIRST).toList(), figures, syncs, problems, traffic);
     }
 
     public Findings withoutLagOf(Set<String> topics) {
         return new Findings(
-                lags.stream().filter(lag -> !topics.contains(lag.topic())).toList(), figures, syncs, problems);
+                lags.stream().filter(lag -> !topics.contains(lag.topic())).toList(), figures, syncs, problems, traffic);
     }
 
     /** Adds what only the other cluster knows: the standby measures lag, and the writer sees the clients. */
@@ -119,7 +134,8 @@ public record Findings(
                 lags.isEmpty() ? peer.lags : lags,
                 allFigures,
                 List.copyOf(allSyncs.values()),
-                Stream.concat(problems.stream(), theirs).toList());
+                Stream.concat(problems.stream(), theirs).toList(),
+                traffic);
     }
 
     /** Null unless every partition's lag is known. */

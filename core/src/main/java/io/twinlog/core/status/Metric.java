@@ -3,6 +3,7 @@ package io.twinlog.core.status;
 import io.twinlog.core.link.LinkStatus;
 import io.twinlog.core.report.Problem;
 import io.twinlog.core.report.SyncHealth;
+import io.twinlog.core.report.TopicTraffic;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -33,6 +34,32 @@ public enum Metric {
     BLOCKING_PROBLEMS(
             "BlockingProblemCount",
             status -> status.problems().stream().filter(Problem::blocking).count()),
+    ZERO_LOSS(
+            "ZeroLoss",
+            status -> flag(status.doubt() == null && !status.protection().equals(LinkStatus.ASYNCHRONOUS))),
+    DEGRADED("Degraded", status -> flag(status.doubt() != null)),
+    DEGRADED_MS("DegradedMs", status -> status.figures().get(DegradedTime.NOW)),
+    DEGRADED_TOTAL_MS("DegradedTotalMs", status -> status.figures().get(DegradedTime.TOTAL)),
+    DEGRADED_PERIODS("DegradedPeriodCount", status -> status.figures().get(DegradedTime.PERIODS)),
+    HELD_RECORDS("HeldRecords", status -> status.figures().get(Metric.HELD_RECORDS_FIGURE)),
+    HELD_MS("HeldMs", status -> status.figures().get(Metric.HELD_MS_FIGURE)),
+    TOPIC_BYTES(
+            "Topic",
+            "BytesPerSecond",
+            "topic",
+            status -> new TopicSeries(status).traffic(TopicTraffic::bytesPerSecond)),
+    TOPIC_RECORDS(
+            "Topic",
+            "RecordsPerSecond",
+            "topic",
+            status -> new TopicSeries(status).traffic(TopicTraffic::recordsPerSecond)),
+    TOPIC_LAG_RECORDS(
+            "Topic",
+            "LagRecords",
+            "topic",
+            status -> new TopicSeries(status).lag(lag -> number(lag.lagRecords()), Double::sum)),
+    TOPIC_MAX_LAG_MS(
+            "Topic", "MaxLagMs", "topic", status -> new TopicSeries(status).lag(lag -> number(lag.lagMs()), Math::max)),
     SYNC_AGE_MS("Sync", "SuccessAgeMs", "kind", status -> bySync(status, sync -> number(sync.successAgeMs()))),
     SYNC_FAILING("Sync", "Failing", "kind", status -> bySync(status, sync -> flag(sync.lastError() != null))),
     PROBLEM(
@@ -45,6 +72,8 @@ public enum Metric {
                     .collect(Collectors.toMap(code -> code, code -> 1.0)));
 
     public static final String DOMAIN = "twinlog";
+    public static final String HELD_RECORDS_FIGURE = "held_records";
+    public static final String HELD_MS_FIGURE = "held_ms";
 
     private final String type;
     private final String beanName;

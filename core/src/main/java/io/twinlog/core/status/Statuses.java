@@ -113,7 +113,8 @@ public final class Statuses {
                 problems,
                 releases,
                 protocol.protection(),
-                protocol.doubt());
+                protocol.doubt(),
+                found.traffic());
     }
 
     /** On the standby it blocks no more than a silent writer does. */

@@ -63,6 +63,38 @@ class MaintenanceTest extends SynchronousStories {
         writesFor(20_000);
     }
 
+    @Test
+    void aStandbyThatComesBackAsAnArmedBackupCannotFailOver() {
+        protect(1000);
+        Image armed = world.west.image;
+        succeed(DISARM);
+
+        cutLine(60_000);
+        world.network.cut("east", World.FIRST_WITNESS, 60_000);
+        world.forgetting.restore(world.west, armed);
+        writesFor(15_000);
+
+        assertThat(world.west.link().state().promotable()).isTrue();
+        assertThat(refusal(FAILOVER.acceptingLoss(true))).contains("continued alone");
+    }
+
+    @Test
+    void aWriterThatIsRestoredToItsMaintenanceNeitherWritesNorDisarms() {
+        protect(1000);
+        succeed(DISARM);
+        Image disarmed = world.east.image;
+        succeed(ARM);
+        awaitZeroLoss();
+
+        cutOffTheWriter(20_000);
+        world.forgetting.restore(world.east, disarmed);
+        world.clock.runFor(15_000);
+        assertThat(world.east.brokers).noneMatch(SimBroker::acceptsWrites);
+        world.clock.runFor(15_000);
+
+        assertThat(refusal(world.east, DISARM)).contains("later writer");
+    }
+
     private void succeed(Call<?> command) {
         assertThat(ask(world.east, command)).isInstanceOf(Operator.LinkInfo.class);
         world.clock.runFor(500);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -45,7 +46,9 @@ class MonitoringFilesTest {
                     .results()
                     .map(match -> match.group())
                     .toList();
-            assertThat(used).as(file).isNotEmpty().isSubsetOf(rules().keySet());
+            Set<String> exported = new HashSet<>(rules().keySet());
+            exported.addAll(names("../witness/src/main/java/io/twinlog/witness/WitnessMetrics.java", "# TYPE (\\w+)"));
+            assertThat(used).as(file).isNotEmpty().isSubsetOf(exported);
         }
     }
 
