@@ -17,16 +17,23 @@ One hung on. The others became visible with their producers' next commits.
 `HangingTransactions`. A leader that still has a transaction open from before the cut asks the coordinators, once a second. It aborts one that its own coordinator is not ending there, or that none of them knows.
 Until then that producer's writes to the partition are refused with a retriable error, so no commit can take the old records in.
 
-The first mend always aborted. A second reader saw that this tears a commit for good if an unclean election took one of its markers. Such a transaction is now committed if the history of truncations has its commit,
-or its coordinator shows it by its epoch (version 2). It is still aborted if neither does, as when the marker never crossed, or if the failover aborted another transaction of its producer:
-the report and the quarantine go by producer ID, and would call committed records aborted. Making those go by transaction would end that case.
+The first mend always aborted. A second reader saw that this tears a commit for good if an unclean election took one of its markers. The second mend committed it if its commit was known, but not if the
+failover aborted another transaction of its producer: the report and the quarantine went by producer ID, and would have called committed records aborted.
 
-The other option was a step of the promotion, between the cuts and the opening. It would put every transaction's partitions into the pause, and needs this same sweep for late coordinators and pending partitions. Not built.
+Now each open transaction is judged by itself, once (`Outcomes`). After the cuts the driver names them to the coordinators, and stores the answers with the opening. The report, the leaders and the old writer's quarantine all go by that.
+A commit is known from the history of truncations, or under version 2 from the shadow, whose reader keeps a bit for each epoch that committed (`PastCommits`). It costs two local calls in the pause, and none if nothing is open.
+If a coordinator is silent, the link opens and the judgement follows.
 
-Left: the report names such a transaction only if its producer had another one open; the history names all. Offsets that hang in the same way stay open, as they were on the old writer.
+| Other way | Why not |
+|---|---|
+| Coordinators name the partitions and epoch of each abort, with no further round | It cannot name [a transaction whose adding did not cross](../faster-transactions.md), and a late coordinator's note would hold all those partitions |
+| Under version 1, take the producer's last decision that lists the partition | If the election also took the next transaction's adding, that commits records which nobody committed |
+
+Left, with an expected failure: under version 1, a marker that never crossed. No node then has it, and one epoch has many transactions. That part is aborted, and named in the history.
+So is a part in a partition that the producer's next transaction has added, since Kafka then takes the two for one. Offsets that hang stay open, as they were on the old writer.
 
 ## Test
 
-`cases/producers/hanging_at_a_lossless_failover.py`, and `HangingTransactionsTest` for a silent coordinator.
-`commit_without_its_marker.py` failed once without the second mend, and passed three times of four with it. The fourth never got to its failover, since the standby kept ending its level and did not truncate. That case can run in the suite only with a mend for that.
-A write that meets its own abort marker now gets a retriable error; no test stages that race.
+`cases/producers/hanging_at_a_lossless_failover.py`, and `HangingTransactionsTest` for a silent coordinator. `commit_without_its_marker.py` has an idle producer, one with its next transaction open, and
+one whose marker never crossed. `version_1_marker_that_never_crossed.py` is the expected failure.
+A write that meets its own abort marker gets a retriable error; no test stages that race.

@@ -3,10 +3,13 @@ package io.twinlog.agent.producers;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.producers.Marking;
+import io.twinlog.core.producers.Outcomes.Epoch;
 import io.twinlog.core.producers.RenewalMark;
 import io.twinlog.core.producers.TransactionalId;
 import io.twinlog.core.producers.TransactionalId.State;
+import io.twinlog.core.report.AbortedTransaction;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.coordinator.transaction.TransactionMetadata;
@@ -130,6 +133,24 @@ record Entry(
         return id.epochPerTransaction()
                 && id.producerEpoch() == producerEpoch + 1
                 && (id.state() == State.COMMITTED || (id.state() == State.ENDING && !isAborting()));
+    }
+
+    /**
+     * The transaction that its producer may have under way without any decision; empty if an epoch does not tell that.
+     *
+     * @param verified whether leaders verify writes. Otherwise version 1 may have written outside any transaction
+     */
+    Optional<Epoch> undecided(boolean verified) {
+        if (unfinished != null && unfinished.isDecided() && unfinished.nextProducerId() >= 0) {
+            return Optional.of(new Epoch(unfinished.nextProducerId(), 0));
+        }
+        return Optional.of(new Epoch(id.producerId(), id.producerEpoch()))
+                .filter(present -> id.state() == State.EMPTY ? verified : id.epochPerTransaction());
+    }
+
+    boolean lists(AbortedTransaction open) {
+        return id.producerId() == open.producerId()
+                && partitions().contains(new TopicPartition(open.topic(), open.partition()));
     }
 
     boolean isAborting() {

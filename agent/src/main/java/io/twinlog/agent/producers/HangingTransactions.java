@@ -16,6 +16,7 @@ import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkVersion;
 import io.twinlog.core.link.Position;
 import io.twinlog.core.link.Shadow;
+import io.twinlog.core.producers.Outcomes;
 import io.twinlog.core.producers.Settled;
 import io.twinlog.core.producers.TransactionalId.State;
 import io.twinlog.core.report.AbortedTransaction;
@@ -26,13 +27,11 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.NotLeaderOrFollowerException;
 import org.apache.kafka.common.record.internal.ControlRecordType;
 import org.apache.kafka.common.record.internal.MemoryRecords;
@@ -61,10 +60,8 @@ public final class HangingTransactions {
      * @param settled the coordinators that this answer speaks for
      * @param known the producer IDs that they have
      * @param ending those whose markers they have yet to send
-     * @param committed those that they can tell by their epoch to have committed
      */
-    record Claims(
-            Set<Integer> settled, Set<Long> known, Set<AbortedTransaction> ending, Set<AbortedTransaction> committed) {
+    record Claims(Set<Integer> settled, Set<Long> known, Set<AbortedTransaction> ending) {
         /** A producer that nobody knows may be a silent coordinator's, and its transaction decided. */
         static boolean leaveHanging(Collection<Claims> all, int coordinators, AbortedTransaction open) {
             long heard =
@@ -76,6 +73,11 @@ public final class HangingTransactions {
 
     HangingTransactions(Broker broker) {
         this.broker = broker;
+        broker.calls()
+                .serve(
+                        Outcomes.ListUnmarked.class,
+                        Access.NODE,
+                        (call, caller) -> unmarked(broker.awaitLink(call.link())));
         broker.calls()
                 .serve(
                         ClaimTransactions.class,
@@ -171,41 +173,35 @@ public final class HangingTransactions {
         return Futures.all(broker.liveBrokers().stream()
                         .map(id -> broker.network()
                                 .call(new Address.Broker(id), call, TIMEOUT)
-                                .exceptionally(silence -> new Claims(Set.of(), Set.of(), Set.of(), Set.of())))
+                                .exceptionally(silence -> new Claims(Set.of(), Set.of(), Set.of())))
                         .toList())
                 .thenAcceptAsync(
                         claims -> {
                             open.keySet().removeIf(one -> !Claims.leaveHanging(claims, coordinators, one));
                             if (!open.isEmpty()) {
-                                endAll(link, open, committed(link, claims));
+                                endAll(link, open);
                             }
                         },
                         broker.threads().workers());
     }
 
     /** Blocks. This cluster has noted each commit whose marker it dropped in following the writer. */
-    private Set<AbortedTransaction> committed(Link link, List<Claims> claims) {
-        return Stream.concat(
-                        claims.stream().flatMap(one -> one.committed().stream()),
-                        Losses.truncations(broker, link).stream()
-                                .flatMap(event -> event.abortedTransactions().stream()))
-                .collect(Collectors.toSet());
+    private Outcomes.Unmarked unmarked(Link link) {
+        return new Outcomes.Unmarked(Losses.truncations(broker, link).stream()
+                .flatMap(event -> event.abortedTransactions().stream())
+                .collect(Collectors.toSet()));
     }
 
-    /** The report and the quarantine have all that an aborted producer had open, and someone may send it again from there. */
-    private void endAll(Link link, Map<AbortedTransaction, Leader> hanging, Set<AbortedTransaction> committed) {
-        Optional<Set<Long>> reported = broker.view().cuts(link).flatMap(cuts -> Settled.aborted(broker, link, cuts));
-        hanging.forEach((one, leader) -> {
-            if (!committed.contains(one)) {
-                end(link, leader, one, ControlRecordType.ABORT);
-            } else if (reported.isPresent()) {
-                end(
-                        link,
-                        leader,
-                        one,
-                        reported.get().contains(one.producerId()) ? ControlRecordType.ABORT : ControlRecordType.COMMIT);
-            }
-        });
+    /** The report and the old writer's quarantine go by the same outcomes. */
+    private void endAll(Link link, Map<AbortedTransaction, Leader> hanging) {
+        Outcomes.Stored stored = Outcomes.Stored.of(broker, link);
+        if (stored.complete()) {
+            hanging.forEach((one, leader) -> end(
+                    link,
+                    leader,
+                    one,
+                    stored.outcomes().commits(one) ? ControlRecordType.COMMIT : ControlRecordType.ABORT));
+        }
     }
 
     /** Its own marker may have come since the question, and its producer have begun another. */
@@ -235,7 +231,7 @@ public final class HangingTransactions {
     private Claims claim(Link link, List<AbortedTransaction> open) {
         Map<Long, List<AbortedTransaction>> asked =
                 open.stream().collect(Collectors.groupingBy(AbortedTransaction::producerId));
-        Claims claims = new Claims(new HashSet<>(), new HashSet<>(), new HashSet<>(), new HashSet<>());
+        Claims claims = new Claims(new HashSet<>(), new HashSet<>(), new HashSet<>());
         for (int partition : Shard.led(broker).keySet()) {
             if (Settled.isOwed(broker, link, partition)
                     || broker.service(CoordinatorLogs.class).isInDoubt(link, Shadow.TRANSACTIONS, partition)) {
@@ -245,11 +241,8 @@ public final class HangingTransactions {
             for (Entry entry : Shard.loaded(broker, partition).entries()) {
                 for (AbortedTransaction one : asked.getOrDefault(entry.id().producerId(), List.of())) {
                     claims.known().add(one.producerId());
-                    if (entry.id().state() == State.ENDING
-                            && entry.partitions().contains(new TopicPartition(one.topic(), one.partition()))) {
+                    if (entry.id().state() == State.ENDING && entry.lists(one)) {
                         claims.ending().add(one);
-                    } else if (entry.committed(one.producerEpoch())) {
-                        claims.committed().add(one);
                     }
                 }
             }

@@ -336,11 +336,7 @@ final class Settlement {
         ShadowedIds shadow = shadows.apply(of);
         if (coverage.keepsAll(of)) {
             // However long that takes: a decision that was not read would be aborted.
-            long end = ShadowEnds.find(broker, of, Shadow.TRANSACTIONS, shard.index);
-            if (shadow.catchUp() < end) {
-                throw new NoAnswer("transactions shadow " + shard.index + " is not read to its end");
-            }
-            return shadow.readAll(true);
+            return shadow.readUpTo(ShadowEnds.find(broker, of, Shadow.TRANSACTIONS, shard.index));
         }
         boolean bounded = hasPoint(of) && !coverage.covers(of, partition, Long.MAX_VALUE - 1, -1);
         long deadline = System.nanoTime() + SHORT_SHADOW_NANOS;

@@ -2,8 +2,10 @@ package io.twinlog.agent.producers;
 
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.records.LogTail;
+import io.twinlog.core.NoAnswer;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.Shadow;
+import io.twinlog.core.producers.Outcomes.Epoch;
 import io.twinlog.core.producers.Sighting;
 import io.twinlog.core.producers.TransactionalId.State;
 import java.time.Duration;
@@ -18,8 +20,10 @@ import org.jspecify.annotations.Nullable;
 /** The other cluster's transactional IDs in one partition, read ahead so that a promotion has little left to read. */
 final class ShadowedIds {
     private final Broker broker;
+    private final int partition;
     private final LogTail tail;
     private final Map<String, Logged> latest = new HashMap<>();
+    private PastCommits commits = new PastCommits();
     private int coordinatorEpoch = -1;
 
     /** @param decision the entry before it, if this one completes a transaction */
@@ -37,6 +41,7 @@ final class ShadowedIds {
 
     ShadowedIds(Broker broker, Link link, int partition) {
         this.broker = broker;
+        this.partition = partition;
         tail = new LogTail(broker, Shadow.TRANSACTIONS.topic(link.spec()), partition);
     }
 
@@ -45,12 +50,25 @@ final class ShadowedIds {
         return new Contents(Map.copyOf(latest), whole, coordinatorEpoch);
     }
 
+    /** Fails rather than leave out a decision that a new leader of the shadow does not show yet. */
+    synchronized Contents readUpTo(long end) {
+        if (catchUp() < end) {
+            throw new NoAnswer("transactions shadow " + partition + " is not read to its end");
+        }
+        return readAll(true);
+    }
+
+    synchronized boolean hasCompletedCommit(Epoch transaction) {
+        return commits.has(transaction);
+    }
+
     /** Returns the first offset not read. */
     synchronized long catchUp() {
         while (true) {
             LogTail.Chunk chunk = tail.next(Duration.ZERO);
             if (chunk.restarted()) {
                 latest.clear();
+                commits = new PastCommits();
                 coordinatorEpoch = -1;
             }
             chunk.batches().forEach(this::apply);
@@ -71,6 +89,10 @@ final class ShadowedIds {
                         && before.entry().id().state() == State.ENDING
                         && (entry.id().state() == State.COMMITTED || entry.id().state() == State.ABORTED);
                 Entry decision = before != null && completes ? before.entry() : null;
+                if (entry.id().state() == State.COMMITTED) {
+                    // A completion may already have the next producer ID.
+                    commits.note(decision == null ? entry : decision);
+                }
                 Link owner = entry.unfinished() == null
                         ? null
                         : Owners.of(broker.view(), entry.partitions(), entry.updatedMs());

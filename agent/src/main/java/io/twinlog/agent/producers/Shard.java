@@ -31,6 +31,7 @@ import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.requests.TransactionResult;
 import org.apache.kafka.common.resource.ResourceType;
 import org.apache.kafka.coordinator.transaction.TransactionLog;
+import org.apache.kafka.coordinator.transaction.TransactionLogConfig;
 import org.apache.kafka.coordinator.transaction.TransactionMetadata;
 import org.apache.kafka.coordinator.transaction.TransactionState;
 import org.apache.kafka.coordinator.transaction.TxnMetadataCacheEntry;
@@ -90,6 +91,10 @@ final class Shard {
                     + "; if that lasts, see its log, or restart it");
         }
         return new Shard(broker, index, cache.get());
+    }
+
+    static boolean verifiesWrites(Broker broker) {
+        return new TransactionLogConfig(broker.server().config()).transactionPartitionVerificationEnable();
     }
 
     static boolean mayWrite(Broker broker, Request request, String transactionalId) {

@@ -12,7 +12,9 @@ import io.twinlog.core.link.Link;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Position;
 import io.twinlog.core.link.Positions;
+import io.twinlog.core.producers.Outcomes;
 import io.twinlog.core.producers.Settled;
+import io.twinlog.core.report.AbortedTransaction;
 import io.twinlog.core.report.Event;
 import io.twinlog.core.report.FlipReport;
 import java.time.Duration;
@@ -40,11 +42,11 @@ final class Verdicts {
     record AskVerdict(String link, int generation) implements Call<Verdict> {}
 
     /** @param aborted the producer IDs whose transactions it aborted; null until every coordinator has settled */
-    record Verdict(boolean lossless, @Nullable Set<Long> aborted) {
-        static final Verdict LOSSY = new Verdict(false, null);
+    record Verdict(boolean lossless, @Nullable Set<Long> aborted, Outcomes outcomes) {
+        static final Verdict LOSSY = new Verdict(false, null, Outcomes.NONE);
 
-        boolean finished(long producer) {
-            return aborted != null && !aborted.contains(producer);
+        boolean finished(AbortedTransaction open) {
+            return aborted != null && !outcomes.aborts(open, aborted);
         }
     }
 
@@ -83,7 +85,10 @@ final class Verdicts {
         Link link = opened(view, call.link(), call.generation());
         return view.attachment(call.link(), FlipReport.KEY, FlipReport.class)
                 .filter(report -> report.generation() == call.generation() && report.lossless())
-                .map(report -> new Verdict(true, aborted(view, link).orElse(null)))
+                .map(report -> new Verdict(
+                        true,
+                        aborted(view, link).orElse(null),
+                        Outcomes.Stored.of(broker, link).outcomes()))
                 .orElse(Verdict.LOSSY);
     }
 

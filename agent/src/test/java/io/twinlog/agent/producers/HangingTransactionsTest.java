@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 
 class HangingTransactionsTest {
     private static final AbortedTransaction OPEN = new AbortedTransaction(7, 0, "topic", 0, 10);
-    private static final Claims STRANGER = new Claims(Set.of(0), Set.of(), Set.of(), Set.of());
+    private static final Claims STRANGER = new Claims(Set.of(0), Set.of(), Set.of());
 
     @Test
     void aSilentCoordinatorMayHaveDecidedIt() {
@@ -23,8 +23,8 @@ class HangingTransactionsTest {
 
     @Test
     void itsOwnCoordinatorHasTheLastWord() {
-        Claims idle = new Claims(Set.of(1), Set.of(7L), Set.of(), Set.of());
-        Claims ending = new Claims(Set.of(1), Set.of(7L), Set.of(OPEN), Set.of());
+        Claims idle = new Claims(Set.of(1), Set.of(7L), Set.of());
+        Claims ending = new Claims(Set.of(1), Set.of(7L), Set.of(OPEN));
 
         assertThat(Claims.leaveHanging(List.of(idle), 2, OPEN)).isTrue();
         assertThat(Claims.leaveHanging(List.of(STRANGER, ending), 2, OPEN)).isFalse();

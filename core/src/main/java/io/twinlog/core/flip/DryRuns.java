@@ -56,12 +56,15 @@ final class DryRuns {
                             found.attention.addAll(answer.attention());
                             return answer;
                         });
-        return Rounds.coordinators(site, ask, names -> {}).get().handle((all, failure) -> {
-            if (failure == null) {
-                found.aborted.removeIf(open -> !aborting.contains(open.producerId()));
-            }
-            return Done.DONE;
-        });
+        return Rounds.coordinators(site, ask, names -> {})
+                .get()
+                .thenCompose(all -> OutcomeSearch.attempt(site, link, found, true))
+                .handle((all, failure) -> {
+                    if (failure == null) {
+                        found.aborted.removeIf(open -> !found.outcomes.aborts(open, aborting));
+                    }
+                    return Done.DONE;
+                });
     }
 
     /** 0 unless it is known to have ended. A writer that must be vouched for may grant its own. */

@@ -10,6 +10,7 @@ import io.twinlog.core.link.Link;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Position;
 import io.twinlog.core.link.Positions;
+import io.twinlog.core.producers.Outcomes;
 import io.twinlog.core.report.AbortedTransaction;
 import io.twinlog.core.report.Attention;
 import io.twinlog.core.report.FlipReport;
@@ -34,6 +35,9 @@ final class Findings {
     final Set<AbortedTransaction> aborted = new LinkedHashSet<>();
     /** In a lossless failover, the open transactions that no coordinator has said it aborts. */
     final Set<AbortedTransaction> unjudged = new LinkedHashSet<>();
+
+    Outcomes outcomes = Outcomes.NONE;
+    boolean hasOutcomes = true;
 
     final Set<String> rewoundGroups = new TreeSet<>();
     final Set<Attention> attention = new TreeSet<>();
@@ -147,11 +151,18 @@ final class Findings {
                 lossy ? new Positions(new HashMap<>(starts)) : Positions.NONE);
     }
 
-    /** The same where coordinators abort. The leaders name each open transaction, but some of those were decided. */
+    /** What must be looked at again after the opening. */
+    Set<AbortedTransaction> leftToJudge() {
+        Set<AbortedTransaction> open = new LinkedHashSet<>(unjudged);
+        open.addAll(aborted);
+        return hasOutcomes ? Set.of() : open;
+    }
+
+    /** As {@link #toCuts}, where coordinators abort. The leaders name each open transaction, but some of those were decided. */
     Cuts toEnds(int generation, Set<Long> aborting, Set<PartitionId> partitions, boolean handedOver) {
         aborted.addAll(unjudged);
         unjudged.clear();
-        aborted.stream().filter(open -> !aborting.contains(open.producerId())).forEach(unjudged::add);
+        aborted.stream().filter(open -> !outcomes.aborts(open, aborting)).forEach(unjudged::add);
         aborted.removeAll(unjudged);
         return Cuts.atEnds(
                 generation, new Positions(new HashMap<>(cuts)), uncut(partitions), Set.copyOf(aborting), handedOver);

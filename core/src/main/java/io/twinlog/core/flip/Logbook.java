@@ -5,6 +5,7 @@ import io.twinlog.core.call.Done;
 import io.twinlog.core.link.Cuts;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.Uncompared;
+import io.twinlog.core.producers.Outcomes;
 import io.twinlog.core.producers.Settled;
 import io.twinlog.core.producers.Unsettled;
 import io.twinlog.core.report.AbortedTransaction;
@@ -108,8 +109,9 @@ final class Logbook {
     }
 
     /** Comes between the cuts and the report. */
-    Logbook unjudged(Cuts cuts, Set<AbortedTransaction> open) {
+    Logbook unjudged(Cuts cuts, Set<AbortedTransaction> open, Outcomes outcomes) {
         if (cuts.abortsOpen()) {
+            attachments.put(Outcomes.KEY, Json.write(new Outcomes.Stored(cuts.generation(), open.isEmpty(), outcomes)));
             cutsFollow |= !open.isEmpty();
             attachments.put(Unjudged.KEY, open.isEmpty() ? "" : Json.write(new Unjudged(cuts.generation(), open)));
         }

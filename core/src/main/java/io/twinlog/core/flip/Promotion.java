@@ -15,6 +15,7 @@ import io.twinlog.core.link.Order;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Positions;
 import io.twinlog.core.link.ShrunkCopies;
+import io.twinlog.core.producers.Outcomes;
 import io.twinlog.core.producers.Settled;
 import io.twinlog.core.report.Attention;
 import io.twinlog.core.report.FlipReport;
@@ -103,10 +104,9 @@ final class Promotion {
         boolean handedOver = order.kind() == FlipReport.Kind.SWITCHOVER;
         int generation = link.generation() + 1;
         return settlePhase(Cuts.atEnds(generation, Positions.NONE, Set.of(), Set.of(), handedOver), order)
-                .thenCombine(
-                        cutPhase(patience),
-                        (settled, cut) ->
-                                found.toEnds(generation, aborting, Rounds.partitions(job.site, link), handedOver));
+                .thenCombine(cutPhase(patience), (settled, cut) -> cut)
+                .thenCompose(cut -> OutcomeSearch.attempt(job.site, link, found, transactionsSettled))
+                .thenApply(judged -> found.toEnds(generation, aborting, Rounds.partitions(job.site, link), handedOver));
     }
 
     private CompletableFuture<Done> cutPhase(CompletableFuture<Done> patience) {
@@ -136,6 +136,7 @@ final class Promotion {
         Order late = new Order(
                 job.site.randomIds.get(), report.kind(), report.orderedBy(), report.vouched(), 0, report.phaseMs());
         Order order = report.lossless() || report.doubt() != null ? late.judged(report.doubt()) : late;
+        found.outcomes = Outcomes.Stored.of(job.site.cluster, link).outcomes();
         Unjudged.of(job.site, link).ifPresent(stored -> found.aborted.addAll(stored.open()));
         return (earlier.pending().isEmpty() ? awaitCoordinators(earlier) : job.retry(() -> cutPending(earlier)))
                 .thenCompose(cuts -> settleGroups(cuts)
@@ -188,7 +189,9 @@ final class Promotion {
     }
 
     private CompletableFuture<Cuts> awaitCoordinators(Cuts earlier) {
-        return job.until(() -> !Settled.isOwed(job.site.cluster, link)).thenApply(all -> lateEnds(earlier, Set.of()));
+        return job.until(() -> !Settled.isOwed(job.site.cluster, link))
+                .thenCompose(all -> job.retry(() -> OutcomeSearch.run(job.site, link, found)))
+                .thenApply(all -> lateEnds(earlier, Set.of()));
     }
 
     private Cuts lateEnds(Cuts earlier, Set<PartitionId> pending) {
@@ -203,23 +206,27 @@ final class Promotion {
         stragglers = new Stragglers(job.site);
         Set<PartitionId> pending = Rounds.partitions(job.site, link);
         pending.retainAll(earlier.pending());
-        return cut(pending, pending, Site.LONG.dividedBy(3)).handle((all, failure) -> {
-            found.keepStartsThatRanAhead(
-                    job.site.cluster.topics(link.name()),
-                    earlier.starts().byPartition().keySet());
-            Cuts cuts = earlier.abortsOpen()
-                    ? lateEnds(earlier, pending)
-                    : found.toCuts(
-                            earlier.generation(),
-                            earlier.lossy(),
-                            earlier.keepsTransactions(),
-                            earlier.takenBack(),
-                            pending);
-            if (cuts.pending().equals(earlier.pending())) {
-                throw new NoAnswer(cuts.pending().size() + " partitions cannot be cut yet");
-            }
-            return cuts;
-        });
+        return cut(pending, pending, Site.LONG.dividedBy(3))
+                .exceptionally(some -> Done.DONE)
+                .thenCompose(cut -> OutcomeSearch.attempt(
+                        job.site, link, found, earlier.abortsOpen() && !Settled.isOwed(job.site.cluster, link)))
+                .thenApply(judged -> {
+                    found.keepStartsThatRanAhead(
+                            job.site.cluster.topics(link.name()),
+                            earlier.starts().byPartition().keySet());
+                    Cuts cuts = earlier.abortsOpen()
+                            ? lateEnds(earlier, pending)
+                            : found.toCuts(
+                                    earlier.generation(),
+                                    earlier.lossy(),
+                                    earlier.keepsTransactions(),
+                                    earlier.takenBack(),
+                                    pending);
+                    if (cuts.pending().equals(earlier.pending())) {
+                        throw new NoAnswer(cuts.pending().size() + " partitions cannot be cut yet");
+                    }
+                    return cuts;
+                });
     }
 
     private CompletableFuture<Done> cut(@Nullable Set<PartitionId> only, Set<PartitionId> wanted, Duration timeout) {
@@ -296,7 +303,7 @@ final class Promotion {
                         move,
                         () -> new Logbook(job.site, link)
                                 .cuts(cuts)
-                                .unjudged(cuts, transactionsSettled ? Set.of() : found.unjudged)
+                                .unjudged(cuts, found.leftToJudge(), found.outcomes)
                                 .settled(transactionsSettled, cuts.generation())
                                 .unsettled(transactionsWait, cuts.generation())
                                 .report(

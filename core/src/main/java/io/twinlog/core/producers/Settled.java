@@ -55,9 +55,9 @@ public record Settled(int generation, boolean all) {
         return partitions(cluster, link).anyMatch(partition -> isOwed(cluster, link, partition));
     }
 
-    /** The producer IDs whose transactions a lossless failover has aborted; empty until every coordinator has settled. */
+    /** The producer IDs whose last transactions a lossless failover has aborted; empty until the {@link Outcomes} are known too. */
     public static Optional<Set<Long>> aborted(LocalCluster cluster, Link link, Cuts cuts) {
-        if (isOwed(cluster, link)) {
+        if (isOwed(cluster, link) || !Outcomes.Stored.of(cluster, link).complete()) {
             return Optional.empty();
         }
         Set<Long> all = new HashSet<>(cuts.abortedProducers());

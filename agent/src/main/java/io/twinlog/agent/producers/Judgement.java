@@ -1,0 +1,47 @@
+package io.twinlog.agent.producers;
+
+import io.twinlog.core.call.Steps;
+import io.twinlog.core.producers.Outcomes;
+import io.twinlog.core.producers.Outcomes.Epoch;
+import io.twinlog.core.producers.TransactionalId.State;
+import io.twinlog.core.report.AbortedTransaction;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/** What one broker's coordinators know of the {@link Outcomes} of a promotion. */
+final class Judgement {
+    private final Outcomes.AskOutcomes question;
+    private final boolean verified;
+    private final Set<Epoch> committed = new HashSet<>();
+    private final Set<Epoch> undecided = new HashSet<>();
+    private final Set<AbortedTransaction> relisted = new HashSet<>();
+
+    /** @param verified see {@link Entry#undecided} */
+    Judgement(Outcomes.AskOutcomes question, boolean verified) {
+        this.question = question;
+        this.verified = verified;
+    }
+
+    /** For a coordinator of which only the last entries are at hand. */
+    void add(List<Entry> entries) {
+        PastCommits last = new PastCommits();
+        entries.stream().filter(entry -> entry.id().state() == State.COMMITTED).forEach(last::note);
+        add(entries, last::has);
+    }
+
+    synchronized void add(List<Entry> entries, Predicate<Epoch> completedCommit) {
+        question.open().stream().filter(completedCommit).forEach(committed::add);
+        for (Entry entry : entries) {
+            entry.undecided(verified).filter(question.open()::contains).ifPresent(undecided::add);
+            if (entry.isToAbort()) {
+                question.unmarked().stream().filter(entry::lists).forEach(relisted::add);
+            }
+        }
+    }
+
+    synchronized Outcomes.Judged of(Steps.Coordinated coordinators) {
+        return new Outcomes.Judged(coordinators, committed, undecided, relisted);
+    }
+}

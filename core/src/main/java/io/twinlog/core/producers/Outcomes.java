@@ -1,0 +1,81 @@
+package io.twinlog.core.producers;
+
+import io.twinlog.core.Call;
+import io.twinlog.core.call.LocalCluster;
+import io.twinlog.core.call.Steps;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.link.LinkVersion;
+import io.twinlog.core.report.AbortedTransaction;
+import java.util.HashSet;
+import java.util.Set;
+
+/**
+ * What becomes of the transactions that a promotion finds open in a partition, although their coordinators do not list it.
+ * The rest share the fate of their producer's last transaction.
+ *
+ * @param committed those of version 2 that their coordinator had completed, so that their marker was lost
+ * @param unmarked those whose commit marker this cluster dropped in following the writer
+ * @param undecided those whose records crossed before their adding
+ */
+public record Outcomes(Set<Epoch> committed, Set<AbortedTransaction> unmarked, Set<Epoch> undecided) {
+    public static final Outcomes NONE = new Outcomes(Set.of(), Set.of(), Set.of());
+
+    /** The name of the attachment. */
+    public static final String KEY = "outcomes";
+
+    /** @param complete false until every coordinator has been asked */
+    public record Stored(int generation, boolean complete, Outcomes outcomes) {
+        public static Stored of(LocalCluster cluster, Link link) {
+            return cluster.attachment(link.name(), KEY, Stored.class)
+                    .filter(stored -> stored.generation == link.generation())
+                    .orElse(new Stored(link.generation(), true, NONE));
+        }
+    }
+
+    /** Under version 2 it has one transaction. */
+    public record Epoch(long producerId, int producerEpoch) {
+        public static Epoch of(AbortedTransaction open) {
+            return new Epoch(open.producerId(), open.producerEpoch());
+        }
+    }
+
+    /** To any broker. */
+    public record ListUnmarked(LinkVersion link) implements Call<Unmarked> {}
+
+    public record Unmarked(Set<AbortedTransaction> commits) {}
+
+    /** To each broker, once its coordinators have settled. */
+    public record AskOutcomes(LinkVersion link, Set<Epoch> open, Set<AbortedTransaction> unmarked)
+            implements Call<Judged> {}
+
+    /** @param relisted the unmarked ones in whose partition a later transaction is aborted, and takes them with it */
+    public record Judged(
+            Steps.Coordinated coordinators,
+            Set<Epoch> committed,
+            Set<Epoch> undecided,
+            Set<AbortedTransaction> relisted) {}
+
+    public boolean commits(AbortedTransaction open) {
+        return unmarked.contains(open) || committed.contains(Epoch.of(open));
+    }
+
+    public boolean isUndecided(AbortedTransaction open) {
+        return undecided.contains(Epoch.of(open));
+    }
+
+    /** @param aborting the producer IDs whose last transaction is aborted */
+    public boolean aborts(AbortedTransaction open, Set<Long> aborting) {
+        return !commits(open) && (isUndecided(open) || aborting.contains(open.producerId()));
+    }
+
+    public Outcomes and(Outcomes more) {
+        return new Outcomes(
+                union(committed, more.committed), union(unmarked, more.unmarked), union(undecided, more.undecided));
+    }
+
+    private static <T> Set<T> union(Set<T> one, Set<T> other) {
+        Set<T> both = new HashSet<>(one);
+        both.addAll(other);
+        return both;
+    }
+}
