@@ -3,7 +3,6 @@ package io.twinlog.agent.clone;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Coverage;
 import io.twinlog.agent.broker.Effects;
-import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.clone.CloneCalls.ClonedLogs;
 import io.twinlog.agent.clone.CloneCalls.ClonedOffsets;
 import io.twinlog.agent.clone.CloneCalls.FinishClone;
@@ -18,8 +17,6 @@ import io.twinlog.core.NoAnswer;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.call.Done;
 import io.twinlog.core.call.Loop;
-import io.twinlog.core.groups.Commit;
-import io.twinlog.core.groups.Slot;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Position;
@@ -51,6 +48,8 @@ import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.internals.Topic;
 import org.apache.kafka.common.utils.Utils;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
+import org.apache.kafka.coordinator.share.ShareCoordinatorRecordSerde;
 import org.apache.kafka.image.MetadataImage;
 import org.apache.kafka.image.TopicImage;
 import org.apache.kafka.storage.internals.checkpoint.OffsetCheckpointFile;
@@ -182,9 +181,7 @@ final class CloneBuild {
         }
         return new ClonedOffsets(
                 groups.keySet(),
-                groups.values().stream()
-                        .flatMap(each -> each.shareGroups().stream())
-                        .collect(Collectors.toSet()));
+                groups.values().stream().flatMap(each -> each.shares().stream()).toList());
     }
 
     ClonedLogs cloneLogs(Set<UUID> topics) throws IOException {
@@ -242,20 +239,23 @@ final class CloneBuild {
 
     Done finish(FinishClone plan) throws IOException {
         MetadataImage image = broker.view().image();
-        Map<PartitionId, ClonedLogs> holders = new HashMap<>();
-        plan.logs().values().forEach(logs -> logs.cuts().byPartition().keySet().forEach(id -> holders.put(id, logs)));
+        long nowMs = clock.wallMillis();
+        Map<PartitionId, Position> cuts = new HashMap<>();
+        plan.logs().values().forEach(logs -> cuts.putAll(logs.cuts().byPartition()));
         for (Map.Entry<Integer, ClonedGroups> each : groups.entrySet()) {
-            String name = Topic.GROUP_METADATA_TOPIC_NAME + "-" + each.getKey();
-            Path log = folder().path().resolve(ClonePart.DATA).resolve(name);
-            ClonedLog.name(log, CloneMetadata.offsetsId(plan));
-            origin.ends()
-                    .put(
-                            name,
-                            each.getValue()
-                                    .write(
-                                            log,
-                                            (slot, commit) -> within(image, holders, slot, commit),
-                                            clock.wallMillis()));
+            Path log = internalLog(Topic.GROUP_METADATA_TOPIC_NAME, each.getKey());
+            origin.ends().put(log.getFileName().toString(), each.getValue().write(log, image, cuts, nowMs));
+        }
+        if (plan.controller() == broker.brokerId()) {
+            List<CoordinatorRecord> states = plan.shares().stream()
+                    .flatMap(start -> Stream.ofNullable(cuts.get(start.partition()))
+                            .map(cut -> ClonedShares.state(start, cut.offset(), nowMs)))
+                    .toList();
+            ClonedGroups.writeLog(
+                    internalLog(Topic.SHARE_GROUP_STATE_TOPIC_NAME, 0),
+                    new ShareCoordinatorRecordSerde(),
+                    states,
+                    nowMs);
         }
         requireTerms();
         folder().write(origin);
@@ -263,16 +263,10 @@ final class CloneBuild {
         return Done.DONE;
     }
 
-    /** An offset beyond its log's cut is lowered, as at a failover. */
-    private static Optional<Commit> within(
-            MetadataImage image, Map<PartitionId, ClonedLogs> holders, Slot slot, Commit commit) {
-        return Optional.ofNullable(image.topics().getTopic(slot.topic()))
-                .map(topic -> new PartitionId(LinkView.id(topic.id()), slot.partition()))
-                .filter(id -> commit.topicId().equals(Commit.NO_TOPIC_ID)
-                        || commit.topicId().equals(id.topic()))
-                .flatMap(id -> Optional.ofNullable(holders.get(id))
-                        .map(logs -> logs.cuts().get(id)))
-                .map(cut -> commit.offset() > cut.offset() ? commit.loweredTo(cut) : commit);
+    private Path internalLog(String topic, int index) throws IOException {
+        Path log = folder().path().resolve(ClonePart.DATA).resolve(topic + "-" + index);
+        ClonedLog.name(log, CloneMetadata.internalId(topic));
+        return log;
     }
 
     private void requireTerms() {

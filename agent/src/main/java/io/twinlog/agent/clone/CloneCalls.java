@@ -27,7 +27,7 @@ interface CloneCalls {
     /** Comes before the logs are cloned, so that no offset is past input whose results are missing. */
     record CloneOffsets(String id, Map<String, StoredPoint.Piece> point) implements Call<ClonedOffsets> {}
 
-    record ClonedOffsets(Set<Integer> coordinators, Set<String> shareGroups) {}
+    record ClonedOffsets(Set<Integer> coordinators, List<ClonedShares.ShareStart> shares) {}
 
     record CloneLogs(String id, Set<UUID> topics) implements Call<ClonedLogs> {}
 
@@ -49,7 +49,8 @@ interface CloneCalls {
             String controllerHost,
             int controllerPort,
             Map<Integer, ClonedLogs> logs,
-            Map<Integer, Integer> coordinators)
+            Map<Integer, Integer> coordinators,
+            List<ClonedShares.ShareStart> shares)
             implements Call<Done> {}
 
     /** @param ending null only to look */

@@ -6,11 +6,13 @@ import io.twinlog.agent.clone.CloneCalls.FinishClone;
 import io.twinlog.core.NoAnswer;
 import io.twinlog.core.sync.ProducerIdRanges;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.UUID;
 import java.util.regex.Pattern;
 import org.apache.kafka.common.DirectoryId;
 import org.apache.kafka.common.Uuid;
@@ -59,12 +61,23 @@ final class CloneMetadata {
                     add(topic.name(), topic.id(), partition.index(), broker, start.leaderEpoch());
                 }));
         plan.coordinators()
-                .forEach((index, broker) -> add(Topic.GROUP_METADATA_TOPIC_NAME, offsetsId(plan), index, broker, 0));
+                .forEach((index, broker) -> add(
+                        Topic.GROUP_METADATA_TOPIC_NAME,
+                        internalId(Topic.GROUP_METADATA_TOPIC_NAME),
+                        index,
+                        broker,
+                        0));
+        add(
+                Topic.SHARE_GROUP_STATE_TOPIC_NAME,
+                internalId(Topic.SHARE_GROUP_STATE_TOPIC_NAME),
+                0,
+                plan.controller(),
+                0);
     }
 
     /** Any ID that all nodes agree on. */
-    static Uuid offsetsId(FinishClone plan) {
-        return Uuid.fromString(plan.clusterId());
+    static Uuid internalId(String topic) {
+        return LinkView.kafkaId(UUID.nameUUIDFromBytes(topic.getBytes(StandardCharsets.UTF_8)));
     }
 
     /** It has no leader until its node has started. */

@@ -100,7 +100,10 @@ final class CloneRounds {
                 nodes.get(0).host(),
                 controllerPort,
                 logs,
-                coordinators));
+                coordinators,
+                offsets.values().stream()
+                        .flatMap(each -> each.shares().stream())
+                        .toList()));
         Map<String, String> listeners = listeners(parts.values());
         long aborted = logs.values().stream()
                 .flatMap(each -> each.aborted().stream())
@@ -121,7 +124,7 @@ final class CloneRounds {
                 topics.size(),
                 partitions.size(),
                 failover(status, aborted),
-                leftOut(view, offsets.values()));
+                leftOut(view));
     }
 
     private <R> Map<Integer, R> askAll(Call<R> call) {
@@ -216,7 +219,7 @@ final class CloneRounds {
         return new RehearsalReport.Failover(false, status.protection(), status.doubt(), status.lossMs(), lost, aborted);
     }
 
-    private List<String> leftOut(LinkView view, Collection<ClonedOffsets> offsets) {
+    private List<String> leftOut(LinkView view) {
         List<String> names = view.topics(link).stream().map(TopicImage::name).toList();
         Map<String, List<String>> missing = new LinkedHashMap<>();
         missing.put(
@@ -230,12 +233,7 @@ final class CloneRounds {
                                 .configMapForResource(new ConfigResource(ConfigResource.Type.TOPIC, name))
                                 .get(TopicConfig.REMOTE_LOG_STORAGE_ENABLE_CONFIG)))
                         .toList());
-        missing.put(
-                "The positions of share groups",
-                offsets.stream()
-                        .flatMap(each -> each.shareGroups().stream())
-                        .sorted()
-                        .toList());
+
         List<String> lines =
                 new ArrayList<>(List.of("How running clients follow a flip, and replication within the cluster."));
         missing.values().removeIf(List::isEmpty);

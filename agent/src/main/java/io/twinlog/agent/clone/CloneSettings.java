@@ -45,6 +45,7 @@ final class CloneSettings {
             "transaction.state.log.replication.factor",
             "transaction.state.log.min.isr",
             "share.coordinator.state.topic.replication.factor",
+            "share.coordinator.state.topic.num.partitions",
             "share.coordinator.state.topic.min.isr");
     private static final Map<String, String> FIXED = Map.of(
             // Compacting would copy every shared segment.

@@ -10,6 +10,7 @@ import io.twinlog.core.groups.GroupLedger;
 import io.twinlog.core.groups.ShareOffsets;
 import io.twinlog.core.groups.Slot;
 import io.twinlog.core.link.Link;
+import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Position;
 import io.twinlog.core.report.RehearsalReport.GroupRun;
 import java.io.File;
@@ -24,10 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
-import java.util.function.BiFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.common.compress.Compression;
@@ -37,13 +35,15 @@ import org.apache.kafka.common.record.internal.Record;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorRecordSerde;
 import org.apache.kafka.coordinator.group.GroupCoordinatorRecordSerde;
 import org.apache.kafka.coordinator.group.generated.OffsetCommitKey;
 import org.apache.kafka.coordinator.group.generated.OffsetCommitValue;
+import org.apache.kafka.image.MetadataImage;
 import org.apache.kafka.storage.internals.log.LogFileUtils;
 
 /** One partition of a clone's offsets log. It has offsets and no members, so that nobody waits for production's. */
-record ClonedGroups(Map<String, Map<Slot, Commit>> offsets, Set<String> shareGroups) {
+record ClonedGroups(Map<String, Map<Slot, Commit>> offsets, List<ClonedShares.ShareStart> shares) {
     private static final GroupCoordinatorRecordSerde SERDE = new GroupCoordinatorRecordSerde();
 
     /** Empty while the shadow cannot tell the writer's groups. */
@@ -55,13 +55,18 @@ record ClonedGroups(Map<String, Map<Slot, Commit>> offsets, Set<String> shareGro
         if (!reader.describes(link.generation()) || reader.isStale(link) || reader.isShortOfPoint(link)) {
             return Optional.empty();
         }
-        ClonedGroups found = new ClonedGroups(new TreeMap<>(), new TreeSet<>());
+        ClonedGroups found = new ClonedGroups(new TreeMap<>(), new ArrayList<>());
         reader.ledger().copy(reader.ledger().names()).forEach((name, group) -> {
             if (!view.hasGroup(link.spec(), ShareOffsets.owner(name))) {
                 return;
             }
             if (ShareOffsets.isHolder(name)) {
-                found.shareGroups.add(ShareOffsets.owner(name));
+                group.offsets()
+                        .forEach((slot, start) -> found.shares.add(new ClonedShares.ShareStart(
+                                ShareOffsets.owner(name),
+                                slot.topic(),
+                                new PartitionId(start.topicId(), slot.partition()),
+                                start.offset())));
             } else if (!Leftovers.isReserved(name)) {
                 found.offsets.put(name, group.offsets());
             }
@@ -69,27 +74,35 @@ record ClonedGroups(Map<String, Map<Slot, Commit>> offsets, Set<String> shareGro
         return Optional.of(found);
     }
 
-    /**
-     * Returns the log's end.
-     *
-     * @param within what the clone's logs leave of a commit
-     */
-    long write(Path folder, BiFunction<Slot, Commit, Optional<Commit>> within, long nowMs) throws IOException {
+    /** Returns the log's end. An offset beyond its log's cut is lowered, as at a failover. */
+    long write(Path folder, MetadataImage image, Map<PartitionId, Position> cuts, long nowMs) throws IOException {
+        List<CoordinatorRecord> records = new ArrayList<>();
+        offsets.forEach((group, commits) -> commits.forEach((slot, commit) -> Optional.ofNullable(
+                        image.topics().getTopic(slot.topic()))
+                .map(topic -> new PartitionId(LinkView.id(topic.id()), slot.partition()))
+                .filter(id -> commit.topicId().equals(Commit.NO_TOPIC_ID)
+                        || commit.topicId().equals(id.topic()))
+                .map(cuts::get)
+                .map(cut -> commit.offset() > cut.offset() ? commit.loweredTo(cut) : commit)
+                .ifPresent(kept -> records.add(GroupRecords.offset(group, slot, kept.renewed(nowMs))))));
+        shares.stream()
+                .filter(start -> cuts.containsKey(start.partition()))
+                .collect(Collectors.groupingBy(ClonedShares.ShareStart::group))
+                .forEach((group, starts) -> records.addAll(ClonedShares.ofGroup(group, starts)));
+        return writeLog(folder, SERDE, records, nowMs);
+    }
+
+    /** A batch for each record, so that none outgrows its coordinator's buffer. */
+    static long writeLog(Path folder, CoordinatorRecordSerde serde, List<CoordinatorRecord> records, long nowMs)
+            throws IOException {
         long end = 0;
         try (FileChannel file = FileChannel.open(
                 LogFileUtils.logFile(folder.toFile(), 0).toPath(),
                 StandardOpenOption.CREATE_NEW,
                 StandardOpenOption.WRITE)) {
-            for (var group : offsets.entrySet()) {
-                List<SimpleRecord> records = new ArrayList<>();
-                group.getValue()
-                        .forEach((slot, commit) -> within.apply(slot, commit)
-                                .map(kept -> GroupRecords.offset(group.getKey(), slot, kept.renewed(nowMs)))
-                                .ifPresent(record -> records.add(new SimpleRecord(
-                                        nowMs, SERDE.serializeKey(record), SERDE.serializeValue(record)))));
-                MemoryRecords.withRecords(end, Compression.NONE, 0, records.toArray(SimpleRecord[]::new))
-                        .writeFullyTo(file);
-                end += records.size();
+            for (CoordinatorRecord record : records) {
+                SimpleRecord bytes = new SimpleRecord(nowMs, serde.serializeKey(record), serde.serializeValue(record));
+                MemoryRecords.withRecords(end++, Compression.NONE, 0, bytes).writeFullyTo(file);
             }
         }
         return end;
