@@ -20,7 +20,7 @@ final class RecoveryFigures implements Check {
     private static final Pattern OPENED = Pattern.compile(Moment.OPENED.logLine());
     private static final Pattern FOLLOWING = Pattern.compile("Link changed: .* phase=FOLLOWING ");
     private static final Pattern LEVEL = Pattern.compile("Link changed: .* protection=LEVEL\\b");
-    private static final Pattern TRUNCATED = Pattern.compile("Quarantined and dropped records");
+    private static final Pattern TRUNCATED = Pattern.compile("Aligned \\S+ with the writer");
     private static final Pattern KILLED_BROKER = Pattern.compile("kill \\w+/\\d+ for \\d+ ms");
 
     private final Evidence evidence;

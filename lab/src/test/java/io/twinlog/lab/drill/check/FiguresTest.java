@@ -51,10 +51,10 @@ class FiguresTest {
                 folder.resolve("log"),
                 List.of(
                         at(5, "Link changed: link=main phase=FOLLOWING generation=1"),
-                        at(26, "Quarantined and dropped records that the writer does not have"),
-                        at(28, "Quarantined and dropped records that the writer does not have"),
+                        at(26, "Aligned t-0 with the writer: its log ended at 9"),
+                        at(28, "Aligned t-0 with the writer: its log ended at 9"),
                         at(44, "Link changed: link=main phase=WRITING reason=\"the cuts are made\""),
-                        at(45, "Quarantined and dropped records that the writer does not have"),
+                        at(45, "Aligned t-0 with the writer: its log ended at 9"),
                         at(46, "Link changed: link=main phase=FOLLOWING generation=2"))));
         assertThat(story.check().figures())
                 .containsEntry("unclean_truncated_s", 3.0)
