@@ -50,6 +50,7 @@ public final class ReceiptKeeper implements Component, Receipts {
     private final Ticker ticker;
     private final Ledgers ledgers;
     private final SlowMetadata metadata;
+    private final Brakes brakes;
     private final BoundedWatermarks watermarks;
     private final AtomicBoolean leadersChanged = new AtomicBoolean(true);
 
@@ -75,6 +76,7 @@ public final class ReceiptKeeper implements Component, Receipts {
                         Access.NODE,
                         (call, caller) -> receive(call, Objects.requireNonNull(caller.context())));
         broker.provide(Receipts.class, this);
+        brakes = new Brakes(broker, ledgers, loop);
         metadata = new SlowMetadata(loop::nanos);
         broker.provide(SlowMetadata.class, metadata);
     }
@@ -84,6 +86,7 @@ public final class ReceiptKeeper implements Component, Receipts {
         ReceiptHooks.watermarks = watermarks;
         ReceiptHooks.writes = new HeldWrites(broker.requests().apis().requestChannel(), watermarks::holds);
         protections.onChange(ticker::wake);
+        brakes.start();
         ticker.wake();
     }
 

@@ -17,6 +17,7 @@ final class RequestWays {
             Way.of(ApiKeys.PRODUCE)
                     .before("TransactionFence", "SequenceGaps", "SharedProducers")
                     .after(
+                            "Brakes",
                             "LateAnswers",
                             "Acknowledgements",
                             "SequenceGaps",

@@ -1,0 +1,142 @@
+package io.twinlog.agent.receipts;
+
+import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.broker.LinkView;
+import io.twinlog.agent.call.Access;
+import io.twinlog.agent.fence.Acknowledgements;
+import io.twinlog.agent.log.LocalMarks;
+import io.twinlog.core.call.Done;
+import io.twinlog.core.call.Loop;
+import io.twinlog.core.link.Arming;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.link.Phase;
+import io.twinlog.core.receipts.Brake;
+import io.twinlog.core.receipts.CatchUp;
+import io.twinlog.core.receipts.Overload;
+import io.twinlog.core.receipts.SlowProducers;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import kafka.network.RequestChannel;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.ProduceResponse;
+import org.apache.kafka.network.Request;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Slows a link's producers as Kafka's quotas do, for a switchover or for an {@link Overload}. No answer is held. */
+final class Brakes {
+    private static final Logger LOG = LoggerFactory.getLogger(Brakes.class);
+
+    private final Broker broker;
+    private final Ledgers ledgers;
+    private final Loop loop;
+    private final Map<UUID, OfLink> links = new ConcurrentHashMap<>();
+
+    /** All but the brake belongs to the loop. */
+    private final class OfLink {
+        final Brake brake = new Brake(loop.nanos());
+        final Overload<Ledger> overload = new Overload<>(loop.nanos());
+        long orderEndNanos = loop.nanos();
+        boolean overloaded;
+
+        void apply() {
+            long now = loop.nanos();
+            long ownNanos = overloaded ? 2 * Overload.PERIOD.toNanos() : 0;
+            brake.applyFor(Duration.ofNanos(Math.max(ownNanos, orderEndNanos - now)), now);
+        }
+    }
+
+    Brakes(Broker broker, Ledgers ledgers, Loop loop) {
+        this.broker = broker;
+        this.ledgers = ledgers;
+        this.loop = loop;
+        broker.requests().after(ApiKeys.PRODUCE, this::produced);
+        broker.calls().serveAsync(SlowProducers.class, Access.NODE, (call, caller) -> CompletableFuture.supplyAsync(() -> order(call), loop));
+    }
+
+    void start() {
+        loop.schedule(Overload.PERIOD, () -> {
+            start();
+            links.keySet().retainAll(broker.links().stream().map(link -> link.spec().id()).toList());
+            broker.links().forEach(this::look);
+        });
+    }
+
+    private OfLink of(UUID link) {
+        return links.computeIfAbsent(link, first -> new OfLink());
+    }
+
+    private Done order(SlowProducers call) {
+        OfLink known = of(call.linkId());
+        known.orderEndNanos = loop.nanos() + Duration.ofMillis(Math.min(call.forMs(), CatchUp.LONGEST.toMillis())).toNanos();
+        known.apply();
+        return Done.DONE;
+    }
+
+    private void look(Link link) {
+        OfLink known = of(link.spec().id());
+        boolean before = known.overloaded;
+        if (mayReturn(link)) {
+            known.overloaded = known.overload.look(positions(link), loop.nanos());
+        } else {
+            known.overload.reset();
+            known.overloaded = false;
+        }
+        if (known.overloaded && !before) {
+            LOG.warn("Link {} slows its producers on this broker, since the standby cannot catch up otherwise", link.name());
+        } else if (before && !known.overloaded) {
+            LOG.info("Link {} no longer slows its producers on this broker", link.name());
+        }
+        known.apply();
+    }
+
+    /** A standby is armed only after its first copy. */
+    private static boolean mayReturn(Link link) {
+        return link.phase() == Phase.WRITING
+                && link.spec().synchronous()
+                && link.state().protection().degraded()
+                && link.state().arming() == Arming.ARMED
+                && !link.spec().paused()
+                && link.spec().throttleBytesPerSecond() == 0;
+    }
+
+    private Map<Ledger, Overload.Position> positions(Link link) {
+        Map<Ledger, Overload.Position> positions = new HashMap<>();
+        for (Ledger ledger : ledgers.all()) {
+            var log = ledger.partition.log();
+            if (log.isDefined() && ledger.serves(link)) {
+                long receipt = ledger.receipt();
+                positions.put(ledger, new Overload.Position(LocalMarks.of(log.get()), receipt, ledger.lagsBehind()));
+            }
+        }
+        return positions;
+    }
+
+    private AbstractResponse produced(Request request, AbstractResponse response) {
+        LinkView view = broker.view();
+        Duration rest = ((ProduceResponse) response).data().responses().stream()
+                .map(topic -> view.linkOfTopic(Acknowledgements.topicName(view, topic)))
+                .filter(Objects::nonNull)
+                .filter(link -> link.phase() == Phase.WRITING)
+                .map(link -> link.spec().id())
+                .distinct()
+                .map(link -> of(link).brake.wrote(request.sizeInBytes(), loop.nanos()))
+                .max(Comparator.naturalOrder())
+                .orElse(Duration.ZERO);
+        // A connection can have one throttle at a time, and a quota's has begun by now.
+        if (rest.toMillis() > 0 && response.throttleTimeMs() == 0) {
+            RequestChannel channel = broker.requests().apis().requestChannel();
+            response.maybeSetThrottleTimeMs((int) rest.toMillis());
+            channel.startThrottling(request);
+            loop.schedule(rest, () -> channel.endThrottling(request));
+        }
+        return response;
+    }
+}
