@@ -100,6 +100,9 @@ public final class ReceiptKeeper implements Component, Receipts {
     @Override
     public void afterMetadata(LinkView previous, LinkView view, MetadataDelta delta) {
         metadata.ended();
+        if (delta.clusterDelta() != null) {
+            AbsentFollowers.forget(broker, loop.wallMillis());
+        }
         if (delta.topicsDelta() != null
                 || delta.clusterDelta() != null
                 || !previous.links().equals(view.links())) {
