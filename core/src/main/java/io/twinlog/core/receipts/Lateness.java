@@ -22,7 +22,7 @@ public final class Lateness {
     /** After a start or a doubt the standby has every copy to align at once, with a broker that is still cold. */
     private static final long REOPENING_NANOS = TimeUnit.SECONDS.toNanos(10);
 
-    private static final long RECOVERY_NANOS = TimeUnit.SECONDS.toNanos(2);
+    private static final long RECOVERY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
     /** While the link is degraded, the records of a log that is not late wait for two of these at most. */
     private static final long STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -108,11 +108,12 @@ public final class Lateness {
         }
         long waited = waiting.isEmpty() ? 0 : nowNanos - waiting.getFirst().nanos();
         boolean excused = receipt <= excusedReceipt && graceEndNanos - nowNanos > 0;
-        boolean stalled = Math.min(waited, nowNanos - movedNanos) > limit && nowNanos - handoverEndNanos >= 0;
+        long still = Math.min(waited, nowNanos - movedNanos);
+        boolean stalled = still > limit && nowNanos - handoverEndNanos >= 0;
         overdue = excused ? null : judge(stalled, waited, patience);
         // Its first receipt may be far behind, and holding it again would then only stall it.
         boolean unknown = degraded && receipt == NO_RECEIPT && !waiting.isEmpty() && !newPartition;
-        lags = unknown || (!excused && waited > limit / 2);
+        lags = unknown || (!excused && (still > limit / 2 || waited > limit));
         laggedNanos = lags ? nowNanos : laggedNanos;
         late = overdue != null || unknown || (late && nowNanos - laggedNanos < RECOVERY_NANOS);
     }

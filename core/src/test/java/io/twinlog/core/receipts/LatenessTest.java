@@ -127,15 +127,20 @@ class LatenessTest {
     }
 
     @Test
-    void aLateLogIsLetGoUntilItHasKeptUpForTwoSeconds() {
+    void aLateLogIsLetGoUntilItHasKeptUpForHalfASecond() {
         until(lateness::isOverdue, time -> 0);
         degraded = true;
         assertThat(lateness.passable()).isEqualTo(Long.MAX_VALUE);
-        assertThat(until(() -> !lateness.lagsBehind(), lagging(800)))
-                .as("a lag near the limit")
+        assertThat(until(() -> !lateness.lagsBehind(), lagging(1200)))
+                .as("a lag of over a quarter of the longest wait")
+                .isEqualTo(NEVER);
+        assertThat(until(() -> !lateness.lagsBehind(), time -> time / 800 * 800))
+                .as("stalls near the limit")
                 .isEqualTo(NEVER);
         assertThat(lateness.isOverdue()).isFalse();
-        assertThat(until(() -> !lateness.lagsBehind(), lagging(100))).isBetween(1950L, 2050L);
+        long last = now / 800 * 800;
+        until(lateness::isOverdue, time -> last);
+        assertThat(until(() -> !lateness.lagsBehind(), lagging(100))).isBetween(450L, 550L);
         assertThat(lateness.passable()).isLessThan(now);
     }
 
