@@ -51,6 +51,8 @@ public final class FollowerSession {
             Seq<Tuple2<TopicIdPartition, PartitionData>> all,
             ReplicaQuota quota,
             Function1<Seq<Tuple2<TopicIdPartition, FetchPartitionData>>, BoxedUnit> respond) {
+        Fetch before = latest;
+        Set<TopicIdPartition> hot = before == null ? Set.of() : Set.copyOf(before.filled);
         // Published first: a change from here on reaches this fetch, and an earlier one is seen below.
         Fetch fetch = new Fetch(params, quota, respond);
         latest = fetch;
@@ -61,7 +63,7 @@ public final class FollowerSession {
             resting.clear();
         }
         Deque<Tuple2<TopicIdPartition, PartitionData>> read = new ArrayDeque<>();
-        Map<TopicIdPartition, Rest> behind = new HashMap<>();
+        Map<TopicIdPartition, Rest> behind = fetch.behind;
         for (var each = all.iterator(); each.hasNext(); ) {
             var wanted = each.next();
             TopicIdPartition name = wanted._1();
@@ -85,7 +87,9 @@ public final class FollowerSession {
         }
         for (var wanted : read) {
             Rest rest = behind.get(wanted._1());
-            fetch.partitions.addOne(rest == null ? wanted : rest.withRoom(params.maxBytes / behind.size()));
+            // Most that are behind lack only their last records, so those that lacked room share half of the answer.
+            int sharers = hot.contains(wanted._1()) ? Math.min(behind.size(), 2 * hot.size()) : behind.size();
+            fetch.partitions.addOne(rest == null ? wanted : rest.withRoom(params.maxBytes / sharers));
         }
         return fetch;
     }
@@ -186,6 +190,10 @@ public final class FollowerSession {
         private final ReplicaQuota quota;
         private final Function1<Seq<Tuple2<TopicIdPartition, FetchPartitionData>>, BoxedUnit> respond;
         private final Set<Rest> stirred = ConcurrentHashMap.newKeySet();
+        private final Map<TopicIdPartition, Rest> behind = new HashMap<>();
+        /** The copies that had more than the follower asked for. */
+        private final Set<TopicIdPartition> filled = ConcurrentHashMap.newKeySet();
+
         private volatile @Nullable DelayedOperation waiting;
         private volatile boolean urgent;
 
@@ -213,6 +221,11 @@ public final class FollowerSession {
             }
         }
 
+        private boolean isFilled(TopicIdPartition name, FetchPartitionData data) {
+            Rest rest = behind.get(name);
+            return rest != null && data.records.sizeInBytes() >= rest.asked.maxBytes;
+        }
+
         @Override
         public BoxedUnit apply(Seq<Tuple2<TopicIdPartition, FetchPartitionData>> read) {
             ArrayBuffer<Tuple2<TopicIdPartition, PartitionData>> more = new ArrayBuffer<>();
@@ -223,6 +236,7 @@ public final class FollowerSession {
             }
             ArrayBuffer<Tuple2<TopicIdPartition, FetchPartitionData>> answer = new ArrayBuffer<>();
             answer.addAll(read);
+            read.foreach(result -> isFilled(result._1(), result._2()) && filled.add(result._1()));
             replicas.readFromLog(params, more, quota, true)
                     .foreach(result -> answer.addOne(new Tuple2<>(
                             result._1(),
