@@ -28,6 +28,7 @@ final class Ledger {
     private volatile long passable = Long.MAX_VALUE;
     private volatile boolean lagsBehind;
     private final AtomicBoolean handedOver = new AtomicBoolean();
+    private Progress.@Nullable Sender observedSender;
     private boolean abandoned;
     private boolean inVain;
 
@@ -129,7 +130,12 @@ final class Ledger {
         if (handedOver.getAndSet(false)) {
             lateness.copyHandedOver(nowNanos);
         }
-        lateness.othersMoved(progress.movedNanos(sender));
+        Progress.Sender leader = sender;
+        if (observedSender != null && !observedSender.equals(leader)) {
+            lateness.copyTakenOver();
+        }
+        observedSender = leader;
+        lateness.othersMoved(progress.movedNanos(leader));
         lateness.observe(awaited, receipt, holding == Holding.UNLESS_LATE, patience, nowNanos);
         passable = lateness.passable();
         lagsBehind = lateness.lagsBehind();

@@ -22,7 +22,7 @@ public final class Lateness {
     /** After a start or a doubt the standby has every copy to align at once, with a broker that is still cold. */
     private static final long REOPENING_NANOS = TimeUnit.SECONDS.toNanos(10);
 
-    private static final long RECOVERY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+    private static final long RECOVERY_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     /** While the link is degraded, the records of a log that is not late wait for two of these at most. */
     private static final long STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -61,6 +61,7 @@ public final class Lateness {
     private @Nullable Overdue overdue;
     private boolean lags;
     private boolean late;
+    private boolean takenOver;
 
     public Lateness(boolean newPartition, long nowNanos) {
         this.newPartition = newPartition;
@@ -85,6 +86,11 @@ public final class Lateness {
     /** The copy has a new leader by a clean election, who gets as long as one here. No record waits longer for that. */
     public void copyHandedOver(long nowNanos) {
         handoverEndNanos = nowNanos + NEW_LEADER_NANOS;
+    }
+
+    /** The copy has a new leader, who need not make up for the last one's lateness. */
+    public void copyTakenOver() {
+        takenOver = true;
     }
 
     /** The last {@link Progress} of the copy's leader. */
@@ -115,7 +121,8 @@ public final class Lateness {
         boolean unknown = degraded && receipt == NO_RECEIPT && !waiting.isEmpty() && !newPartition;
         lags = unknown || (!excused && (still > limit / 2 || waited > limit));
         laggedNanos = lags ? nowNanos : laggedNanos;
-        late = overdue != null || unknown || (late && nowNanos - laggedNanos < RECOVERY_NANOS);
+        late = overdue != null || unknown || (late && (takenOver ? lags : nowNanos - laggedNanos < RECOVERY_NANOS));
+        takenOver &= late;
     }
 
     private static @Nullable Overdue judge(boolean stalled, long waitedNanos, Duration patience) {

@@ -127,7 +127,7 @@ class LatenessTest {
     }
 
     @Test
-    void aLateLogIsLetGoUntilItHasKeptUpForHalfASecond() {
+    void aLateLogIsLetGoUntilItHasKeptUpForTwoSeconds() {
         until(lateness::isOverdue, time -> 0);
         degraded = true;
         assertThat(lateness.passable()).isEqualTo(Long.MAX_VALUE);
@@ -140,8 +140,21 @@ class LatenessTest {
         assertThat(lateness.isOverdue()).isFalse();
         long last = now / 800 * 800;
         until(lateness::isOverdue, time -> last);
-        assertThat(until(() -> !lateness.lagsBehind(), lagging(100))).isBetween(450L, 550L);
+        assertThat(until(() -> !lateness.lagsBehind(), lagging(100))).isBetween(1950L, 2050L);
         assertThat(lateness.passable()).isLessThan(now);
+    }
+
+    @Test
+    void aNewLeaderOfALateCopyNeedOnlyCatchUp() {
+        until(lateness::isOverdue, time -> 0);
+        degraded = true;
+        lateness.copyTakenOver();
+        assertThat(until(() -> !lateness.lagsBehind(), time -> time / 100)).isEqualTo(NEVER);
+        assertThat(until(() -> !lateness.lagsBehind(), lagging(100))).isEqualTo(25);
+
+        long last = now - 100;
+        until(lateness::isOverdue, time -> last);
+        assertThat(until(() -> !lateness.lagsBehind(), lagging(100))).as("its own lateness").isBetween(1950L, 2050L);
     }
 
     @Test
