@@ -4,28 +4,24 @@ wait for it, since it is outside the ISR."""
 from confluent_kafka.admin import NewTopic
 
 from lib import admin, create_topic, main, named, need, pair, until, write
-from logs import state
-from nodes import configure, nodes
+from logs import configure, state
 from synchronous import Write, make_synchronous
 
-ONE_BATCH_A_SECOND = {
-    "replica.fetch.max.bytes": 1,
-    "replica.fetch.response.max.bytes": 1,
-    "replica.fetch.min.bytes": 1 << 20,
-    "replica.fetch.wait.max.ms": 1000,
-}
+SETTINGS = ("replica.lag.time.max.ms=600000", "replica.fetch.max.bytes=1", "replica.fetch.response.max.bytes=1")
 
 
 def check():
-    with pair("--set", "replica.lag.time.max.ms=600000", brokers=2) as p:
+    with pair(*(f"--set={setting}" for setting in SETTINGS), brokers=2) as p:
         topic = NewTopic("t", 1, replica_assignment=[[101, 102]], config={"min.insync.replicas": "1"})
         create_topic(admin(p.east), topic)
         make_synchronous(p, "never")
         write(p.east, "t", ["first"])
 
+        # Outside the ISR it then gets one batch in about ten seconds.
+        configure(p.west, "t", {"leader.replication.throttled.replicas": "*"})
+        configure(p.west, "201", {"leader.replication.throttled.rate": "1"}, kind="broker")
         p.act("stop", "west/202")
-        write(p.east, "t", named("missed", 0, 300), **{"batch.num.messages": 1})
-        configure(nodes(p, "west")[1], ONE_BATCH_A_SECOND)
+        write(p.east, "t", named("missed", 0, 100), **{"batch.num.messages": 1})
         p.act("start", "west/202")
         until(lambda: len(admin(p.west).list_topics(timeout=20).brokers) == 2, "the follower is unfenced")
 
