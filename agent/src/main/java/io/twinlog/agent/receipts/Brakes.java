@@ -58,13 +58,20 @@ final class Brakes {
         this.ledgers = ledgers;
         this.loop = loop;
         broker.requests().after(ApiKeys.PRODUCE, this::produced);
-        broker.calls().serveAsync(SlowProducers.class, Access.NODE, (call, caller) -> CompletableFuture.supplyAsync(() -> order(call), loop));
+        broker.calls()
+                .serveAsync(
+                        SlowProducers.class,
+                        Access.NODE,
+                        (call, caller) -> CompletableFuture.supplyAsync(() -> order(call), loop));
     }
 
     void start() {
         loop.schedule(Overload.PERIOD, () -> {
             start();
-            links.keySet().retainAll(broker.links().stream().map(link -> link.spec().id()).toList());
+            links.keySet()
+                    .retainAll(broker.links().stream()
+                            .map(link -> link.spec().id())
+                            .toList());
             broker.links().forEach(this::look);
         });
     }
@@ -75,7 +82,9 @@ final class Brakes {
 
     private Done order(SlowProducers call) {
         OfLink known = of(call.linkId());
-        known.orderEndNanos = loop.nanos() + Duration.ofMillis(Math.min(call.forMs(), CatchUp.LONGEST.toMillis())).toNanos();
+        known.orderEndNanos = loop.nanos()
+                + Duration.ofMillis(Math.min(call.forMs(), CatchUp.LONGEST.toMillis()))
+                        .toNanos();
         known.apply();
         return Done.DONE;
     }
@@ -90,7 +99,9 @@ final class Brakes {
             known.overloaded = false;
         }
         if (known.overloaded && !before) {
-            LOG.warn("Link {} slows its producers on this broker, since the standby cannot catch up otherwise", link.name());
+            LOG.warn(
+                    "Link {} slows its producers on this broker, since the standby cannot catch up otherwise",
+                    link.name());
         } else if (before && !known.overloaded) {
             LOG.info("Link {} no longer slows its producers on this broker", link.name());
         }
@@ -121,15 +132,16 @@ final class Brakes {
 
     private AbstractResponse produced(Request request, AbstractResponse response) {
         LinkView view = broker.view();
-        Duration rest = ((ProduceResponse) response).data().responses().stream()
-                .map(topic -> view.linkOfTopic(Acknowledgements.topicName(view, topic)))
-                .filter(Objects::nonNull)
-                .filter(link -> link.phase() == Phase.WRITING)
-                .map(link -> link.spec().id())
-                .distinct()
-                .map(link -> of(link).brake.wrote(request.sizeInBytes(), loop.nanos()))
-                .max(Comparator.naturalOrder())
-                .orElse(Duration.ZERO);
+        Duration rest = ((ProduceResponse) response)
+                .data().responses().stream()
+                        .map(topic -> view.linkOfTopic(Acknowledgements.topicName(view, topic)))
+                        .filter(Objects::nonNull)
+                        .filter(link -> link.phase() == Phase.WRITING)
+                        .map(link -> link.spec().id())
+                        .distinct()
+                        .map(link -> of(link).brake.wrote(request.sizeInBytes(), loop.nanos()))
+                        .max(Comparator.naturalOrder())
+                        .orElse(Duration.ZERO);
         // A connection can have one throttle at a time, and a quota's has begun by now.
         if (rest.toMillis() > 0 && response.throttleTimeMs() == 0) {
             RequestChannel channel = broker.requests().apis().requestChannel();

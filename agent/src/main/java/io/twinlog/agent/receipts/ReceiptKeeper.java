@@ -26,7 +26,6 @@ import io.twinlog.core.receipts.SendReceipts;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -70,11 +69,7 @@ public final class ReceiptKeeper implements Component, Receipts {
         ticker = new Ticker(loop, REVIEW, IDLE_REVIEW, this::review);
         ledgers = new Ledgers(broker, () -> awakeNanos);
         watermarks = new BoundedWatermarks(broker, protections, leases, mirror, ledgers, ticker::wake);
-        broker.calls()
-                .serve(
-                        SendReceipts.class,
-                        Access.NODE,
-                        (call, caller) -> receive(call, Objects.requireNonNull(caller.context())));
+        broker.calls().serve(SendReceipts.class, Access.NODE, (call, caller) -> receive(call, caller.context()));
         broker.provide(Receipts.class, this);
         brakes = new Brakes(broker, ledgers, loop);
         metadata = new SlowMetadata(loop::nanos);
@@ -150,7 +145,7 @@ public final class ReceiptKeeper implements Component, Receipts {
         return ledgers.all().stream().anyMatch(ledger -> ledger.lagsBehind() && ledger.serves(link));
     }
 
-    private Done receive(SendReceipts call, RequestContext from) {
+    private Done receive(SendReceipts call, @Nullable RequestContext from) {
         LinkView view = broker.view();
         Link link = view.links().stream()
                 .filter(each -> each.spec().id().equals(call.linkId())
@@ -158,8 +153,7 @@ public final class ReceiptKeeper implements Component, Receipts {
                         && each.state().inOffice())
                 .findFirst()
                 .orElseThrow(() -> new NoAnswer("the other cluster does not write generation " + call.generation()));
-        Progress.Sender sender = ledgers.progress(link)
-                .heard(from.connectionId(), from.clientAddress().getHostAddress(), awakeNanos);
+        Progress.Sender sender = sender(link, from);
         call.unpack()
                 .forEach((id, receipt) -> name(view, link, id)
                         .flatMap(name -> Logs.partition(broker, name))
@@ -170,6 +164,14 @@ public final class ReceiptKeeper implements Component, Receipts {
                         .map(partition -> ledgers.find(link, partition))
                         .ifPresent(Ledger::copyHandedOver));
         return Done.DONE;
+    }
+
+    /** @param from null for a call that came on no connection */
+    private Progress.Sender sender(Link link, @Nullable RequestContext from) {
+        Progress progress = ledgers.progress(link);
+        return from == null
+                ? progress.heard("", "this node", awakeNanos)
+                : progress.heard(from.connectionId(), from.clientAddress().getHostAddress(), awakeNanos);
     }
 
     /** Another leader's receipt, or one for more than this log has, speaks of other records. */

@@ -154,7 +154,9 @@ class LatenessTest {
 
         long last = now - 100;
         until(lateness::isOverdue, time -> last);
-        assertThat(until(() -> !lateness.lagsBehind(), lagging(100))).as("its own lateness").isBetween(1950L, 2050L);
+        assertThat(until(() -> !lateness.lagsBehind(), lagging(100)))
+                .as("its own lateness")
+                .isBetween(1950L, 2050L);
     }
 
     @Test

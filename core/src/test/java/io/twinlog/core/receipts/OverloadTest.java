@@ -109,7 +109,8 @@ class OverloadTest {
         StringBuilder looks = new StringBuilder();
         for (int i = 0; i < 32; i++) {
             now += Overload.PERIOD.toMillis();
-            looks.append(overload.look(Map.of("busy", new Overload.Position(now + 2000, now, true)), nanos()) ? 'x' : '.');
+            looks.append(
+                    overload.look(Map.of("busy", new Overload.Position(now + 2000, now, true)), nanos()) ? 'x' : '.');
         }
         assertThat(looks).hasToString("." + "x".repeat(15) + ".".repeat(15) + "x");
     }
