@@ -7,6 +7,8 @@ from confluent_kafka import Producer, TopicPartition
 from confluent_kafka.admin import NewTopic, OffsetSpec
 
 from lib import QUIET, admin, attempt, create_topic, main, need, pair, patiently, say, until
+from nodes import Writer
+from synchronous import make_synchronous
 
 WIDTH = 250
 TOPICS = [f"t{index}" for index in range(int(os.environ.get("PARTITIONS", 12_000)) // WIDTH)]
@@ -15,6 +17,7 @@ EACH = max(1, int(os.environ.get("MEGABYTES", 100)) * 100 // (len(TOPICS) * WIDT
 
 def check():
     with pair("--mode", "async", brokers=3, rtt_ms=10, heap="3g") as p:
+        p.topics(live=12)
         for topic in TOPICS:
             create_topic(admin(p.east), NewTopic(topic, WIDTH, 1))
         partitions = [TopicPartition(topic, index) for topic in TOPICS for index in range(WIDTH)]
@@ -27,6 +30,9 @@ def check():
         need(producer.flush(300) == 0, "inconclusive: the writes did not end")
         until(lambda: p.command("status", p.west)["lag_records"] == 0, "the copies", 300)
         until(lambda: attempt("check", "--bootstrap-server", p.west).returncode == 0, "a ready standby", 300)
+        make_synchronous(p, "1s")
+        writer = Writer(p.east, "live")
+        until(lambda: writer.acks, "live writes")
         say("filled")
 
         began = time.monotonic()
@@ -39,9 +45,11 @@ def check():
         answered = time.monotonic()
         need(ends == {EACH}, f"the clone's logs end at {ends}")
         p.command("rehearsal discard", p.west)
+        degraded = [event for event in p.command("history", p.east)["events"] if event["kind"] == "degraded"]
         return (
             f"start {started - began:.1f} s, serve {served - started:.1f} s, "
-            f"every partition answered {answered - served:.1f} s later, discard {time.monotonic() - answered:.1f} s"
+            f"every partition answered {answered - served:.1f} s later, discard {time.monotonic() - answered:.1f} s; "
+            f"production's longest gap {writer.gap(began)} s, degraded {len(degraded)} times"
         )
 
 

@@ -210,7 +210,7 @@ final class CloneRounds {
     }
 
     private static RehearsalReport.Failover failover(LinkStatus status, long aborted) {
-        if (status.doubt() == null && !status.protection().equals(LinkStatus.ASYNCHRONOUS)) {
+        if (status.zeroLoss()) {
             return new RehearsalReport.Failover(true, status.protection(), null, 0L, 0L, aborted);
         }
         Long behind = status.lagRecords();

@@ -52,7 +52,9 @@ public record LinkStatus(
         protection = Objects.requireNonNullElse(protection, ASYNCHRONOUS);
     }
 
-    public boolean writes() {
+    public boolean zeroLoss() { return doubt == null && !protection.equals(ASYNCHRONOUS); }
+
+public boolean writes() {
         return takesWrites == null ? phase.takesWrites() : takesWrites;
     }
 

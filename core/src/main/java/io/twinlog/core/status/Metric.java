@@ -36,7 +36,7 @@ public enum Metric {
             status -> status.problems().stream().filter(Problem::blocking).count()),
     ZERO_LOSS(
             "ZeroLoss",
-            status -> flag(status.doubt() == null && !status.protection().equals(LinkStatus.ASYNCHRONOUS))),
+            status -> flag(status.zeroLoss())),
     DEGRADED("Degraded", status -> flag(status.doubt() != null)),
     DEGRADED_MS("DegradedMs", status -> status.figures().get(DegradedTime.NOW)),
     DEGRADED_TOTAL_MS("DegradedTotalMs", status -> status.figures().get(DegradedTime.TOTAL)),
