@@ -74,7 +74,8 @@ public final class Watch implements AutoCloseable {
                 view.map(LinkStatus::lagRecords).orElse(null),
                 view.map(status -> status.figures().get("recovery_point_age_ms"))
                         .orElse(null),
-                view.map(status -> status.zeroLoss() ? Long.valueOf(0) : status.lossMs()).orElse(null)));
+                view.map(status -> status.zeroLoss() ? Long.valueOf(0) : status.lossMs())
+                        .orElse(null)));
         if (samples.size() > MOST_SAMPLES) {
             samples.remove();
         }

@@ -52,9 +52,11 @@ public record LinkStatus(
         protection = Objects.requireNonNullElse(protection, ASYNCHRONOUS);
     }
 
-    public boolean zeroLoss() { return doubt == null && !protection.equals(ASYNCHRONOUS); }
+    public boolean zeroLoss() {
+        return doubt == null && !protection.equals(ASYNCHRONOUS);
+    }
 
-public boolean writes() {
+    public boolean writes() {
         return takesWrites == null ? phase.takesWrites() : takesWrites;
     }
 

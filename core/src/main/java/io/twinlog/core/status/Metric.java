@@ -34,9 +34,7 @@ public enum Metric {
     BLOCKING_PROBLEMS(
             "BlockingProblemCount",
             status -> status.problems().stream().filter(Problem::blocking).count()),
-    ZERO_LOSS(
-            "ZeroLoss",
-            status -> flag(status.zeroLoss())),
+    ZERO_LOSS("ZeroLoss", status -> flag(status.zeroLoss())),
     DEGRADED("Degraded", status -> flag(status.doubt() != null)),
     DEGRADED_MS("DegradedMs", status -> status.figures().get(DegradedTime.NOW)),
     DEGRADED_TOTAL_MS("DegradedTotalMs", status -> status.figures().get(DegradedTime.TOTAL)),
