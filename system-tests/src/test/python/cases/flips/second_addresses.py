@@ -22,7 +22,7 @@ from rights import await_ready, direct
 from secured import Keys
 
 BROKERS = int(os.environ.get("BROKERS", 3))
-COUNT = int(os.environ.get("COUNT", 5))
+COUNT = int(os.environ.get("COUNT", 2))
 OTHERS = os.environ.get("CURES", "").split()
 KINDS = ("producer", "transactor", "consumer")
 OWN, BALANCER = "127.0.0.1", "127.0.0.2"

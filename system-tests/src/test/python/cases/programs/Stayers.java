@@ -46,7 +46,10 @@ public class Stayers {
     void worked(long begunMs) {
         boolean late = begunMs > markedMs;
         if (used.size() == partitions && said.add(late)) {
-            System.out.println(late ? "crossed " + name + " " + (System.currentTimeMillis() - markedMs) / 1000.0 : "ready " + name);
+            System.out.println(
+                    late
+                            ? "crossed " + name + " " + (System.currentTimeMillis() - markedMs) / 1000.0
+                            : "ready " + name);
         }
     }
 

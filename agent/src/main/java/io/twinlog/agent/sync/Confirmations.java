@@ -20,6 +20,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** On a synchronous link's writer: waits until the standby has stored a change, or the link may do without that. */
@@ -44,6 +45,7 @@ final class Confirmations {
     private final Network network;
     private final Loop loop;
     private final BooleanSupplier excused;
+    private final Predicate<Link> inDoubt;
     private final List<Wait> waits = new ArrayList<>();
 
     /** The links with a call under way. One call speaks for all the changes that were made before it. */
@@ -71,13 +73,16 @@ final class Confirmations {
     /**
      * @param links by name, as they are now
      * @param excused whether the standby's time has yet to begin
+     * @param inDoubt whether a log here may lack what the standby holds. The failover that keeps it must stay lossless
      */
     Confirmations(
             Function<String, @Nullable Link> links,
             Protections protections,
             Network network,
             Loop loop,
-            BooleanSupplier excused) {
+            BooleanSupplier excused,
+            Predicate<Link> inDoubt) {
+        this.inDoubt = inDoubt;
         this.links = links;
         this.protections = protections;
         this.network = network;
@@ -131,7 +136,8 @@ final class Confirmations {
             } else if (excused.getAsBoolean()) {
                 wait.heardNanos = loop.nanos();
             } else if (loop.nanos() - wait.heardNanos > PATIENCE.toNanos()
-                    && now.spec().failover().degrades()) {
+                    && now.spec().failover().degrades()
+                    && !inDoubt.test(now)) {
                 protections.late(now, "a change of topics or permissions waited too long for the standby");
             }
         }

@@ -47,7 +47,8 @@ final class ConfirmationsTest implements Protections, Network {
     private Holding holding = Holding.EVERYTHING;
     private boolean late;
     private boolean excused;
-    private final Confirmations confirmations = new Confirmations(name -> link, this, this, loop, () -> excused);
+    private final Confirmations confirmations =
+            new Confirmations(name -> link, this, this, loop, () -> excused, any -> false);
 
     @Test
     void anAnswerSpeaksOnlyForTheChangesThatWereMadeBeforeItsCall() {

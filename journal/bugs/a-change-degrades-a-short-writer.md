@@ -1,0 +1,21 @@
+# A new topic degraded a link whose writer had lost records
+
+State: fixed
+Found by: a model's independent check, with a loss of power behind a cut line
+
+## How it showed
+
+The link was level when the writer's region lost power. It came back with its logs in doubt, and an application's `CreateTopics` waited 10 s and degraded the link.
+The failover that `check` then advised was lossy. It cut at the old recovery point, and put at least 7 acknowledged records and 2 commits in quarantine.
+
+## Cause
+
+A closed log never degrades the link, but a change of the metadata did not ask whether any log was closed.
+
+## Fix
+
+A broker that leads a log in doubt lets the change wait, and time out (`Confirmations`). A broker that leads none can still degrade the link for its own writes, as it must.
+
+## Test
+
+`cases/logs/change_on_a_doubted_writer.py`.
