@@ -10,7 +10,12 @@ See [aborting-after-a-failover.md](../aborting-after-a-failover.md), which also 
 
 ## Cause
 
-The libraries do the same when a broker fails. Why kafka-python reads records again was not found.
+The libraries do the same when a broker fails.
+
+One cause of kafka-python's repeats needs no fault. In 2.3.0 its heartbeat thread can complete a fetch while the application's thread is choosing partitions for the next, so both ask for
+one offset. `poll()` drops the second answer, but the iterator moves its position only later, and returns both. Against librdkafka's mock broker, with threads made to switch often, three
+iterating consumers repeated 59 to 66 of about 4,000 records each, and three polling ones none. That fits a failure of `RunningClientsIT` at a load of 250: six records of one partition, all below the
+commit from before the first switchover. Its application now polls, and every assertion is as it was.
 
 ## Fix
 

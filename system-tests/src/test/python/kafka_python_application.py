@@ -70,15 +70,19 @@ def transact(name: str, settings: Settings) -> None:
 
 
 def consume(name: str, settings: Settings) -> None:
-    for record in KafkaConsumer(
+    consumer = KafkaConsumer(
         f"{name}-events",
         f"{name}-transfers",
         bootstrap_servers=settings["bootstrap.servers"],
         group_id=name,
         auto_offset_reset="earliest",
         isolation_level="read_committed",
-    ):
-        say("read", record.topic, record.partition, record.offset, record.value.decode())
+    )
+    # The consumer's iterator can return one fetch twice, with no fault at all.
+    while True:
+        for records in consumer.poll(1000).values():
+            for record in records:
+                say("read", record.topic, record.partition, record.offset, record.value.decode())
 
 
 if __name__ == "__main__":
