@@ -51,6 +51,7 @@ final class Epochs {
 
     private boolean raise(Link link, Batch batch) {
         TwinlogQuorum quorum = log.quorum();
+        log.hurry();
         List<Link> only = List.of(link);
         for (Map.Entry<String, Uuid> topic : quorum.topics().entrySet()) {
             int floor = floor(only, topic.getKey());
@@ -70,6 +71,7 @@ final class Epochs {
     }
 
     private boolean bump(List<Store.Bump> bumps, Batch batch) {
+        log.hurry();
         for (Store.Bump bump : new LinkedHashSet<>(bumps)) {
             Uuid topic = LinkView.kafkaId(bump.partition().topic());
             int index = bump.partition().index();

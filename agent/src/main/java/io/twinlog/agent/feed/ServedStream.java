@@ -1,5 +1,8 @@
 package io.twinlog.agent.feed;
 
+import io.twinlog.agent.network.Pipelining;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.core.mirror.Pace;
 import java.time.Duration;
@@ -45,7 +48,12 @@ final class ServedStream {
     private final AtomicBoolean asleep = new AtomicBoolean();
 
     private volatile long dueNanos;
-    private @Nullable Request held;
+    private final Deque<Request> held = new ArrayDeque<>();
+    /** The latest of those, whose changes wait for a read to end. */
+    private final Deque<FetchRequestData> changes = new ArrayDeque<>();
+
+    private boolean reading;
+    private boolean looking;
     private @Nullable Future<?> timer;
     private long takenNanos = System.nanoTime();
     private boolean closed;
@@ -58,18 +66,29 @@ final class ServedStream {
                 broker.server().config().getInt(SocketServerConfigs.SOCKET_SEND_BUFFER_BYTES_CONFIG));
     }
 
-    /** False if the stream is closed. Kafka reads a connection's next request only once the last has been answered. */
+    /**
+     * False if the stream is closed. Kafka reads a connection's next request only once the last has been answered, so a
+     * partition that joins a quiet stream would wait out every request before its own.
+     */
     synchronized boolean take(Request request) {
         if (closed) {
             return false;
         }
-        FetchRequestData fetch = dataOf(request);
-        logs.change(fetch);
-        held = request;
-        takenNanos = System.nanoTime();
-        dueNanos = pace.dueNanos(StreamField.PAUSE.get(fetch).orElse(0));
+        held.add(request);
+        changes.add(dataOf(request));
+        if (held.size() == 1) {
+            beginTurn(request);
+        }
         look();
+        if (held.peekLast() == request && StreamField.OVERLAPS.get(dataOf(request)).isPresent()) {
+            Pipelining.readPast(broker.requests().apis().requestChannel(), request);
+        }
         return true;
+    }
+
+    private void beginTurn(Request oldest) {
+        takenNanos = System.nanoTime();
+        dueNanos = pace.dueNanos(StreamField.PAUSE.get(dataOf(oldest)).orElse(0));
     }
 
     private void wake() {
@@ -83,32 +102,39 @@ final class ServedStream {
     }
 
     private synchronized void look() {
-        Request request = held;
-        if (request == null) {
-            return;
+        looking = true;
+        try {
+            while (!reading && !held.isEmpty() && isDue(held.getFirst())) {
+                reading = true;
+                read(held.getFirst(), System.nanoTime());
+            }
+        } catch (RuntimeException | LinkageError e) {
+            fail(e);
+        } finally {
+            looking = false;
         }
+    }
+
+    /** If not, it is looked at again in time. */
+    private boolean isDue(Request oldest) {
         if (timer != null) {
             timer.cancel(false);
         }
-        try {
-            long now = System.nanoTime();
-            logs.sweep(now);
-            // Before the look, so that whatever it misses wakes the stream.
-            asleep.set(true);
-            boolean news = logs.haveNews();
-            long leftNanos =
-                    takenNanos + TimeUnit.MILLISECONDS.toNanos(dataOf(request).maxWaitMs()) - now;
-            long waitNanos = news ? dueNanos - now : leftNanos;
-            asleep.compareAndSet(true, !news && waitNanos > 0);
-            if (waitNanos > 0) {
-                timer = lookAt(now + waitNanos);
-            } else {
-                held = null;
-                read(request, now);
-            }
-        } catch (RuntimeException | LinkageError e) {
-            fail(request, e);
+        while (!changes.isEmpty()) {
+            logs.change(changes.remove());
         }
+        long now = System.nanoTime();
+        logs.sweep(now);
+        // Before the look, so that whatever it misses wakes the stream.
+        asleep.set(true);
+        boolean news = logs.haveNews();
+        long leftNanos = takenNanos + TimeUnit.MILLISECONDS.toNanos(dataOf(oldest).maxWaitMs()) - now;
+        long waitNanos = news ? dueNanos - now : leftNanos;
+        asleep.compareAndSet(true, !news && waitNanos > 0);
+        if (waitNanos > 0) {
+            timer = lookAt(now + waitNanos);
+        }
+        return waitNanos <= 0;
     }
 
     private void read(Request request, long nowNanos) {
@@ -123,7 +149,7 @@ final class ServedStream {
             try {
                 respond(request, read, answer, nowNanos);
             } catch (RuntimeException | LinkageError e) {
-                fail(request, e);
+                fail(e);
             }
             return BoxedUnit.UNIT;
         });
@@ -135,6 +161,9 @@ final class ServedStream {
             Seq<Tuple2<TopicIdPartition, FetchPartitionData>> read,
             LinkedHashMap<TopicIdPartition, FetchResponseData.PartitionData> answer,
             long beganNanos) {
+        if (closed) {
+ return;
+ }
         int partitions = 0;
         int bytes = 0;
         boolean roomUsed = false;
@@ -155,15 +184,22 @@ final class ServedStream {
         FetchResponse response = FetchResponse.of(Errors.NONE, 0, Streams.SESSION_ID, answer, List.of());
         StreamField.CLOCK.put(response.data(), System.nanoTime());
         StreamField.SEND_BUFFER.put(response.data(), sendBufferBytes);
+        StreamField.AHEAD.put(response.data(), held.size() - 1L - changes.size());
+        held.remove();
+        reading = false;
         broker.requests().respond(request, response);
+        if (!held.isEmpty()) {
+            beginTurn(held.getFirst());
+        }
+        if (!looking) {
+            look();
+        }
     }
 
     /** Positions may have moved past records that were not sent, so the feed must open another stream. */
-    private synchronized void fail(Request request, Throwable failure) {
+    private synchronized void fail(Throwable failure) {
         LOG.error("Could not serve the other cluster's fetch", failure);
-        held = null;
-        close();
-        broker.requests().fail(request, failure);
+        close(failure);
     }
 
     private static FetchRequestData dataOf(Request request) {
@@ -178,7 +214,14 @@ final class ServedStream {
     }
 
     synchronized void close() {
+        close(Errors.FETCH_SESSION_ID_NOT_FOUND.exception());
+    }
+
+    private void close(Throwable reason) {
         closed = true;
         logs.clear();
+        while (!held.isEmpty()) {
+            broker.requests().fail(held.remove(), reason);
+        }
     }
 }

@@ -11,10 +11,14 @@ public enum StreamField {
     PAUSE(0x7478),
     /** In a request: a batch of more bytes should wait until its partition has moved to another connection. */
     LARGEST(0x7479),
+    /** In a request: the next may be taken while this one is held, and its changes then count at once. */
+    OVERLAPS(0x747a),
     /** In an answer: the writer's clock, in nanoseconds. */
     CLOCK(0x7478),
     /** In an answer: the bytes to which the writer's send buffer can grow. */
     SEND_BUFFER(0x7479),
+    /** In an answer: how many later requests had changed the stream when it was read. */
+    AHEAD(0x747a),
     /** In an answer's partition: the bytes of the batch that waits. */
     WITHHELD(0x7478);
 

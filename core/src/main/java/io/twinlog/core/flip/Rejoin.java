@@ -5,7 +5,6 @@ import io.twinlog.core.call.Done;
 import io.twinlog.core.call.LocalCluster;
 import io.twinlog.core.call.Steps;
 import io.twinlog.core.call.Store;
-import io.twinlog.core.link.Arming;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkVersion;
 import io.twinlog.core.link.Order;
@@ -49,7 +48,8 @@ final class Rejoin {
             takeBack.afterTimeout(order);
         }
         if (link.state().turnsRound()) {
-            raiseDuringPromotion();
+            // Nothing is copied before the raise.
+            job.retry(() -> raise(job));
         }
         job.doing(link.spec().paused() ? "waiting for the link to be resumed" : "waiting to hear from the writer");
         return job.until(() -> !link.spec().paused()
@@ -75,14 +75,6 @@ final class Rejoin {
                         () -> job.call(Address.DRIVER, new Steps.AwaitUsablePoint(at), Site.LONG)))
                 .thenCompose(usable -> findLostCommits())
                 .thenCompose(judged -> follow());
-    }
-
-    /** Nothing is copied before the raise. It waits only until the other cluster has stopped copying from this one. */
-    private void raiseDuringPromotion() {
-        job.until(() -> job.contacts.peerIs(peer -> !peer.phase().mirrors()
-                        && peer.arming() == Arming.ARMED
-                        && peer.ticket().equals(link.state().ticket())))
-                .thenCompose(promoted -> job.retry(() -> raise(job)));
     }
 
     /** As late as it can be, since producers ask the new writer when they please. A switchover loses none. */

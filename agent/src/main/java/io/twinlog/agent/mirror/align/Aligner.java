@@ -119,6 +119,7 @@ public final class Aligner {
                         + " is corrupt near offset " + source.damagedNear()));
                 return;
             }
+            copy.described();
             noteHold(copy, source, asked);
             Plan plan = planner.plan(
                     link,

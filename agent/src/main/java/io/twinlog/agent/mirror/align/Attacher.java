@@ -1,5 +1,7 @@
 package io.twinlog.agent.mirror.align;
 
+import io.twinlog.agent.mirror.copy.Feed;
+import java.util.ArrayList;
 import static io.twinlog.agent.mirror.align.Attempts.orPostpone;
 
 import io.twinlog.agent.log.CleanerReach;
@@ -38,10 +40,19 @@ final class Attacher {
     }
 
     void attach(Link link, List<Plan> plans) {
+        List<Tap> taps = new ArrayList<>();
+        try {
+            tap(link, plans, taps);
+        } finally {
+            taps.stream().collect(Collectors.groupingBy(Tap::feed)).forEach(Feed::add);
+        }
+    }
+
+    private void tap(Link link, List<Plan> plans, List<Tap> taps) {
         Map<Boolean, List<Plan>> byRefill = plans.stream()
                 .collect(Collectors.partitioningBy(plan -> Planner.startsFromNothing(plan)
                         && (planner.takesGaps(link, plan) || refills.isUnderWay(link, plan.copy().leader))));
-        byRefill.getOrDefault(false, List.of()).forEach(plan -> attach(plan, false));
+        byRefill.getOrDefault(false, List.of()).forEach(plan -> tap(plan, false, taps));
         List<Plan> refilled = byRefill.getOrDefault(true, List.of());
         if (refilled.isEmpty()) {
             return;
@@ -56,13 +67,13 @@ final class Attacher {
                 switch (Objects.requireNonNull(steps.get(copy.leader))) {
                     case WAIT -> copy.postpone(null);
                     case RAISE_EPOCH -> copy.truncated();
-                    case FETCH -> attach(plan, !gapless.contains(plan));
+                    case FETCH -> tap(plan, !gapless.contains(plan), taps);
                 }
             }
         });
     }
 
-    private void attach(Plan plan, boolean takesGaps) {
+    private void tap(Plan plan, boolean takesGaps, List<Tap> taps) {
         orPostpone(List.of(plan.copy()), () -> {
             UnifiedLog log = plan.copy().leader.log();
             gaps.forgetIfEmpty(log);
@@ -73,11 +84,11 @@ final class Attacher {
                         .startsFromNothing(plan.route().leader(), plan.source().log());
                 gaps.raise(log, plan.source().highWatermark());
             }
-            startFetching(plan);
+            taps.add(tap(plan));
         });
     }
 
-    private void startFetching(Plan plan) {
+    private Tap tap(Plan plan) {
         Copy copy = plan.copy();
         UnifiedLog log = copy.leader.log();
         // An epoch that this cluster led without writing would be evicted by the next append, which then misplaces its
@@ -93,7 +104,7 @@ final class Attacher {
         });
         Tap tap = new Tap(copy, owner.feed(plan.route()), plan.route(), plan.source());
         copy.attach(tap);
-        tap.feed().add(tap);
+        return tap;
     }
 
     /** What lies behind an empty log's start was never compared. A crash, or putting a copy back, would show it again. */

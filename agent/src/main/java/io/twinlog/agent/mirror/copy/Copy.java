@@ -1,5 +1,6 @@
 package io.twinlog.agent.mirror.copy;
 
+import java.util.List;
 import io.twinlog.agent.broker.Effects;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.log.Leader;
@@ -76,6 +77,7 @@ public final class Copy {
     private volatile boolean oversized;
     private volatile boolean doubted;
     private volatile boolean stranded;
+    private volatile boolean outranked;
     /** This cluster's stamp when the source last looked restored; see {@link Restores}. */
     private volatile long suspectedAt = -1;
 
@@ -189,7 +191,7 @@ public final class Copy {
         if (tap == from) {
             Tap moved = from.through(to);
             tap = moved;
-            to.add(moved);
+            to.add(List.of(moved));
         }
     }
 
@@ -305,12 +307,30 @@ public final class Copy {
 
     /** The log start follows the source's as fast as the local followers copy, and as a failover keeps what came before. */
     void followStart() {
-        followStart(this::mayChange);
+        if (state == State.FETCHING) {
+            followStart(this::mayChange);
+        }
     }
 
-    void followStart(BooleanSupplier allowed) {
-        if (state == State.FETCHING
-                && leader.leads()
+    /** The deletions that were still waiting cross too. A switchover's old writer may have ended the tap by raising its epochs. */
+    void followStartAtPromotion(boolean handedOver) {
+        if (state == State.FETCHING || (handedOver && outranked)) {
+            followStart(() -> true);
+        }
+    }
+
+    /** The source has a later leader epoch than the tap's. */
+    void outranked() {
+        outranked = true;
+    }
+
+    /** The source has described its log anew, so nothing that the last tap heard counts. */
+    public void described() {
+        outranked = false;
+    }
+
+    private void followStart(BooleanSupplier allowed) {
+        if (leader.leads()
                 && sourceStart > leader.log().logStartOffset()
                 && !awaitsChoice()) {
             long start = Math.min(sourceStart, startLimit());

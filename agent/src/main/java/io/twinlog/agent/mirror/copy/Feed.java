@@ -1,5 +1,6 @@
 package io.twinlog.agent.mirror.copy;
 
+import org.jspecify.annotations.Nullable;
 import io.twinlog.agent.Agent;
 import io.twinlog.agent.call.Threads;
 import io.twinlog.agent.feed.SocketBuffers;
@@ -58,6 +59,8 @@ public final class Feed {
 
     /** A writer of release 0.3.1 answers at once, so only their number limits its rate. */
     private static final int UNPACED_REQUESTS = 4;
+    /** A change does not wait for room in the window, as long as the source reads that far ahead. */
+    private static final int MOST_WITH_CHANGES = 2 * Window.MOST;
 
     private final LinkMirror owner;
     private final Feeds.Lane lane;
@@ -75,6 +78,7 @@ public final class Feed {
 
     private final Deque<Sent> inFlight = new ArrayDeque<>();
 
+    private volatile @Nullable KafkaConnection connected;
     private volatile boolean stopped;
     private volatile long heardNanos = System.nanoTime();
     private volatile long preparedUntilNanos = System.nanoTime();
@@ -94,8 +98,8 @@ public final class Feed {
     private int answerBytes;
     private boolean leftBehind;
 
-    /** @param waitsLong whether the source may hold it, and so the requests behind it, for long */
-    private record Sent(long nanos, boolean waitsLong) {}
+    /** @param holdsUp whether the source may hold it, and so the requests behind it, for long */
+    private record Sent(long nanos, boolean holdsUp) {}
 
     Feed(LinkMirror owner, Feeds.Lane lane, Endpoint endpoint, Width width) {
         this.owner = owner;
@@ -117,11 +121,16 @@ public final class Feed {
         return endpoint;
     }
 
-    public void add(Tap tap) {
-        arrivals.add(tap);
+    /** Those that come together share a request. */
+    public void add(List<Tap> taps) {
+        arrivals.addAll(taps);
         LockSupport.unpark(thread);
+        KafkaConnection waiting = connected;
+        if (waiting != null) {
+            waiting.wake();
+        }
         if (stopped) {
-            tap.release(null);
+            taps.forEach(tap -> tap.release(null));
         }
     }
 
@@ -201,6 +210,7 @@ public final class Feed {
             LOG.warn("Fetching from {} failed", endpoint, e);
             trouble = Copy.Trouble.source(Futures.message(e));
         }
+        connected = null;
         prompt = false;
         congested = false;
         receiving = false;
@@ -224,7 +234,11 @@ public final class Feed {
             short version = connection
                     .build(FetchRequest.Builder.forConsumer(ApiKeys.FETCH.latestVersion(), 0, 0, Map.of()), TIMEOUT)
                     .version();
-            roundTripNanos = Math.min(System.nanoTime() - openedNanos, timeExchange(connection));
+            roundTripNanos = System.nanoTime() - openedNanos;
+            if (!owner.isAwaited() || (stream.isEmpty() && arrivals.isEmpty())) {
+                roundTripNanos = Math.min(roundTripNanos, timeExchange(connection));
+            }
+            connected = connection;
             connection.reuseBuffers();
             inFlight.clear();
             heardNanos = System.nanoTime();
@@ -232,11 +246,12 @@ public final class Feed {
             transit = new Transit(roundTripNanos);
             bufferUse = new BufferUse(roundTripNanos, heardNanos);
             receiveBufferBytes = SocketBuffers.receive();
-            while (isWanted() && !connection.isSuperseded()) {
+            // An empty stream stays connected until it is retired, since its copies are often back after one alignment.
+            while (!stopped && !connection.isSuperseded()) {
                 review();
-                prompt = expectsTaps() && inFlight.stream().noneMatch(Sent::waitsLong);
+                prompt = expectsTaps() && inFlight.stream().noneMatch(Sent::holdsUp);
                 int requests = requests();
-                if (stream.canSend() && stream.inFlight() < requests) {
+                if (stream.canSend() && stream.inFlight() < (stream.hasChanges() && owner.isAwaited() ? MOST_WITH_CHANGES : requests)) {
                     send(connection, version, requests);
                 } else if (stream.inFlight() > 0) {
                     receive(connection);
@@ -278,19 +293,24 @@ public final class Feed {
     }
 
     private void send(KafkaConnection connection, short version, int requests) {
-        boolean waitsLong = parked == 0 && !expectsTaps();
-        FetchRequestData request = stream.request()
+        // All nodes of a synchronous link know how to overlap.
+        boolean overlaps = owner.isAwaited();
+        boolean waitsLong = parked == 0 && (overlaps || !expectsTaps());
+        FetchRequestData request = stream.request(overlaps)
                 .setMaxBytes(window.bytes(requests, size.next(owner.feeds().maxAnswerBytes(lane))))
                 .setMaxWaitMs(Math.min(WAIT_MS / requests, waitsLong ? WAIT_MS : SHORT_WAIT_MS));
         StreamField.PAUSE.put(
                 request, owner.isAwaited() ? Math.min(intervalNanos, AWAITED_PAUSE_NANOS) : intervalNanos);
         owner.feeds().largestBatchBytes(lane).ifPresent(bytes -> StreamField.LARGEST.put(request, bytes));
+        if (overlaps) {
+ StreamField.OVERLAPS.put(request, 1);
+ }
         connection.send(new FetchRequest(request, version), TIMEOUT);
-        inFlight.add(new Sent(System.nanoTime(), waitsLong));
+        inFlight.add(new Sent(System.nanoTime(), waitsLong && !overlaps));
     }
 
     private void receive(KafkaConnection connection) {
-        if (!connection.hasAnswer(Duration.ofNanos(REVIEW_NANOS))) {
+        if (!connection.hasAnswer(Duration.ofNanos(REVIEW_NANOS), () -> !arrivals.isEmpty())) {
             long now = System.nanoTime();
             // One batch may take a slow line any time, so only silence counts.
             long silentNanos = Math.min(now - heardNanos, now - connection.heardNanos());

@@ -1,5 +1,6 @@
 package io.twinlog.agent.mirror.copy;
 
+import io.twinlog.client.Endpoint;
 import io.twinlog.core.NoAnswer;
 import io.twinlog.core.mirror.Throttle;
 import io.twinlog.core.mirror.Width;
@@ -163,6 +164,11 @@ public final class Feeds {
     synchronized void stop() {
         stopped = true;
         feeds.values().forEach(Feed::stop);
+    }
+
+    /** The brokers that are fetched from, were a moment ago, or will be. */
+    Set<Endpoint> endpoints() {
+        return feeds.values().stream().map(Feed::endpoint).collect(Collectors.toSet());
     }
 
     public int parked() {

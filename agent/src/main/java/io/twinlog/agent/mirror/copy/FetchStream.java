@@ -1,5 +1,6 @@
 package io.twinlog.agent.mirror.copy;
 
+import io.twinlog.agent.feed.StreamField;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.feed.Streams;
 import io.twinlog.agent.log.Logs;
@@ -111,7 +112,13 @@ final class FetchStream {
         return !next.isFull() || (inFlight() == 0 && slots.values().stream().anyMatch(slot -> !slot.parked));
     }
 
-    FetchRequestData request() {
+    /** Whether a partition waits to be asked for, or to be forgotten. */
+    boolean hasChanges() {
+        return !changed.isEmpty();
+    }
+
+    /** @param known whether the source is sure to open one of its {@link Streams}, which all have the same name */
+    FetchRequestData request(boolean known) {
         FetchRequestData request = new FetchRequestData()
                 .setSessionId(next.sessionId())
                 .setSessionEpoch(next.epoch())
@@ -136,6 +143,7 @@ final class FetchStream {
         changed.clear();
         if (next.isFull()) {
             lastFull = sent;
+            next = known ? FetchMetadata.newIncremental(Streams.SESSION_ID) : next;
         } else {
             next = next.nextIncremental();
         }
@@ -172,15 +180,16 @@ final class FetchStream {
         }
         if (response.errorCode() != Errors.NONE.code() || response.sessionId() == FetchMetadata.INVALID_SESSION_ID) {
             endSession();
-        } else if (full) {
+        } else if (full && next.isFull()) {
             next = FetchMetadata.newIncremental(response.sessionId());
         }
+        long ahead = StreamField.AHEAD.get(response).orElse(0);
         for (var topic : response.responses()) {
             UUID topicId = LinkView.id(topic.topicId());
             for (var partition : topic.partitions()) {
                 PartitionId id = new PartitionId(topicId, partition.partitionIndex());
                 Slot slot = slots.get(id);
-                if (slot == null || request < slot.firstRequest) {
+                if (slot == null || request + ahead < slot.firstRequest) {
                     continue;
                 }
                 taker.accept(slot.tap, partition);

@@ -1,5 +1,8 @@
 package io.twinlog.agent.mirror.copy;
 
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.Set;
+import io.twinlog.core.link.LinkState;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.call.Threads;
@@ -46,6 +49,9 @@ public final class LinkMirror {
     private static final long TEND_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
     private static final long SETTLED_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
     private static final long RELOCATE_NANOS = TimeUnit.SECONDS.toNanos(1);
+    /** Time enough for a copy to be truncated and to get its new epoch. */
+    private static final long ROUTES_NANOS = TimeUnit.SECONDS.toNanos(3);
+    private static final int MOST_LOCATING = 2;
     private static final Duration BUMP_TIMEOUT = Duration.ofSeconds(5);
 
     private final Broker broker;
@@ -55,6 +61,7 @@ public final class LinkMirror {
     private final CopyReceipts receipts;
     private final ShadowRenewals renewals;
     private final TurnRound turn;
+    private final TurnTimes times = new TurnTimes();
     private final Thread thread = Threads.factory("mirror").newThread(this::run);
     private final Map<PartitionId, Copy> copies = new ConcurrentHashMap<>();
     private final Throttle throttle = new Throttle();
@@ -69,8 +76,12 @@ public final class LinkMirror {
     /** While every copy is fetched and stays where it is, they are looked at less often. */
     private final AtomicBoolean settled = new AtomicBoolean();
 
+    private final AtomicInteger locating = new AtomicInteger();
+    private volatile @Nullable Found found;
     private volatile boolean stopped;
     private long relocatedNanos = System.nanoTime();
+
+    private record Found(Sources sources, long nanos) {}
 
     /** Gives each of the claimed copies a {@link Tap}, or postpones it. */
     public interface Aligning {
@@ -84,12 +95,13 @@ public final class LinkMirror {
             Function<LinkMirror, Aligning> aligners,
             Predicate<Copy> partial) {
         this.broker = broker;
-        this.first = link;
+        this.first = isHandingOver(link)
+ ? new Link(link.spec(), new LinkState(link.state().version(), Phase.REJOINING, link.generation() + 1)) : link;
         this.aligner = aligners.apply(this);
         this.resting = resting;
         this.receipts = new CopyReceipts(this::dialer, partial);
         this.renewals = new ShadowRenewals(broker, broker.network(), this::wake);
-        this.turn = new TurnRound(broker, feeds);
+        this.turn = new TurnRound(broker, feeds, this::wake);
     }
 
     public void start() {
@@ -100,8 +112,7 @@ public final class LinkMirror {
         stopped = true;
         Link link = broker.view().link(first.name());
         if (link != null && link.phase() == Phase.PROMOTING) {
-            // In a switchover, the deletions that were still waiting cross too.
-            copies.values().forEach(copy -> copy.followStart(() -> true));
+            copies.values().forEach(copy -> copy.followStartAtPromotion(link.state().protection().beganWithHandover()));
         }
         feeds.stop();
         wake();
@@ -112,6 +123,19 @@ public final class LinkMirror {
         return link != null
                 && link.phase().mirrors()
                 && link.generation() == first.generation()
+                && link.spec().id().equals(first.spec().id());
+    }
+
+    /** Whether this cluster is about to be the standby of a synchronous link, so that its mirror should get ready. */
+    public static boolean isHandingOver(Link link) {
+        return link.phase() == Phase.FENCED && link.spec().synchronous();
+    }
+
+    /** Whether this is the mirror for the state that is to follow. Until then it only dials. */
+    public boolean awaits(@Nullable Link link) {
+        return link != null
+                && isHandingOver(link)
+                && link.generation() + 1 == first.generation()
                 && link.spec().id().equals(first.spec().id());
     }
 
@@ -159,6 +183,9 @@ public final class LinkMirror {
             Link link = broker.view().link(first.name());
             boolean calm = false;
             try {
+                if (link != null && awaits(link)) {
+                    getReady(link);
+                }
                 calm = link != null && serves(link) && tend(link);
             } catch (RuntimeException e) {
                 leadersChanged.set(true);
@@ -170,6 +197,14 @@ public final class LinkMirror {
         receipts.stop();
     }
 
+    private void getReady(Link fenced) {
+        if (leadersChanged.getAndSet(false)) {
+            findLeaders(fenced);
+        }
+        turn.dialAhead(fenced, copies.values(), System.nanoTime());
+        receipts.tend(first, List.of(), feeds.endpoints());
+    }
+
     /** Returns whether there was nothing to do. */
     public boolean tend(Link link) {
         long now = System.nanoTime();
@@ -177,6 +212,7 @@ public final class LinkMirror {
         if (leadersChanged.getAndSet(false)) {
             findLeaders(link);
         }
+        boolean mayClaim = locating.get() < MOST_LOCATING;
         List<Copy> claimed = new ArrayList<>();
         List<Store.Bump> bumps = new ArrayList<>();
         List<Tap> unheard = new ArrayList<>();
@@ -196,15 +232,17 @@ public final class LinkMirror {
                 tap.release(null);
             } else if (tap != null && !tap.feed().isAnswering()) {
                 unheard.add(tap);
-            } else if (!isHalted(link, copy.leader.name().topic()) && isInBand(link, copy) && copy.claim(now)) {
+            } else if (!isHalted(link, copy.leader.name().topic()) && mayClaim && isInBand(link, copy) && copy.claim(now)) {
                 claimed.add(copy);
             }
         }
-        receipts.tend(link, renewals.tend(link, fetching), turn.dialAhead(link, copies.values(), now));
+        turn.dialAhead(link, copies.values(), now);
+        receipts.tend(link, renewals.tend(link, fetching), link.spec().synchronous() ? feeds.endpoints() : Set.of());
+        times.look(link, copies.values(), now);
         firstCopies.sample(link, copies.values(), now);
         boolean calm = feeds.steer(fetching, now) && fetching.size() == copies.size() && unheard.isEmpty();
         if (!claimed.isEmpty()) {
-            aligner.align(link, claimed, () -> sources(link, claimed, now));
+            align(link, claimed, now);
         }
         if (!bumps.isEmpty() && bumping.compareAndSet(false, true)) {
             broker.network()
@@ -222,18 +260,43 @@ public final class LinkMirror {
         return calm;
     }
 
-    /** Blocks, unless the leaders were found ahead and none of these copies has tried them. */
-    private Sources sources(Link link, List<Copy> claimed, long now) {
-        return turn.sources(link, now)
-                .filter(ahead -> claimed.stream().allMatch(Copy::isUntried))
-                .orElseGet(() -> new Sources(
-                        broker,
-                        link.spec(),
-                        claimed.stream().map(Copy::sourceTopic).collect(Collectors.toSet())));
+    /** Never blocks, since receipts wait for this thread. Those that have tried no route yet take the last ones found. */
+    private void align(Link link, List<Copy> claimed, long now) {
+        Found last = found;
+        Sources known = last != null && now - last.nanos() < ROUTES_NANOS
+                ? last.sources()
+                : null;
+        Sources guess = turn.sources(link, now).orElse(known);
+        Map<Boolean, List<Copy>> guessed = claimed.stream()
+                .collect(Collectors.partitioningBy(copy -> guess != null && copy.isUntried() && guess.find(copy).isPresent()));
+        if (guess != null) {
+            aligner.align(link, guessed.getOrDefault(true, List.of()), () -> guess);
+        }
+        List<Copy> rest = guessed.getOrDefault(false, List.of());
+        if (!rest.isEmpty()) {
+            locating.incrementAndGet();
+            CompletableFuture<Sources> asked = CompletableFuture.completedFuture(link)
+                    .thenApplyAsync(same -> locate(same, rest), broker.threads().workers());
+            asked.whenComplete((sources, failure) -> {
+                locating.decrementAndGet();
+                aligner.align(link, rest, () -> Futures.await(asked));
+                wake();
+            });
+        }
+    }
+
+    /** Blocks. Where clients wait, the feeds are dialled while the logs are compared. */
+    private Sources locate(Link link, List<Copy> claimed) {
+        Sources sources = new Sources(broker, link.spec(), claimed.stream().map(Copy::sourceTopic).collect(Collectors.toSet()));
+        found = new Found(sources, System.nanoTime());
+        if (link.spec().synchronous()) {
+            sources.leadersOf(claimed).forEach(route -> feeds.prepare(route, System.nanoTime()));
+        }
+        return sources;
     }
 
     /** Followers skip batches above the local epoch, so nothing is fetched until it has been raised. */
-    private static boolean isInBand(Link link, Copy copy) {
+    static boolean isInBand(Link link, Copy copy) {
         return EpochBands.bandOf(copy.leader.localEpoch())
                 >= (copy.shadow == null ? link.state().localBand() : EpochBands.SHADOW_BAND);
     }

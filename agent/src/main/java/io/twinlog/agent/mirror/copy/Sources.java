@@ -1,5 +1,6 @@
 package io.twinlog.agent.mirror.copy;
 
+import java.util.Collection;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.log.Leader;
@@ -106,6 +107,21 @@ public final class Sources {
                 leader,
                 partition.leaderEpoch(),
                 replicas);
+    }
+
+    /** One route to each broker that leads some of these copies' sources. */
+    Collection<Route> leadersOf(Collection<Copy> copies) {
+        Map<Integer, Route> leaders = new HashMap<>();
+        copies.forEach(copy -> find(copy).ifPresent(route -> leaders.put(route.leader(), route)));
+        return leaders.values();
+    }
+
+    Optional<Route> find(Copy copy) {
+        try {
+            return Optional.of(copy.routeIn(this));
+        } catch (NoAnswer leaderless) {
+            return Optional.empty();
+        }
     }
 
     /** The same for a partition that is no shadow; empty if it has no leader, or does not exist. */

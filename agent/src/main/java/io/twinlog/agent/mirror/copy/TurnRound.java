@@ -1,15 +1,13 @@
 package io.twinlog.agent.mirror.copy;
 
 import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.mirror.writer.SourceLogs;
 import io.twinlog.client.Endpoint;
-import io.twinlog.core.NoAnswer;
-import io.twinlog.core.flip.DriverCalls;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.Shadow;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.HashSet;
-import java.util.Map;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -19,50 +17,54 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * On an old writer whose receipts are awaited: finds and dials the new writer's leaders while that is still being promoted.
- * For one thread. See journal/turning-round.md.
+ * On a writer that hands a synchronous link over: finds and dials the other cluster's leaders from the fence on, since their
+ * first write will wait for this broker. For one thread. See journal/turning-round.md.
  */
 final class TurnRound {
     private static final long LONGEST_NANOS = TimeUnit.SECONDS.toNanos(10);
 
     private final Broker broker;
     private final Feeds feeds;
+    private final Runnable wake;
     private final Set<Endpoint> greeted = new HashSet<>();
     private @Nullable CompletableFuture<Sources> located;
-    private long beganNanos;
+    private long handoverNanos;
 
-    TurnRound(Broker broker, Feeds feeds) {
+    TurnRound(Broker broker, Feeds feeds, Runnable wake) {
         this.broker = broker;
         this.feeds = feeds;
+        this.wake = wake;
     }
 
-    /** Never blocks. Returns the brokers that will soon be fetched from. */
-    Set<Endpoint> dialAhead(Link link, Collection<Copy> copies, long nowNanos) {
-        if (located == null && link.state().turnsRound()) {
-            located = locate(link, copies);
-            beganNanos = nowNanos;
+    /** Never blocks. */
+    void dialAhead(Link link, Collection<Copy> copies, long nowNanos) {
+        if (LinkMirror.isHandingOver(link) || (located == null && link.state().turnsRound())) {
+            located = located == null ? locate(link, copies) : located;
+            handoverNanos = nowNanos;
         }
-        Map<Endpoint, Sources.Route> leaders = new HashMap<>();
-        sources(link, nowNanos)
-                .ifPresent(sources -> copies.stream()
-                        .flatMap(copy -> route(copy, sources).stream())
-                        .forEach(route -> leaders.put(route.endpoint(), route)));
-        leaders.forEach((endpoint, route) -> {
-            feeds.prepare(route, nowNanos);
-            if (greeted.add(endpoint)) {
-                // This leaves a connection for the alignment.
+        sources(link, nowNanos).stream()
+                .flatMap(sources -> sources.leadersOf(copies).stream())
+                .forEach(route -> dial(link, route, nowNanos));
+    }
+
+    private void dial(Link link, Sources.Route route, long nowNanos) {
+        feeds.prepare(route, nowNanos);
+        if (greeted.add(route.endpoint())) {
+            var nothing = new SourceLogs.DescribeSources(link.name(), link.spec().id(), List.of(), null, true);
+            // One connection for the shadows' alignment, which waits there for the open, and one for the topics'.
+            for (int connection = 0; connection < 2; connection++) {
                 CompletableFuture.runAsync(
-                        () -> Sources.call(broker, link.spec(), endpoint, new DriverCalls.GreetCluster()),
+                        () -> Sources.call(broker, link.spec(), route.endpoint(), nothing),
                         broker.threads().workers());
             }
-        });
-        return leaders.keySet();
+        }
     }
 
-    /** The leaders as they were at the handover, while that is recent. */
+    /** The leaders as they were at the fence, while the handover is recent. */
     Optional<Sources> sources(Link link, long nowNanos) {
         return Optional.ofNullable(located)
-                .filter(asked -> link.state().turnsRound() && nowNanos - beganNanos < LONGEST_NANOS)
+                .filter(asked -> LinkMirror.isHandingOver(link) || link.state().turnsRound())
+                .filter(asked -> nowNanos - handoverNanos < LONGEST_NANOS)
                 .filter(asked -> asked.isDone() && !asked.isCompletedExceptionally())
                 .map(CompletableFuture::join);
     }
@@ -73,15 +75,9 @@ final class TurnRound {
                         copies.stream().map(Copy::sourceTopic),
                         Stream.of(Shadow.values()).map(Shadow::sourceTopic))
                 .collect(Collectors.toSet());
-        return CompletableFuture.supplyAsync(
+        CompletableFuture<Sources> asked = CompletableFuture.supplyAsync(
                 () -> new Sources(broker, link.spec(), names), broker.threads().workers());
-    }
-
-    private static Optional<Sources.Route> route(Copy copy, Sources sources) {
-        try {
-            return Optional.of(copy.routeIn(sources));
-        } catch (NoAnswer leaderless) {
-            return Optional.empty();
-        }
+        asked.thenRun(wake);
+        return asked;
     }
 }

@@ -1,5 +1,6 @@
 package io.twinlog.agent.mirror.fetches;
 
+import java.util.stream.Stream;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.log.Logs;
@@ -96,14 +97,14 @@ public final class RestingCopies {
         }
     }
 
-    /** Whether it changes a partition that this broker led. */
+    /** Whether it changes a partition that this broker led, or leads now. */
     private boolean changesLed(LinkView previous, @Nullable TopicsDelta delta) {
         return delta != null
                 && (!delta.deletedTopicIds().isEmpty()
                         || delta.changedTopics().values().stream()
-                                .anyMatch(topic -> topic.partitionChanges().keySet().stream()
-                                        .map(index -> previous.image().topics().getPartition(topic.id(), index))
-                                        .anyMatch(before -> before != null && before.leader == broker.brokerId())));
+                                .anyMatch(topic -> topic.partitionChanges().entrySet().stream()
+                                        .flatMap(change -> Stream.of(change.getValue(), previous.image().topics().getPartition(topic.id(), change.getKey())))
+                                        .anyMatch(state -> state != null && state.leader == broker.brokerId())));
     }
 
     public void tidy() {

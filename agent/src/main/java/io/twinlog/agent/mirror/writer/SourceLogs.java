@@ -172,9 +172,9 @@ public final class SourceLogs {
         broker.calls().serve(IdentifyBatches.class, Access.NODE, (call, caller) -> identify(call));
     }
 
-    /** Whether the other cluster mirrors through this listener. It aligns before it connects to fetch. */
+    /** Whether the other cluster may mirror through this listener. That is known from its first alignment, which only a synchronous link's feeds do not wait for. */
     public boolean servesPeer(String listener) {
-        return peerListeners.contains(listener);
+        return peerListeners.isEmpty() ? broker.links().stream().anyMatch(link -> link.spec().synchronous()) : peerListeners.contains(listener);
     }
 
     private Described describe(DescribeSources call, Caller caller) throws InterruptedException {
