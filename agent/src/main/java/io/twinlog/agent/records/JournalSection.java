@@ -1,5 +1,8 @@
 package io.twinlog.agent.records;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import io.twinlog.agent.call.SharedWork;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.core.store.Packet;
 import java.time.Duration;
@@ -22,6 +25,9 @@ final class JournalSection<T> {
     private final String prefix;
     private final Class<T> type;
     private final Map<String, T> values = new LinkedHashMap<>();
+    /** A lock alone would let a thread with several questions overtake those that wait, and read again for each. */
+    private final SharedWork<Runnable> questions = new SharedWork<>(this::answer);
+
     private @Nullable LogTail tail;
     private long lastReadBeganNanos;
 
@@ -37,20 +43,21 @@ final class JournalSection<T> {
     }
 
     Map<String, T> entries() {
-        long asked = System.nanoTime();
-        synchronized (this) {
-            catchUp(asked);
-            return new LinkedHashMap<>(values);
-        }
+        return ask(() -> new LinkedHashMap<>(values));
     }
 
     /** @param name the key without the prefix */
     Optional<T> get(String name) {
-        long asked = System.nanoTime();
-        synchronized (this) {
-            catchUp(asked);
-            return Optional.ofNullable(values.get(prefix + name));
-        }
+        return ask(() -> Optional.ofNullable(values.get(prefix + name)));
+    }
+
+    private <R> R ask(Supplier<R> question) {
+        return CompletableFuture.supplyAsync(question, questions::run).join();
+    }
+
+    private synchronized void answer(List<Runnable> asked) {
+        catchUp();
+        asked.forEach(Runnable::run);
     }
 
     /** Frees what it would not use again. */
@@ -61,11 +68,7 @@ final class JournalSection<T> {
         }
     }
 
-    /** Threads that wait together share one read. */
-    private void catchUp(long askedNanos) {
-        if (tail != null && lastReadBeganNanos - askedNanos > 0) {
-            return;
-        }
+    private void catchUp() {
         long began = System.nanoTime();
         forgetIfRested();
         if (tail == null || !topic.exists()) {

@@ -113,12 +113,7 @@ final class OwnTopic {
         if (entry.bytes() > MOST_SHARED_BYTES || broker.view().protocol() < 2) {
             return append(partition, List.of(entry));
         }
-        try {
-            return shared.get(partition).append(entry);
-        } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-            throw new NoAnswer("the broker is stopping");
-        }
+        return shared.get(partition).append(entry);
     }
 
     /** Blocks until the entries are replicated, and returns the offset of the first. */

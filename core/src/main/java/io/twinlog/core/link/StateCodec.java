@@ -40,7 +40,7 @@ public final class StateCodec {
     public static List<Link> links(Map<String, String> settings) {
         List<Link> links = new ArrayList<>();
         for (String key : settings.keySet()) {
-            if (key.matches("v\\d+/.*") && !key.startsWith(VERSION)) {
+            if (!key.startsWith(VERSION) && key.matches("v\\d+/.*")) {
                 throw new Malformed(Link.class, "the key " + key + " has a later format version");
             }
             if (key.startsWith(VERSION) && key.endsWith(LINK_SUFFIX)) {

@@ -1,5 +1,6 @@
 package io.twinlog.agent.mirror.align;
 
+import io.twinlog.agent.call.SharedWork;
 import static io.twinlog.agent.mirror.align.Attempts.inParallel;
 
 import io.twinlog.agent.broker.Broker;
@@ -50,6 +51,11 @@ final class Truncator {
     /** The logs that have dropped records whose epochs their source uses for others, until their followers have too. */
     private final Set<PartitionId> reusingEpochs = ConcurrentHashMap.newKeySet();
 
+    private final SharedWork<Saved> notes = new SharedWork<>(all -> all.stream().collect(Collectors.groupingBy(Saved::link)).forEach(this::note));
+
+    /** The plans for one of the writer's brokers, once what they drop is quarantined. */
+    private record Saved(Link link, List<Plan> plans, List<AbortedTransaction> undone) {}
+
     Truncator(
             Broker broker,
             Planner planner,
@@ -83,11 +89,9 @@ final class Truncator {
                 inParallel(compared(link, described, changes), saves, plan -> undone.put(plan, quarantine(link, plan)));
         DiscardedOffsets offsets = new DiscardedOffsets(broker, link, ownSuffixes(link, saved));
         offsets.beforeTruncation();
-        record(link, saved, undone.values().stream().flatMap(List::stream).toList());
-        broker.service(LostMarks.class).note(link, saved);
-        broker.service(DroppedSuffixes.class).note(link, saved);
-        broker.service(ReaderRewinds.class).note(link, saved);
-        noteForFollowers(link, saved);
+        if (!saved.isEmpty()) {
+            notes.run(new Saved(link, saved, undone.values().stream().flatMap(List::stream).toList()));
+        }
         Set<Leader> whole = saved.stream()
                 .filter(plan -> planner.replacesWholeCopy(link, plan))
                 .map(plan -> plan.copy().leader)
@@ -103,6 +107,16 @@ final class Truncator {
                         .filter(plan -> plan.copy().state() == Copy.State.ALIGNING)
                         .toList());
         offsets.afterTruncation();
+    }
+
+    /** The writer's brokers share these, or their number would be that of the two clusters' brokers multiplied. */
+    private void note(Link link, List<Saved> all) {
+        List<Plan> plans = all.stream().flatMap(saved -> saved.plans().stream()).toList();
+        record(link, plans, all.stream().flatMap(saved -> saved.undone().stream()).toList());
+        broker.service(LostMarks.class).note(link, plans);
+        broker.service(DroppedSuffixes.class).note(link, plans);
+        broker.service(ReaderRewinds.class).note(link, plans);
+        noteForFollowers(link, plans);
     }
 
     /** Where readers go on in the logs that this cluster wrote before they joined the link. A rejoin lowers offsets by itself. */
