@@ -43,7 +43,7 @@ class SharedAppendsTest {
     private void append(SharedAppends appends, String key) {
         try {
             told.put(key, appends.append(new LogCalls.Entry(key, new byte[100_000])));
-        } catch (NoAnswer | InterruptedException e) {
+        } catch (NoAnswer e) {
             told.put(key, FAILED);
         }
     }

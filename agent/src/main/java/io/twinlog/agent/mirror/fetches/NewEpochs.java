@@ -1,5 +1,8 @@
 package io.twinlog.agent.mirror.fetches;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
 import io.twinlog.core.call.Loop;
 import java.time.Duration;
 import java.util.Map;
@@ -25,26 +28,28 @@ public final class NewEpochs {
     /** A wait is this much shorter than the epoch is old. */
     private static final int PATIENCE = 6;
 
-    private final Loop loop;
+    private final LongSupplier nanos;
+    private final Executor workers;
     private final Map<TopicPartition, Epoch> followed = new ConcurrentHashMap<>();
     /** By follower, those in which it has yet to fetch. */
     private final Map<Integer, Map<TopicPartition, Epoch>> awaited = new ConcurrentHashMap<>();
 
     private record Epoch(int number, long sinceNanos) {}
 
-    public NewEpochs(Loop loop) {
-        this.loop = loop;
+    public NewEpochs(LongSupplier nanos, Executor workers) {
+        this.nanos = nanos;
+        this.workers = workers;
     }
 
     public void follows(TopicPartition name, PartitionRegistration state) {
-        followed.put(name, new Epoch(state.leaderEpoch, loop.nanos()));
+        followed.put(name, new Epoch(state.leaderEpoch, nanos.getAsLong()));
     }
 
     public void leads(TopicPartition name, PartitionRegistration state) {
         for (int replica : state.isr) {
             if (replica != state.leader) {
                 awaited.computeIfAbsent(replica, absent -> new ConcurrentHashMap<>())
-                        .put(name, new Epoch(state.leaderEpoch, loop.nanos()));
+                        .put(name, new Epoch(state.leaderEpoch, nanos.getAsLong()));
             }
         }
     }
@@ -61,9 +66,9 @@ public final class NewEpochs {
             delayMs = epoch == null ? delayMs : Math.min(delayMs, waitMs(epoch));
         }
         if (delayMs < stockMs) {
-            loop.schedule(Duration.ofMillis(delayMs + 2), wake);
+            CompletableFuture.delayedExecutor(delayMs + 2, TimeUnit.MILLISECONDS, workers).execute(wake);
             // The fetcher counts its delay from a little later, on a busy machine from much later.
-            loop.schedule(Duration.ofMillis(delayMs + 50), wake);
+            CompletableFuture.delayedExecutor(delayMs + 50, TimeUnit.MILLISECONDS, workers).execute(wake);
         }
         return delayMs;
     }
@@ -86,11 +91,11 @@ public final class NewEpochs {
     private long waitMs(Epoch epoch) {
         return isOld(epoch)
                 ? Long.MAX_VALUE
-                : Math.max(LEAST_WAIT_MS, TimeUnit.NANOSECONDS.toMillis(loop.nanos() - epoch.sinceNanos()) / PATIENCE);
+                : Math.max(LEAST_WAIT_MS, TimeUnit.NANOSECONDS.toMillis(nanos.getAsLong() - epoch.sinceNanos()) / PATIENCE);
     }
 
     private boolean isOld(Epoch epoch) {
-        return loop.nanos() - epoch.sinceNanos() > NEW_NANOS;
+        return nanos.getAsLong() - epoch.sinceNanos() > NEW_NANOS;
     }
 
     public void tidy() {
