@@ -1,11 +1,11 @@
 package io.twinlog.agent.feed;
 
-import io.twinlog.agent.network.Pipelining;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.network.Pipelining;
 import io.twinlog.core.mirror.Pace;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
@@ -80,7 +80,8 @@ final class ServedStream {
             beginTurn(request);
         }
         look();
-        if (held.peekLast() == request && StreamField.OVERLAPS.get(dataOf(request)).isPresent()) {
+        if (held.peekLast() == request
+                && StreamField.OVERLAPS.get(dataOf(request)).isPresent()) {
             Pipelining.readPast(broker.requests().apis().requestChannel(), request);
         }
         return true;
@@ -128,7 +129,8 @@ final class ServedStream {
         // Before the look, so that whatever it misses wakes the stream.
         asleep.set(true);
         boolean news = logs.haveNews();
-        long leftNanos = takenNanos + TimeUnit.MILLISECONDS.toNanos(dataOf(oldest).maxWaitMs()) - now;
+        long leftNanos =
+                takenNanos + TimeUnit.MILLISECONDS.toNanos(dataOf(oldest).maxWaitMs()) - now;
         long waitNanos = news ? dueNanos - now : leftNanos;
         asleep.compareAndSet(true, !news && waitNanos > 0);
         if (waitNanos > 0) {
@@ -162,8 +164,8 @@ final class ServedStream {
             LinkedHashMap<TopicIdPartition, FetchResponseData.PartitionData> answer,
             long beganNanos) {
         if (closed) {
- return;
- }
+            return;
+        }
         int partitions = 0;
         int bytes = 0;
         boolean roomUsed = false;

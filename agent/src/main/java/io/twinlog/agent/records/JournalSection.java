@@ -1,16 +1,16 @@
 package io.twinlog.agent.records;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
-import io.twinlog.agent.call.SharedWork;
 import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.call.SharedWork;
 import io.twinlog.core.store.Packet;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.apache.kafka.common.record.internal.Record;
 import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;

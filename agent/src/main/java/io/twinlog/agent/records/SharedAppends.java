@@ -10,7 +10,8 @@ final class SharedAppends {
     private static final int BATCH_BYTES = 1 << 20;
 
     private final ToLongFunction<List<LogCalls.Entry>> send;
-    private final SharedWork<Waiting> batches = new SharedWork<>(this::send, waiting -> waiting.entry().bytes(), BATCH_BYTES);
+    private final SharedWork<Waiting> batches =
+            new SharedWork<>(this::send, waiting -> waiting.entry().bytes(), BATCH_BYTES);
 
     private record Waiting(LogCalls.Entry entry, AtomicLong offset) {}
 

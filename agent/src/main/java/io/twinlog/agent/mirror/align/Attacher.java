@@ -1,7 +1,5 @@
 package io.twinlog.agent.mirror.align;
 
-import io.twinlog.agent.mirror.copy.Feed;
-import java.util.ArrayList;
 import static io.twinlog.agent.mirror.align.Attempts.orPostpone;
 
 import io.twinlog.agent.log.CleanerReach;
@@ -10,12 +8,14 @@ import io.twinlog.agent.log.InheritedGaps;
 import io.twinlog.agent.log.Leader;
 import io.twinlog.agent.log.Logs;
 import io.twinlog.agent.mirror.copy.Copy;
+import io.twinlog.agent.mirror.copy.Feed;
 import io.twinlog.agent.mirror.copy.LinkMirror;
 import io.twinlog.agent.mirror.copy.Plan;
 import io.twinlog.agent.mirror.copy.Tap;
 import io.twinlog.agent.mirror.replicas.Refills;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.mirror.Lineage;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;

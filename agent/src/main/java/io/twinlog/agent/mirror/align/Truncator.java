@@ -1,11 +1,11 @@
 package io.twinlog.agent.mirror.align;
 
-import io.twinlog.agent.call.SharedWork;
 import static io.twinlog.agent.mirror.align.Attempts.inParallel;
 
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Coverage;
 import io.twinlog.agent.broker.Quarantine;
+import io.twinlog.agent.call.SharedWork;
 import io.twinlog.agent.log.Leader;
 import io.twinlog.agent.log.Losses;
 import io.twinlog.agent.mirror.copy.Copy;
@@ -51,7 +51,8 @@ final class Truncator {
     /** The logs that have dropped records whose epochs their source uses for others, until their followers have too. */
     private final Set<PartitionId> reusingEpochs = ConcurrentHashMap.newKeySet();
 
-    private final SharedWork<Saved> notes = new SharedWork<>(all -> all.stream().collect(Collectors.groupingBy(Saved::link)).forEach(this::note));
+    private final SharedWork<Saved> notes = new SharedWork<>(
+            all -> all.stream().collect(Collectors.groupingBy(Saved::link)).forEach(this::note));
 
     /** The plans for one of the writer's brokers, once what they drop is quarantined. */
     private record Saved(Link link, List<Plan> plans, List<AbortedTransaction> undone) {}
@@ -90,7 +91,8 @@ final class Truncator {
         DiscardedOffsets offsets = new DiscardedOffsets(broker, link, ownSuffixes(link, saved));
         offsets.beforeTruncation();
         if (!saved.isEmpty()) {
-            notes.run(new Saved(link, saved, undone.values().stream().flatMap(List::stream).toList()));
+            notes.run(new Saved(
+                    link, saved, undone.values().stream().flatMap(List::stream).toList()));
         }
         Set<Leader> whole = saved.stream()
                 .filter(plan -> planner.replacesWholeCopy(link, plan))
@@ -112,7 +114,10 @@ final class Truncator {
     /** The writer's brokers share these, or their number would be that of the two clusters' brokers multiplied. */
     private void note(Link link, List<Saved> all) {
         List<Plan> plans = all.stream().flatMap(saved -> saved.plans().stream()).toList();
-        record(link, plans, all.stream().flatMap(saved -> saved.undone().stream()).toList());
+        record(
+                link,
+                plans,
+                all.stream().flatMap(saved -> saved.undone().stream()).toList());
         broker.service(LostMarks.class).note(link, plans);
         broker.service(DroppedSuffixes.class).note(link, plans);
         broker.service(ReaderRewinds.class).note(link, plans);

@@ -1,6 +1,5 @@
 package io.twinlog.agent.mirror.copy;
 
-import java.util.List;
 import io.twinlog.agent.broker.Effects;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.log.Leader;
@@ -18,6 +17,7 @@ import io.twinlog.core.mirror.SourceCompaction;
 import io.twinlog.core.mirror.StaleShadows;
 import io.twinlog.core.report.PartitionLag;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
@@ -330,9 +330,7 @@ public final class Copy {
     }
 
     private void followStart(BooleanSupplier allowed) {
-        if (leader.leads()
-                && sourceStart > leader.log().logStartOffset()
-                && !awaitsChoice()) {
+        if (leader.leads() && sourceStart > leader.log().logStartOffset() && !awaitsChoice()) {
             long start = Math.min(sourceStart, startLimit());
             leader.shared(allowed, () -> leader.raiseStart(start));
         }

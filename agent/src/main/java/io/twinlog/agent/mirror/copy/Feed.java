@@ -1,6 +1,5 @@
 package io.twinlog.agent.mirror.copy;
 
-import org.jspecify.annotations.Nullable;
 import io.twinlog.agent.Agent;
 import io.twinlog.agent.call.Threads;
 import io.twinlog.agent.feed.SocketBuffers;
@@ -33,6 +32,7 @@ import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.requests.ApiVersionsRequest;
 import org.apache.kafka.common.requests.FetchRequest;
 import org.apache.kafka.common.requests.FetchResponse;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -251,7 +251,9 @@ public final class Feed {
                 review();
                 prompt = expectsTaps() && inFlight.stream().noneMatch(Sent::holdsUp);
                 int requests = requests();
-                if (stream.canSend() && stream.inFlight() < (stream.hasChanges() && owner.isAwaited() ? MOST_WITH_CHANGES : requests)) {
+                if (stream.canSend()
+                        && stream.inFlight()
+                                < (stream.hasChanges() && owner.isAwaited() ? MOST_WITH_CHANGES : requests)) {
                     send(connection, version, requests);
                 } else if (stream.inFlight() > 0) {
                     receive(connection);
@@ -303,8 +305,8 @@ public final class Feed {
                 request, owner.isAwaited() ? Math.min(intervalNanos, AWAITED_PAUSE_NANOS) : intervalNanos);
         owner.feeds().largestBatchBytes(lane).ifPresent(bytes -> StreamField.LARGEST.put(request, bytes));
         if (overlaps) {
- StreamField.OVERLAPS.put(request, 1);
- }
+            StreamField.OVERLAPS.put(request, 1);
+        }
         connection.send(new FetchRequest(request, version), TIMEOUT);
         inFlight.add(new Sent(System.nanoTime(), waitsLong && !overlaps));
     }

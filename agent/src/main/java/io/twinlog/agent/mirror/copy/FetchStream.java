@@ -1,7 +1,7 @@
 package io.twinlog.agent.mirror.copy;
 
-import io.twinlog.agent.feed.StreamField;
 import io.twinlog.agent.broker.LinkView;
+import io.twinlog.agent.feed.StreamField;
 import io.twinlog.agent.feed.Streams;
 import io.twinlog.agent.log.Logs;
 import io.twinlog.core.NoAnswer;

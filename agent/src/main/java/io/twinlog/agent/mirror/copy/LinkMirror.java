@@ -1,8 +1,5 @@
 package io.twinlog.agent.mirror.copy;
 
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.Set;
-import io.twinlog.core.link.LinkState;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.call.Threads;
@@ -16,6 +13,7 @@ import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Store;
 import io.twinlog.core.link.EpochBands;
 import io.twinlog.core.link.Link;
+import io.twinlog.core.link.LinkState;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Phase;
 import io.twinlog.core.link.Shadow;
@@ -28,10 +26,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
@@ -49,8 +49,6 @@ public final class LinkMirror {
     private static final long TEND_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
     private static final long SETTLED_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
     private static final long RELOCATE_NANOS = TimeUnit.SECONDS.toNanos(1);
-    /** Time enough for a copy to be truncated and to get its new epoch. */
-    private static final long ROUTES_NANOS = TimeUnit.SECONDS.toNanos(3);
     private static final int MOST_LOCATING = 2;
     private static final Duration BUMP_TIMEOUT = Duration.ofSeconds(5);
 
@@ -77,11 +75,8 @@ public final class LinkMirror {
     private final AtomicBoolean settled = new AtomicBoolean();
 
     private final AtomicInteger locating = new AtomicInteger();
-    private volatile @Nullable Found found;
     private volatile boolean stopped;
     private long relocatedNanos = System.nanoTime();
-
-    private record Found(Sources sources, long nanos) {}
 
     /** Gives each of the claimed copies a {@link Tap}, or postpones it. */
     public interface Aligning {
@@ -96,7 +91,8 @@ public final class LinkMirror {
             Predicate<Copy> partial) {
         this.broker = broker;
         this.first = isHandingOver(link)
- ? new Link(link.spec(), new LinkState(link.state().version(), Phase.REJOINING, link.generation() + 1)) : link;
+                ? new Link(link.spec(), new LinkState(link.state().version(), Phase.REJOINING, link.generation() + 1))
+                : link;
         this.aligner = aligners.apply(this);
         this.resting = resting;
         this.receipts = new CopyReceipts(this::dialer, partial);
@@ -112,7 +108,9 @@ public final class LinkMirror {
         stopped = true;
         Link link = broker.view().link(first.name());
         if (link != null && link.phase() == Phase.PROMOTING) {
-            copies.values().forEach(copy -> copy.followStartAtPromotion(link.state().protection().beganWithHandover()));
+            copies.values()
+                    .forEach(copy -> copy.followStartAtPromotion(
+                            link.state().protection().beganWithHandover()));
         }
         feeds.stop();
         wake();
@@ -232,7 +230,10 @@ public final class LinkMirror {
                 tap.release(null);
             } else if (tap != null && !tap.feed().isAnswering()) {
                 unheard.add(tap);
-            } else if (!isHalted(link, copy.leader.name().topic()) && mayClaim && isInBand(link, copy) && copy.claim(now)) {
+            } else if (!isHalted(link, copy.leader.name().topic())
+                    && mayClaim
+                    && isInBand(link, copy)
+                    && copy.claim(now)) {
                 claimed.add(copy);
             }
         }
@@ -260,15 +261,12 @@ public final class LinkMirror {
         return calm;
     }
 
-    /** Never blocks, since receipts wait for this thread. Those that have tried no route yet take the last ones found. */
+    /** Never blocks, since receipts wait for this thread. Those that have tried no route yet take those found ahead. */
     private void align(Link link, List<Copy> claimed, long now) {
-        Found last = found;
-        Sources known = last != null && now - last.nanos() < ROUTES_NANOS
-                ? last.sources()
-                : null;
-        Sources guess = turn.sources(link, now).orElse(known);
+        Sources guess = turn.sources(link, now).orElse(null);
         Map<Boolean, List<Copy>> guessed = claimed.stream()
-                .collect(Collectors.partitioningBy(copy -> guess != null && copy.isUntried() && guess.find(copy).isPresent()));
+                .collect(Collectors.partitioningBy(copy ->
+                        guess != null && copy.isUntried() && guess.find(copy).isPresent()));
         if (guess != null) {
             aligner.align(link, guessed.getOrDefault(true, List.of()), () -> guess);
         }
@@ -287,8 +285,8 @@ public final class LinkMirror {
 
     /** Blocks. Where clients wait, the feeds are dialled while the logs are compared. */
     private Sources locate(Link link, List<Copy> claimed) {
-        Sources sources = new Sources(broker, link.spec(), claimed.stream().map(Copy::sourceTopic).collect(Collectors.toSet()));
-        found = new Found(sources, System.nanoTime());
+        Sources sources = new Sources(
+                broker, link.spec(), claimed.stream().map(Copy::sourceTopic).collect(Collectors.toSet()));
         if (link.spec().synchronous()) {
             sources.leadersOf(claimed).forEach(route -> feeds.prepare(route, System.nanoTime()));
         }

@@ -1,6 +1,5 @@
 package io.twinlog.agent.mirror.copy;
 
-import java.util.Collection;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.log.Leader;
@@ -20,6 +19,7 @@ import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.mirror.Lineage;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -50,7 +50,8 @@ final class TurnRound {
     private void dial(Link link, Sources.Route route, long nowNanos) {
         feeds.prepare(route, nowNanos);
         if (greeted.add(route.endpoint())) {
-            var nothing = new SourceLogs.DescribeSources(link.name(), link.spec().id(), List.of(), null, true);
+            var nothing =
+                    new SourceLogs.DescribeSources(link.name(), link.spec().id(), List.of(), null, true);
             // One connection for the shadows' alignment, which waits there for the open, and one for the topics'.
             for (int connection = 0; connection < 2; connection++) {
                 CompletableFuture.runAsync(

@@ -33,7 +33,12 @@ final class TurnTimes {
         note("shadows_renewed", shadows, copy -> !copy.isStale(copy.leader.broker(), link), ms);
         watching = rejoins;
         if (!rejoins) {
-            LOG.info("Mirror times: link={} generation={} copies={} reachedMs={}", link.name(), link.generation(), copies.size(), reachedMs);
+            LOG.info(
+                    "Mirror times: link={} generation={} copies={} reachedMs={}",
+                    link.name(),
+                    link.generation(),
+                    copies.size(),
+                    reachedMs);
         }
     }
 

@@ -1,14 +1,12 @@
 package io.twinlog.agent.mirror.fetches;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
-import java.util.function.LongSupplier;
-import io.twinlog.core.call.Loop;
-import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import org.apache.kafka.common.TopicIdPartition;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.requests.FetchRequest.PartitionData;
@@ -66,9 +64,11 @@ public final class NewEpochs {
             delayMs = epoch == null ? delayMs : Math.min(delayMs, waitMs(epoch));
         }
         if (delayMs < stockMs) {
-            CompletableFuture.delayedExecutor(delayMs + 2, TimeUnit.MILLISECONDS, workers).execute(wake);
+            CompletableFuture.delayedExecutor(delayMs + 2, TimeUnit.MILLISECONDS, workers)
+                    .execute(wake);
             // The fetcher counts its delay from a little later, on a busy machine from much later.
-            CompletableFuture.delayedExecutor(delayMs + 50, TimeUnit.MILLISECONDS, workers).execute(wake);
+            CompletableFuture.delayedExecutor(delayMs + 50, TimeUnit.MILLISECONDS, workers)
+                    .execute(wake);
         }
         return delayMs;
     }
@@ -85,13 +85,21 @@ public final class NewEpochs {
         missing.values().removeIf(this::isOld);
         long waitMs = missing.values().stream().mapToLong(this::waitMs).reduce(fetch.maxWaitMs, Math::min);
         return new FetchParams(
-                fetch.replicaId, fetch.replicaEpoch, waitMs, fetch.minBytes, fetch.maxBytes, fetch.isolation, fetch.clientMetadata);
+                fetch.replicaId,
+                fetch.replicaEpoch,
+                waitMs,
+                fetch.minBytes,
+                fetch.maxBytes,
+                fetch.isolation,
+                fetch.clientMetadata);
     }
 
     private long waitMs(Epoch epoch) {
         return isOld(epoch)
                 ? Long.MAX_VALUE
-                : Math.max(LEAST_WAIT_MS, TimeUnit.NANOSECONDS.toMillis(nanos.getAsLong() - epoch.sinceNanos()) / PATIENCE);
+                : Math.max(
+                        LEAST_WAIT_MS,
+                        TimeUnit.NANOSECONDS.toMillis(nanos.getAsLong() - epoch.sinceNanos()) / PATIENCE);
     }
 
     private boolean isOld(Epoch epoch) {

@@ -1,12 +1,12 @@
 package io.twinlog.agent.mirror.fetches;
 
-import java.util.stream.Stream;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.log.Logs;
 import io.twinlog.core.link.Link;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import kafka.cluster.Partition;
 import org.apache.kafka.common.TopicIdPartition;
 import org.apache.kafka.common.TopicPartition;
@@ -103,7 +103,9 @@ public final class RestingCopies {
                 && (!delta.deletedTopicIds().isEmpty()
                         || delta.changedTopics().values().stream()
                                 .anyMatch(topic -> topic.partitionChanges().entrySet().stream()
-                                        .flatMap(change -> Stream.of(change.getValue(), previous.image().topics().getPartition(topic.id(), change.getKey())))
+                                        .flatMap(change -> Stream.of(
+                                                change.getValue(),
+                                                previous.image().topics().getPartition(topic.id(), change.getKey())))
                                         .anyMatch(state -> state != null && state.leader == broker.brokerId())));
     }
 

@@ -174,7 +174,9 @@ public final class SourceLogs {
 
     /** Whether the other cluster may mirror through this listener. That is known from its first alignment, which only a synchronous link's feeds do not wait for. */
     public boolean servesPeer(String listener) {
-        return peerListeners.isEmpty() ? broker.links().stream().anyMatch(link -> link.spec().synchronous()) : peerListeners.contains(listener);
+        return peerListeners.isEmpty()
+                ? broker.links().stream().anyMatch(link -> link.spec().synchronous())
+                : peerListeners.contains(listener);
     }
 
     private Described describe(DescribeSources call, Caller caller) throws InterruptedException {

@@ -35,7 +35,8 @@ class NewEpochsTest {
         epochs.follows(RAISED, STATE);
         CompletableFuture<Boolean> woken = new CompletableFuture<>();
 
-        assertThat(epochs.delayMs(List.of(RAISED), 1000, () -> woken.complete(true))).isEqualTo(10);
+        assertThat(epochs.delayMs(List.of(RAISED), 1000, () -> woken.complete(true)))
+                .isEqualTo(10);
         assertThat(woken).succeedsWithin(1, TimeUnit.MINUTES);
         assertThat(epochs.delayMs(List.of(OTHER), 1000, () -> {})).isEqualTo(1000);
         nowMs = 600;
@@ -66,7 +67,8 @@ class NewEpochsTest {
     private long waitMs(int follower, TopicPartition name, int epoch) {
         var fetch = new FetchParams(follower, 0, 500, 1, 100, FetchIsolation.LOG_END, Optional.empty());
         var asked = new Tuple2<>(
-                new TopicIdPartition(Uuid.ZERO_UUID, name), new PartitionData(Uuid.ZERO_UUID, 0, 0, 100, Optional.of(epoch)));
+                new TopicIdPartition(Uuid.ZERO_UUID, name),
+                new PartitionData(Uuid.ZERO_UUID, 0, 0, 100, Optional.of(epoch)));
         return epochs.shortened(fetch, CollectionConverters.asScala(List.of(asked))).maxWaitMs;
     }
 }
