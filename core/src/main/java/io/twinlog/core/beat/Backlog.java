@@ -1,5 +1,9 @@
 package io.twinlog.core.beat;
 
+import io.twinlog.core.receipts.CatchUp;
+import io.twinlog.core.link.PartitionId;
+import java.util.Objects;
+import java.time.Duration;
 import io.twinlog.core.Call;
 import io.twinlog.core.link.Positions;
 import org.jspecify.annotations.Nullable;
@@ -19,5 +23,32 @@ public record Backlog(@Nullable Long lagMs, Positions written, Positions copied)
 
     public boolean isWithin(long ms) {
         return lagMs != null && lagMs <= ms;
+    }
+
+    /** In records, over the partitions that both have. */
+    public CatchUp since(Backlog earlier, Duration passed) {
+        long lacked = 0;
+        long wrote = 0;
+        long gained = 0;
+        for (PartitionId partition : written.byPartition().keySet()) {
+            if (earlier.written.get(partition) != null) {
+                lacked += end(written, partition) - end(copied, partition);
+                wrote += end(written, partition) - end(earlier.written, partition);
+                gained += end(copied, partition) - end(earlier.copied, partition);
+            }
+        }
+        double seconds = passed.toNanos() / 1e9;
+        return CatchUp.of(lacked, wrote / seconds, gained / seconds);
+    }
+
+    /** Whether some copy that lacked records then has not moved. Slower producers would not help it. */
+    public boolean isStuckSince(Backlog earlier) {
+        return earlier.copied.byPartition().entrySet().stream()
+                .anyMatch(then -> then.getValue().offset() < end(earlier.written, then.getKey())
+                        && then.getValue().equals(copied.get(then.getKey())));
+    }
+
+    private static long end(Positions ends, PartitionId partition) {
+        return Objects.requireNonNull(ends.get(partition)).offset();
     }
 }

@@ -47,8 +47,7 @@ final class FlipProgress {
                 return conclude(link, call);
             }
             Progress progress = new Progress(link.name(), call.generation(), activity(link, call), null);
-            return changed || call.kind() != Kind.SWITCHOVER || link.phase() == Phase.PROMOTING
-                    ? completedFuture(progress)
+            return changed || call.kind() != Kind.SWITCHOVER || link.phase() == Phase.PROMOTING || pilots.of(link).approach != null ? completedFuture(progress)
                     : checkWriterCarriesOn(link).thenApply(carriesOn -> progress);
         });
     }
@@ -99,7 +98,7 @@ final class FlipProgress {
         if (call.kind() == Kind.REJOIN) {
             return "waiting for the writer to arm this standby";
         }
-        return "fencing the writer and catching up";
+        return pilot.approach == null ? "fencing the writer and catching up" : Approach.ACTIVITY;
     }
 
     private FlipReport report(Link link, FollowFlip call) {

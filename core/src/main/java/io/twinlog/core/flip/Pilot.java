@@ -29,6 +29,9 @@ final class Pilot {
     @Nullable
     String unfit;
 
+    /** The switchover that waits for this standby to come close, if one does. */
+    @Nullable Approach approach;
+
     private final Site site;
     private final UUID id;
     private final Driver.Archive archive;
