@@ -116,7 +116,7 @@ public final class Round {
     public static CompletableFuture<Marks> takeFinal(Writer writer, LinkVersion link, UUID id) {
         Round round = new Round(writer, link, id, null, true);
         return round.whileHolding(writer::confirmedLayout)
-                .thenApply(now -> round.confirm(now, Set.of()).required());
+                .thenApply(now -> { round.requireVital(now); return new Marks(round.found.required); });
     }
 
     private CompletableFuture<PointDelta> complete(TakePoint ask) {
@@ -249,8 +249,8 @@ public final class Round {
         return note(ends.keySet(), ends, OPTIONAL_LIMIT, found.read);
     }
 
-    /** Judged by the confirmed layout, so that a topic that was created or replaced meanwhile counts too. */
-    private PointDelta confirm(Layout now, Set<PartitionId> asked) {
+    /** Judged by the confirmed layout, so that a topic that was created or replaced meanwhile counts too. Returns all that had to be marked. */
+    private Set<PartitionId> requireVital(Layout now) {
         found.required.keySet().removeIf(partition -> !sameLeader(now, partition));
         found.read.keySet().removeIf(partition -> !sameLeader(now, partition));
         Set<PartitionId> needed = new HashSet<>(toNote(now));
@@ -261,7 +261,10 @@ public final class Round {
                         now.describe(partition) + " has no steady leader on the writer, or is short of replicas");
             }
         }
-        found.optional.keySet().removeIf(partition -> needed.contains(partition) || !sameLeader(now, partition));
+        return needed; }
+
+ private PointDelta confirm(Layout now, Set<PartitionId> asked) { Set<PartitionId> needed = requireVital(now);
+ found.optional.keySet().removeIf(partition -> needed.contains(partition) || !sameLeader(now, partition));
         Set<PartitionId> gone = asked.stream()
                 .flatMap(partition -> Stream.of(partition, new PartitionId(partition.topic(), 0)))
                 .filter(partition -> now.leader(partition) == null)
