@@ -19,7 +19,9 @@ RECORD, RECORDS_A_SECOND, BACKLOG = 5_000, 100, 700
 class Load:
     def __init__(self, p):
         self.p, self.ended, self.errors = p, threading.Event(), []
-        self.producer = Producer({"bootstrap.servers": p.clients, "enable.idempotence": True, "batch.size": 16_384, **QUIET})
+        self.producer = Producer(
+            {"bootstrap.servers": p.clients, "enable.idempotence": True, "batch.size": 16_384, **QUIET}
+        )
         self.writing = threading.Thread(target=self.write, daemon=True)
         self.writing.start()
         threading.Thread(target=self.churn, daemon=True).start()

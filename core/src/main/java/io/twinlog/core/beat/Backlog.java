@@ -1,11 +1,11 @@
 package io.twinlog.core.beat;
 
-import io.twinlog.core.receipts.CatchUp;
-import io.twinlog.core.link.PartitionId;
-import java.util.Objects;
-import java.time.Duration;
 import io.twinlog.core.Call;
+import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Positions;
+import io.twinlog.core.receipts.CatchUp;
+import java.time.Duration;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,6 +1,5 @@
 package io.twinlog.core.flip;
 
-import java.util.Optional;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.twinlog.core.Refusal;
@@ -12,6 +11,7 @@ import io.twinlog.core.link.Link;
 import io.twinlog.core.link.Order;
 import io.twinlog.core.receipts.CatchUp;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -20,17 +20,17 @@ import java.util.concurrent.CompletableFuture;
  */
 final class Approach {
     /** A standby that is no further behind catches up in the pause. */
- private static final Duration CLOSE = Duration.ofMillis(1500);
+    private static final Duration CLOSE = Duration.ofMillis(1500);
 
- static final String ACTIVITY = "slowing the producers to half their rate until the standby has caught up";
+    static final String ACTIVITY = "slowing the producers to half their rate until the standby has caught up";
 
- private static final Duration MEASURING = Duration.ofSeconds(2);
+    private static final Duration MEASURING = Duration.ofSeconds(2);
     private static final Duration SAMPLE = Duration.ofMillis(500);
 
     /** On a full line, records arrive in lumps. */
- private static final Duration BEFORE_A_REFUSAL = Duration.ofSeconds(6);
+    private static final Duration BEFORE_A_REFUSAL = Duration.ofSeconds(6);
 
- /** Leaves a quarter of a minute for the checks, the pause and the clients. */
+    /** Leaves a quarter of a minute for the checks, the pause and the clients. */
     private static final Duration LONGEST = Duration.ofSeconds(45);
 
     /** Outlasts a slow call of an overloaded cluster. */
@@ -71,15 +71,17 @@ final class Approach {
         });
     }
 
-    private boolean hasMeasured(Duration time) { return site.loop.nanos() - firstNanos >= time.toNanos(); }
+    private boolean hasMeasured(Duration time) {
+        return site.loop.nanos() - firstNanos >= time.toNanos();
+    }
 
- private boolean slowingHelps() {
+    private boolean slowingHelps() {
         double gainPerS = pace.copiedPerS() - pace.writtenPerS() / 2;
-        return gainPerS > 0 && pace.backlog() > pace.copiedPerS() * closeMs() / 1000
+        return gainPerS > 0
+                && pace.backlog() > pace.copiedPerS() * closeMs() / 1000
                 && fitsPause(pace.backlog() - gainPerS * (deadlineNanos - site.loop.nanos()) / 1e9)
                 && link.spec().throttleBytesPerSecond() == 0
                 && site.cluster.protocolWith(link) >= ProtocolVersion.FIFTH;
-        
     }
 
     /** Ends once the standby is close, or as close as it has come in time. */
@@ -99,8 +101,6 @@ final class Approach {
                 });
     }
 
-    
-
     private CompletableFuture<Done> sample() {
         return site.call(Address.DRIVER, new Backlog.AskBacklog(link.name()), Site.QUICK)
                 .thenApply(backlog -> {
@@ -115,9 +115,11 @@ final class Approach {
                 });
     }
 
-    private long closeMs() { return Math.min(CLOSE.toMillis(), order.timeoutMs() / 2); }
+    private long closeMs() {
+        return Math.min(CLOSE.toMillis(), order.timeoutMs() / 2);
+    }
 
- private boolean isClose() {
+    private boolean isClose() {
         return last.isWithin(closeMs());
     }
 
@@ -125,15 +127,22 @@ final class Approach {
         return PARTS_OF_TIMEOUT * records <= pace.copiedPerS() * order.timeoutMs() / 1000;
     }
 
-    private void checkPause() { objection().ifPresent(text -> { throw new Refusal(text); }); }
+    private void checkPause() {
+        objection().ifPresent(text -> {
+            throw new Refusal(text);
+        });
+    }
 
     /** A standby that has copied nothing lately may only have stalled for a moment, so its lag decides. */
     private Optional<String> objection() {
         boolean recent = last.isWithin(order.timeoutMs() / 2);
         boolean stalled = pace.copiedPerS() <= 0 || (!recent && last.isStuckSince(first) && fitsPause(pace.backlog()));
-        if (stalled ? recent : fitsPause(pace.backlog())) { return Optional.empty(); }
+        if (stalled ? recent : fitsPause(pace.backlog())) {
+            return Optional.empty();
+        }
         if (stalled) {
-            return Optional.of("The standby is " + behind() + " and is not catching up, so no write was paused; 'twinlog status' says why.");
+            return Optional.of("The standby is " + behind()
+                    + " and is not catching up, so no write was paused; 'twinlog status' says why.");
         }
         long pauseS = (long) Math.ceil(pace.backlog() / pace.copiedPerS());
         return Optional.of("The standby is " + behind() + ", and writes would pause for about " + pauseS

@@ -47,7 +47,11 @@ final class FlipProgress {
                 return conclude(link, call);
             }
             Progress progress = new Progress(link.name(), call.generation(), activity(link, call), null);
-            return changed || call.kind() != Kind.SWITCHOVER || link.phase() == Phase.PROMOTING || pilots.of(link).approach != null ? completedFuture(progress)
+            return changed
+                            || call.kind() != Kind.SWITCHOVER
+                            || link.phase() == Phase.PROMOTING
+                            || pilots.of(link).approach != null
+                    ? completedFuture(progress)
                     : checkWriterCarriesOn(link).thenApply(carriesOn -> progress);
         });
     }

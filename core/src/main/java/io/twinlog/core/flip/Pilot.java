@@ -30,7 +30,8 @@ final class Pilot {
     String unfit;
 
     /** The switchover that waits for this standby to come close, if one does. */
-    @Nullable Approach approach;
+    @Nullable
+    Approach approach;
 
     private final Site site;
     private final UUID id;

@@ -115,8 +115,10 @@ public final class Round {
     /** A whole point at the end of every log. Markers then wait until the link changes. */
     public static CompletableFuture<Marks> takeFinal(Writer writer, LinkVersion link, UUID id) {
         Round round = new Round(writer, link, id, null, true);
-        return round.whileHolding(writer::confirmedLayout)
-                .thenApply(now -> { round.requireVital(now); return new Marks(round.found.required); });
+        return round.whileHolding(writer::confirmedLayout).thenApply(now -> {
+            round.requireVital(now);
+            return new Marks(round.found.required);
+        });
     }
 
     private CompletableFuture<PointDelta> complete(TakePoint ask) {
@@ -261,10 +263,12 @@ public final class Round {
                         now.describe(partition) + " has no steady leader on the writer, or is short of replicas");
             }
         }
-        return needed; }
+        return needed;
+    }
 
- private PointDelta confirm(Layout now, Set<PartitionId> asked) { Set<PartitionId> needed = requireVital(now);
- found.optional.keySet().removeIf(partition -> needed.contains(partition) || !sameLeader(now, partition));
+    private PointDelta confirm(Layout now, Set<PartitionId> asked) {
+        Set<PartitionId> needed = requireVital(now);
+        found.optional.keySet().removeIf(partition -> needed.contains(partition) || !sameLeader(now, partition));
         Set<PartitionId> gone = asked.stream()
                 .flatMap(partition -> Stream.of(partition, new PartitionId(partition.topic(), 0)))
                 .filter(partition -> now.leader(partition) == null)

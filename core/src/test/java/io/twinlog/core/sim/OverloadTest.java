@@ -10,7 +10,8 @@ import org.junit.jupiter.api.Test;
 
 /** Switchovers to a standby that copies more slowly than east writes. */
 class OverloadTest extends Stories {
-    private static final Operator.StartFlip SWITCHOVER = new Operator.StartFlip(null, Kind.SWITCHOVER, false, 30_000, false);
+    private static final Operator.StartFlip SWITCHOVER =
+            new Operator.StartFlip(null, Kind.SWITCHOVER, false, 30_000, false);
 
     private final SimLoad load = world.steps.load;
     private final long start = world.clock.millis();

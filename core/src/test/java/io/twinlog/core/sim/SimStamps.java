@@ -2,6 +2,7 @@ package io.twinlog.core.sim;
 
 import io.twinlog.core.call.LeaseCalls.Grant;
 import io.twinlog.core.call.LeaseCalls.TellWitness;
+import io.twinlog.core.link.Change;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.Stamps;
 import java.util.HashMap;
@@ -146,6 +147,14 @@ final class SimStamps {
 
     /** For a broker that holds a lease. */
     void check(SimBroker broker) {
+        Change change =
+                broker.view.link() == null ? null : broker.view.link().state().change();
+        if (change != null
+                && change.kind() == Change.Kind.CREATE
+                && broker.cluster.peer().link() == null) {
+            // The stamp went with the standby's link, and the operator has chosen this cluster's copy.
+            exposed.remove(broker.cluster);
+        }
         Stamp backup = exposed.get(broker.cluster);
         if (backup != null && backup.era().equals(Era.of(broker.view.link()))) {
             world.promises.backupHeldLease = true;
