@@ -12,6 +12,7 @@ import io.twinlog.core.link.NameFilter;
 import io.twinlog.core.link.Shadow;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -52,6 +53,9 @@ class CoordinatorSimulationTest {
     private static final Map<TopicPartition, Errors> IN_OFFSETS =
             Map.of(new TopicPartition(Shadow.OFFSETS.sourceTopic(), 0), Errors.NONE);
 
+    private static final Set<Errors> WITHDRAWN =
+            Set.of(Errors.COORDINATOR_LOAD_IN_PROGRESS, Errors.NOT_LEADER_OR_FOLLOWER);
+
     private FencedWriter writer;
 
     @BeforeEach
@@ -89,8 +93,12 @@ class CoordinatorSimulationTest {
         Broker broker = writer.node.broker;
         var statements = new Statements(broker, new Listeners(broker), id -> List.of());
         var gate = new CoordinatorGate(broker.requests(), statements, world, broker::links, new ManualLoop());
-        return world.run((answer, error) ->
-                gate.pass(FencedWriter.request(FencedWriter.DIRECT, request(answer)), response(answer, error)));
+        return world.run((answer, error) -> {
+            AbstractResponse response = response(answer, error);
+            return gate.pass(FencedWriter.request(FencedWriter.DIRECT, request(answer)), response)
+                    .thenApply(told -> told == response
+                            && Collections.disjoint(told.errorCounts().keySet(), WITHDRAWN));
+        });
     }
 
     private static AbstractRequest request(Answer answer) {

@@ -9,7 +9,6 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -55,6 +54,8 @@ final class SimCoordinators implements CoordinatorLogs {
         DECISION_NOT_HELD(Answer.DECISION, Broken.COMMIT_LOST),
         OFFSETS_MARKER_NOT_HELD(Answer.OFFSETS_MARKER, Broken.LEFT_OPEN),
         MARKERS_NOT_HELD(null, Broken.TORN),
+        ELECTION_ENDS_THE_WAITS(null, Broken.TORN),
+        LEVEL_AT_THE_RETURN(null, Broken.COMMIT_LOST),
         STALE_SHADOW_GIVES_RECEIPTS(null, Broken.COMMIT_LOST),
         STALE_SHADOW_IS_READ(null, Broken.LEFT_OPEN),
         RENEWED_BEFORE_THE_SETTLEMENT(null, Broken.LEFT_OPEN),
@@ -95,6 +96,29 @@ final class SimCoordinators implements CoordinatorLogs {
         final Map<CompletableFuture<Void>, Integer> waits = new LinkedHashMap<>();
         int crossed;
         int receipt;
+        boolean degraded;
+
+        /** Where it ended when the link last returned. */
+        int levelAt;
+
+        /** A new leader has no receipt yet, and the old one's requests fail. */
+        void elect(boolean endsWaits) {
+            receipt = 0;
+            List<CompletableFuture<Void>> cut = List.copyOf(waits.keySet());
+            waits.clear();
+            for (CompletableFuture<Void> wait : cut) {
+                if (endsWaits) {
+                    wait.complete(null);
+                } else {
+                    wait.completeExceptionally(Errors.NOT_LEADER_OR_FOLLOWER.exception());
+                }
+            }
+        }
+
+        /** For a request that is repeated at each new leader. */
+        CompletableFuture<Void> answered() {
+            return atEnd().exceptionallyCompose(election -> answered());
+        }
 
         CompletableFuture<Void> atEnd() {
             CompletableFuture<Void> wait = new CompletableFuture<>();
@@ -105,7 +129,7 @@ final class SimCoordinators implements CoordinatorLogs {
 
         void release() {
             List.copyOf(waits.keySet()).stream()
-                    .filter(wait -> waits.getOrDefault(wait, Integer.MAX_VALUE) <= receipt)
+                    .filter(wait -> degraded || waits.getOrDefault(wait, Integer.MAX_VALUE) <= receipt)
                     .forEach(wait -> {
                         waits.remove(wait);
                         wait.complete(null);
@@ -129,7 +153,7 @@ final class SimCoordinators implements CoordinatorLogs {
     private final List<Transaction> all = new ArrayList<>();
     private final MarkerGate<Markers> markers =
             new MarkerGate<>(() -> 0, link -> MarkerGate.Passage.ALL, any -> true, this::isKept, (any, link) -> true);
-    private BiFunction<Answer, Errors, CompletableFuture<?>> gate = (answer, error) -> new CompletableFuture<>();
+    private BiFunction<Answer, Errors, CompletableFuture<Boolean>> gate = (answer, error) -> new CompletableFuture<>();
 
     /** The old writer's own transaction log, while its shadow is stale. */
     private @Nullable List<Entry> handedOver;
@@ -156,7 +180,7 @@ final class SimCoordinators implements CoordinatorLogs {
     }
 
     /** Returns all that a failover would have broken at some step. */
-    Set<Broken> run(BiFunction<Answer, Errors, CompletableFuture<?>> realGate) {
+    Set<Broken> run(BiFunction<Answer, Errors, CompletableFuture<Boolean>> realGate) {
         gate = realGate;
         Set<Broken> broken = new HashSet<>();
         for (int producer = 0; producer < PRODUCERS; producer++) {
@@ -165,12 +189,16 @@ final class SimCoordinators implements CoordinatorLogs {
         List<Log> logs =
                 Stream.concat(written.stream(), Stream.of(transactions)).toList();
         for (int step = 0; step < STEPS; step++) {
-            if (step % (STEPS / 3) == STEPS / 6 && handedOver == null) {
+            if (step % (STEPS / 3) == STEPS / 6 && handedOver == null && !transactions.degraded) {
                 switchOver(logs);
             }
             renew();
             Log log = logs.get(random.nextInt(logs.size()));
-            if (!due.isEmpty() && random.nextBoolean()) {
+            if (random.nextInt(40) == 0) {
+                log.elect(weakening == Weakening.ELECTION_ENDS_THE_WAITS);
+            } else if (handedOver == null && random.nextInt(log.degraded ? 20 : 200) == 0) {
+                logs.forEach(this::degradeOrReturn);
+            } else if (!due.isEmpty() && random.nextBoolean()) {
                 due.remove(random.nextInt(due.size())).run();
             } else if (random.nextBoolean()) {
                 log.crossed += random.nextInt(log.entries.size() - log.crossed + 1);
@@ -181,9 +209,17 @@ final class SimCoordinators implements CoordinatorLogs {
                 log.release();
             }
             markers.admitWaiting().forEach(ending -> ending.markers().send().run());
-            failOver(broken::add);
+            if (logs.stream().allMatch(each -> !each.degraded && each.crossed >= each.levelAt)) {
+                failOver(broken::add);
+            }
         }
         return broken;
+    }
+
+    private void degradeOrReturn(Log log) {
+        log.degraded = !log.degraded;
+        log.levelAt = weakening == Weakening.LEVEL_AT_THE_RETURN ? 0 : log.entries.size();
+        log.release();
     }
 
     /** The clusters change places. The shadow ends with what the new writer had long ago, and its settlement is yet to cross. */
@@ -211,10 +247,11 @@ final class SimCoordinators implements CoordinatorLogs {
                 : handedOver.stream().filter(entry -> entry.producer() == producer);
     }
 
-    private CompletableFuture<?> say(Answer answer, Errors error) {
+    private CompletableFuture<Void> say(Answer answer, Errors error) {
         return weakening != null && weakening.unheld == answer
                 ? CompletableFuture.completedFuture(null)
-                : gate.apply(answer, error);
+                : gate.apply(answer, error)
+                        .thenCompose(stands -> stands ? CompletableFuture.completedFuture(null) : say(answer, error));
     }
 
     private void after(CompletableFuture<?> wait, Runnable next) {
@@ -255,7 +292,7 @@ final class SimCoordinators implements CoordinatorLogs {
         after(say(producer % 2 == 0 ? Answer.LEADERS_ADDING : Answer.CLIENTS_ADDING, Errors.NONE), () -> {
             log.entries.add(new Entry(producer, epoch, Kind.RECORD, transaction, Set.of()));
             after(
-                    log == offsets ? say(Answer.OFFSETS, Errors.NONE) : log.atEnd(),
+                    log == offsets ? say(Answer.OFFSETS, Errors.NONE) : log.answered(),
                     () -> write(producer, epoch, transaction, left.subList(1, left.size())));
         });
     }
@@ -276,11 +313,14 @@ final class SimCoordinators implements CoordinatorLogs {
         }
     }
 
+    /** A coordinator that has loaded the decision waits anew. */
     private boolean isKept(Markers waiting) {
-        return weakening == Weakening.MARKERS_NOT_HELD
-                || Optional.ofNullable(waiting.of().decisionCrossed)
-                        .filter(CompletableFuture::isDone)
-                        .isPresent();
+        CompletableFuture<Void> crossing = waiting.of().decisionCrossed;
+        if (crossing == null || crossing.isCompletedExceptionally()) {
+            crossing = transactions.atEnd();
+            waiting.of().decisionCrossed = crossing;
+        }
+        return weakening == Weakening.MARKERS_NOT_HELD || crossing.isDone();
     }
 
     private CompletableFuture<?> mark(int producer, int epoch, Transaction transaction, Kind outcome) {
@@ -291,7 +331,7 @@ final class SimCoordinators implements CoordinatorLogs {
                     due.add(() -> {
                         log.entries.add(new Entry(producer, epoch, outcome, null, Set.of()));
                         after(
-                                log == offsets ? say(Answer.OFFSETS_MARKER, Errors.NONE) : log.atEnd(),
+                                log == offsets ? say(Answer.OFFSETS_MARKER, Errors.NONE) : log.answered(),
                                 () -> landed.complete(null));
                     });
                     return landed;
