@@ -87,6 +87,11 @@ final class CoordinatorGate {
         if (isInDoubt(statement)) {
             return CompletableFuture.completedFuture(false);
         }
+        if (!statement.held()) {
+            // This notes where the log ends, so that the later wait is not for later records.
+            statement.links().forEach(link -> receipt(statement, link).cancel(false));
+            return CompletableFuture.completedFuture(true);
+        }
         List<CompletableFuture<Boolean>> waits = new ArrayList<>();
         for (Link link : statement.links()) {
             waits.add(crossed(statement, link, sharesItsAnswer(statement) ? BYSTANDERS_LIMIT : LIMIT));
@@ -109,11 +114,15 @@ final class CoordinatorGate {
                                 && link.spec().groups().equals(NameFilter.ALL));
     }
 
-    private CompletableFuture<Boolean> crossed(Statement statement, Link link, Duration limit) {
+    private CompletableFuture<Void> receipt(Statement statement, Link link) {
         String id = statement.transactionalId();
-        CompletableFuture<Void> receipt = id == null
+        return id == null
                 ? logs.crossed(link, statement.log(), statement.partition())
                 : logs.entryCrossed(link, statement.partition(), id);
+    }
+
+    private CompletableFuture<Boolean> crossed(Statement statement, Link link, Duration limit) {
+        CompletableFuture<Void> receipt = receipt(statement, link);
         CompletableFuture<Boolean> crossed = receipt.handle((done, failure) -> failure == null);
         if (!crossed.isDone()) {
             // Only a wait that goes on shows that the log is late, so it outlasts the answer and the link's patience.

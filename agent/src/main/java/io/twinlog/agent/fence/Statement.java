@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param possibleLinks those that a transactional ID may yet turn out to belong to
  * @param withdraw replaces it with an error; null if it is the whole answer
  * @param transactionalId null unless it rests on that ID's entry alone
+ * @param held false if it goes to a broker that holds the client's answer itself; see {@link AddedWrites}
  */
 record Statement(
         Shadow log,
@@ -21,13 +22,18 @@ record Statement(
         List<Link> links,
         List<Link> possibleLinks,
         @Nullable Consumer<Errors> withdraw,
-        @Nullable String transactionalId) {
+        @Nullable String transactionalId,
+        boolean held) {
     Statement(
             Shadow log,
             int partition,
             List<Link> links,
             List<Link> possibleLinks,
             @Nullable Consumer<Errors> withdraw) {
-        this(log, partition, links, possibleLinks, withdraw, null);
+        this(log, partition, links, possibleLinks, withdraw, null, true);
+    }
+
+    Statement awaitedElsewhere() {
+        return new Statement(log, partition, links, possibleLinks, withdraw, transactionalId, false);
     }
 }

@@ -241,13 +241,16 @@ public final class Statements {
             List<Link> links = owners(
                             request, id, () -> result.topicResults().stream().map(topic -> topic.name()))
                     .orElseGet(this::written);
-            all.add(ofId(
+            Statement added = ofId(
                     id,
                     links,
                     List.of(),
                     error -> result.topicResults()
                             .forEach(topic -> topic.resultsByPartition()
-                                    .forEach(partition -> partition.setPartitionErrorCode(error.code())))));
+                                    .forEach(partition -> partition.setPartitionErrorCode(error.code()))));
+            boolean toTopics = errors.stream().allMatch(Errors.NONE::equals)
+                    && result.topicResults().stream().noneMatch(topic -> Internal.isInternal(topic.name()));
+            all.add(toTopics ? added.awaitedElsewhere() : added);
         }
     }
 
@@ -291,7 +294,7 @@ public final class Statements {
 
     private Statement ofId(String id, List<Link> links, List<Link> possible, @Nullable Consumer<Errors> withdraw) {
         int partition = broker.requests().apis().txnCoordinator().partitionFor(id);
-        return new Statement(Shadow.TRANSACTIONS, partition, links, possible, withdraw, id);
+        return new Statement(Shadow.TRANSACTIONS, partition, links, possible, withdraw, id, true);
     }
 
     /** Empty if nothing tells whose an ID's transaction is. */

@@ -16,6 +16,7 @@ final class RequestWays {
             // Records, and where to find them.
             Way.of(ApiKeys.PRODUCE)
                     .before("TransactionFence", "SequenceGaps", "SharedProducers")
+                    .gate("AddedWrites")
                     .after(
                             "Brakes",
                             "LateAnswers",

@@ -159,7 +159,7 @@ class CoordinatorGateTest implements CoordinatorLogs {
                         new OffsetFetchResponseGroup().setGroupId("other")));
         var fetch = OffsetFetchRequest.Builder.forTopicNames(new OffsetFetchRequestData(), false);
         send(fetch.build((short) 8), new OffsetFetchResponse(offsets, (short) 8));
-        AddPartitionsToTxnResponse added = leaderAdds(false);
+        AddPartitionsToTxnResponse added = leaderAdds(false, Errors.PRODUCER_FENCED);
         loop.advance(Duration.ofSeconds(1));
 
         assertThat(writer.answers).hasSize(2);
@@ -167,14 +167,15 @@ class CoordinatorGateTest implements CoordinatorLogs {
                 .extracting(group -> Errors.forCode(group.errorCode()))
                 .containsExactly(RETRY, Errors.NONE);
         assertThat(added.errors().get("linked")).containsValue(RETRY);
-        assertThat(added.errors().get("other")).containsValue(Errors.NONE);
+        assertThat(added.errors().get("other")).containsValue(Errors.PRODUCER_FENCED);
         assertThat(receipts).noneMatch(CompletableFuture::isDone);
     }
 
     @Test
-    void aVerificationDoesNotWait() {
-        leaderAdds(true);
-        assertThat(told()).containsExactly(Errors.NONE);
+    void aVerificationAndALeadersAddingDoNotWait() {
+        leaderAdds(true, Errors.NONE);
+        leaderAdds(false, Errors.NONE);
+        assertThat(told()).containsExactly(Errors.NONE, Errors.NONE);
     }
 
     @Test
@@ -207,7 +208,7 @@ class CoordinatorGateTest implements CoordinatorLogs {
         assertThat(receipts).hasSize(1);
     }
 
-    private AddPartitionsToTxnResponse leaderAdds(boolean verifyOnly) {
+    private AddPartitionsToTxnResponse leaderAdds(boolean verifyOnly, Errors error) {
         var asked = new AddPartitionsToTxnRequestData();
         var results = new AddPartitionsToTxnResponseData();
         for (String name : List.of("linked", "other")) {
@@ -217,7 +218,7 @@ class CoordinatorGateTest implements CoordinatorLogs {
                             .setVerifyOnly(verifyOnly));
             results.resultsByTransaction()
                     .add(AddPartitionsToTxnResponse.resultForTransaction(
-                            name, Map.of(new TopicPartition(name, 0), Errors.NONE)));
+                            name, Map.of(new TopicPartition(name, 0), error)));
         }
         var response = new AddPartitionsToTxnResponse(results);
         send(new AddPartitionsToTxnRequest(asked, (short) 4), response);

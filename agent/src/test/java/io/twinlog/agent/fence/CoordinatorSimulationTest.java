@@ -113,7 +113,7 @@ class CoordinatorSimulationTest {
             case CLIENTS_ADDING ->
                 AddPartitionsToTxnRequest.Builder.forClient(ID, 1, (short) 0, List.of(TestBroker.PARTITION))
                         .build((short) 3);
-            case LEADERS_ADDING -> {
+            case LEADERS_ADDING, OFFSETS_ADDING -> {
                 var asked = new AddPartitionsToTxnRequestData();
                 asked.transactions().add(new AddPartitionsToTxnTransaction().setTransactionalId(ID));
                 yield new AddPartitionsToTxnRequest(asked, (short) 4);
@@ -126,14 +126,15 @@ class CoordinatorSimulationTest {
     }
 
     private static AbstractResponse response(Answer answer, Errors error) {
-        var added = AddPartitionsToTxnResponse.resultForTransaction(ID, Map.of(TestBroker.PARTITION, error));
+        var added = AddPartitionsToTxnResponse.resultForTransaction(
+                ID, answer == Answer.OFFSETS_ADDING ? IN_OFFSETS : Map.of(TestBroker.PARTITION, error));
         return switch (answer) {
             case START -> new InitProducerIdResponse(new InitProducerIdResponseData());
             case FENCED, DECISION -> new EndTxnResponse(new EndTxnResponseData().setErrorCode(error.code()));
             case CLIENTS_ADDING ->
                 new AddPartitionsToTxnResponse(
                         new AddPartitionsToTxnResponseData().setResultsByTopicV3AndBelow(added.topicResults()));
-            case LEADERS_ADDING -> {
+            case LEADERS_ADDING, OFFSETS_ADDING -> {
                 var results = new AddPartitionsToTxnResponseData();
                 results.resultsByTransaction().add(added);
                 yield new AddPartitionsToTxnResponse(results);

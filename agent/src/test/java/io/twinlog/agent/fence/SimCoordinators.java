@@ -32,6 +32,7 @@ final class SimCoordinators implements CoordinatorLogs {
         FENCED,
         CLIENTS_ADDING,
         LEADERS_ADDING,
+        OFFSETS_ADDING,
         OFFSETS,
         DECISION,
         OFFSETS_MARKER
@@ -40,6 +41,8 @@ final class SimCoordinators implements CoordinatorLogs {
     enum Broken {
         LEFT_OPEN,
         TORN,
+        /** An acknowledged record is aborted, and nothing keeps its producer from committing the rest. */
+        HALF_FORGOTTEN,
         COMMIT_LOST,
         EPOCH_LOST
     }
@@ -49,7 +52,9 @@ final class SimCoordinators implements CoordinatorLogs {
         START_NOT_HELD(Answer.START, Broken.EPOCH_LOST),
         ERROR_NOT_HELD(Answer.FENCED, Broken.EPOCH_LOST),
         CLIENTS_ADDING_NOT_HELD(Answer.CLIENTS_ADDING, Broken.LEFT_OPEN),
-        LEADERS_ADDING_NOT_HELD(Answer.LEADERS_ADDING, Broken.LEFT_OPEN),
+        OFFSETS_ADDING_NOT_HELD(Answer.OFFSETS_ADDING, Broken.LEFT_OPEN),
+        WRITE_ANSWERED_BEFORE_ITS_ADDING(null, Broken.HALF_FORGOTTEN),
+        HANGING_NOT_ABORTED(null, Broken.LEFT_OPEN),
         OFFSETS_NOT_HELD(Answer.OFFSETS, Broken.TORN),
         DECISION_NOT_HELD(Answer.DECISION, Broken.COMMIT_LOST),
         OFFSETS_MARKER_NOT_HELD(Answer.OFFSETS_MARKER, Broken.LEFT_OPEN),
@@ -86,6 +91,7 @@ final class SimCoordinators implements CoordinatorLogs {
     private static final class Transaction {
         final Set<Log> partitions = new HashSet<>();
         boolean confirmed;
+        boolean acknowledged;
 
         @Nullable
         CompletableFuture<Void> decisionCrossed;
@@ -289,11 +295,20 @@ final class SimCoordinators implements CoordinatorLogs {
         Log log = left.get(0);
         transaction.partitions.add(log);
         note(producer, epoch, Kind.OPEN, transaction);
-        after(say(producer % 2 == 0 ? Answer.LEADERS_ADDING : Answer.CLIENTS_ADDING, Errors.NONE), () -> {
+        Answer leaders = log == offsets ? Answer.OFFSETS_ADDING : Answer.LEADERS_ADDING;
+        Answer adding = producer % 2 == 0 ? leaders : Answer.CLIENTS_ADDING;
+        CompletableFuture<Void> added =
+                adding == Answer.LEADERS_ADDING && weakening != Weakening.WRITE_ANSWERED_BEFORE_ITS_ADDING
+                        ? transactions.answered()
+                        : CompletableFuture.completedFuture(null);
+        after(say(adding, Errors.NONE), () -> {
             log.entries.add(new Entry(producer, epoch, Kind.RECORD, transaction, Set.of()));
             after(
-                    log == offsets ? say(Answer.OFFSETS, Errors.NONE) : log.answered(),
-                    () -> write(producer, epoch, transaction, left.subList(1, left.size())));
+                    CompletableFuture.allOf(added, log == offsets ? say(Answer.OFFSETS, Errors.NONE) : log.answered()),
+                    () -> {
+                        transaction.acknowledged = true;
+                        write(producer, epoch, transaction, left.subList(1, left.size()));
+                    });
         });
     }
 
@@ -339,7 +354,7 @@ final class SimCoordinators implements CoordinatorLogs {
                 .toArray(CompletableFuture[]::new));
     }
 
-    /** Leaders write no marker, and each coordinator ends what its shadow shows. */
+    /** Each coordinator ends what its shadow shows, and the topics' leaders abort the rest. */
     private void failOver(Consumer<Broken> broken) {
         Map<Transaction, Integer> committed = new HashMap<>();
         for (int producer = 0; producer < PRODUCERS; producer++) {
@@ -361,8 +376,15 @@ final class SimCoordinators implements CoordinatorLogs {
                     }
                     open.clear();
                 }
-                if (!open.isEmpty()) {
+                // Only a leader's adding may be missing: a producer of version 1 would go on under the same epoch.
+                boolean swept = log != offsets && producer % 2 == 0 && weakening != Weakening.HANGING_NOT_ABORTED;
+                if (!open.isEmpty() && !swept) {
                     broken.accept(Broken.LEFT_OPEN);
+                }
+                if (open.stream()
+                        .map(Entry::of)
+                        .anyMatch(of -> of != null && of.acknowledged && (last == null || last.of() != of))) {
+                    broken.accept(Broken.HALF_FORGOTTEN);
                 }
             }
         }
