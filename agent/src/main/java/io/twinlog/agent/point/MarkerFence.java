@@ -113,7 +113,9 @@ final class MarkerFence {
      * retry, which only a live one can bring.
      */
     private boolean mayBeOvertaken(Request request) {
-        if (!Clients.sendsMarkers(request.context())) {
+        if (!Clients.sendsMarkers(request.context())
+                || MarkerRequests.endOneEpoch(
+                        request.body(WriteTxnMarkersRequest.class).data().markers())) {
             return false;
         }
         RequestContext context = request.context();

@@ -8,9 +8,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.apache.kafka.clients.ClientResponse;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.message.WriteTxnMarkersRequestData;
 import org.apache.kafka.common.message.WriteTxnMarkersRequestData.WritableTxnMarker;
 import org.apache.kafka.common.requests.WriteTxnMarkersRequest;
+import org.apache.kafka.server.common.TransactionVersion;
 import org.apache.kafka.server.util.RequestAndCompletionHandler;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -19,12 +21,21 @@ import org.slf4j.LoggerFactory;
  * Joins the marker requests that wait for one broker. Kafka makes a request of nearly every transaction, and sends a
  * broker the next only once the last is replicated. Past a few dozen a second they queue for seconds, each broker's by
  * a different time, and a point cannot keep a commit before its last marker. For the marker channel's thread.
+ *
+ * <p>On a synchronous link an answer takes a round trip. So markers that can do no harm by being late use further connections.
  */
 final class MarkerRequests {
     private static final Logger LOG = LoggerFactory.getLogger(MarkerRequests.class);
 
+    private static final int LANES = 8;
+
+    /** Kafka's client keeps one connection for each node ID. No broker has a negative one. */
+    private final Map<Lane, Integer> aliases = new HashMap<>();
+
+    private record Lane(int broker, int index) {}
+
     private final Map<Integer, List<RequestAndCompletionHandler>> waiting = new HashMap<>();
-    private final Set<Integer> busy = new HashSet<>();
+    private final Set<Lane> busy = new HashSet<>();
 
     /** Takes the requests that Kafka has just made, and returns those to send now. */
     Collection<RequestAndCompletionHandler> join(Collection<RequestAndCompletionHandler> made, long nowMs) {
@@ -32,21 +43,44 @@ final class MarkerRequests {
                 .add(request));
         List<RequestAndCompletionHandler> ready = new ArrayList<>();
         waiting.forEach((broker, queue) -> {
-            if (busy.add(broker)) {
-                ready.add(takeJoined(broker, queue, nowMs));
+            boolean mayOvertake = queue.stream().allMatch(part -> endOneEpoch(markersOf(part)));
+            for (int index = 0; index < (mayOvertake ? LANES : 1); index++) {
+                Lane lane = new Lane(broker, index);
+                if (busy.add(lane)) {
+                    ready.add(takeJoined(lane, queue, nowMs));
+                    break;
+                }
             }
         });
         waiting.values().removeIf(List::isEmpty);
         return ready;
     }
 
+    /** Those of transaction version 2 cannot end their producer's next transaction. */
+    static boolean endOneEpoch(List<WritableTxnMarker> markers) {
+        return markers.stream()
+                .allMatch(marker -> marker.transactionVersion() >= TransactionVersion.TV_2.featureLevel());
+    }
+
+    private static List<WritableTxnMarker> markersOf(RequestAndCompletionHandler part) {
+        return ((WriteTxnMarkersRequest.Builder) part.request).data.markers();
+    }
+
+    private Node through(Lane lane, Node broker) {
+        if (lane.index() == 0) {
+            return broker;
+        }
+        int next = Integer.MIN_VALUE + aliases.size();
+        return new Node(aliases.computeIfAbsent(lane, first -> next), broker.host(), broker.port());
+    }
+
     /** Answers go by producer, so a second request for one waits its turn. */
-    private RequestAndCompletionHandler takeJoined(int broker, List<RequestAndCompletionHandler> queue, long nowMs) {
+    private RequestAndCompletionHandler takeJoined(Lane lane, List<RequestAndCompletionHandler> queue, long nowMs) {
         WriteTxnMarkersRequestData data = new WriteTxnMarkersRequestData();
         List<RequestAndCompletionHandler> parts = new ArrayList<>();
         Set<Long> producers = new HashSet<>();
         for (RequestAndCompletionHandler part : queue) {
-            List<WritableTxnMarker> markers = ((WriteTxnMarkersRequest.Builder) part.request).data.markers();
+            List<WritableTxnMarker> markers = markersOf(part);
             if (markers.stream().anyMatch(marker -> producers.contains(marker.producerId()))) {
                 break;
             }
@@ -57,14 +91,15 @@ final class MarkerRequests {
         queue.subList(0, parts.size()).clear();
         return new RequestAndCompletionHandler(
                 nowMs,
-                parts.get(parts.size() - 1).destination,
+                through(lane, parts.get(parts.size() - 1).destination),
                 new WriteTxnMarkersRequest.Builder(data),
-                response -> answered(broker, parts, response));
+                response -> answered(lane, parts, response));
     }
 
     /** Each handler looks only for its own markers. On a lost connection they find their leaders anew, the waiting ones too. */
-    private void answered(int broker, List<RequestAndCompletionHandler> parts, ClientResponse response) {
-        busy.remove(broker);
+    private void answered(Lane lane, List<RequestAndCompletionHandler> parts, ClientResponse response) {
+        busy.remove(lane);
+        int broker = lane.broker();
         List<RequestAndCompletionHandler> told = new ArrayList<>(parts);
         if (response.wasDisconnected() && waiting.containsKey(broker)) {
             told.addAll(waiting.remove(broker));

@@ -44,6 +44,18 @@ class MarkerRequestsTest {
     }
 
     @Test
+    void onlyMarkersOfVersion2UseAnotherConnection() {
+        RequestAndCompletionHandler second = request(1, 11);
+        ((WriteTxnMarkersRequest.Builder) second.request).data.markers().get(0).setTransactionVersion((byte) 2);
+        join(request(1, 10));
+
+        assertThat(join(second))
+                .singleElement()
+                .matches(sent -> sent.destination.id() < 0 && sent.destination.port() == 1);
+        assertThat(join(request(1, 12))).isEmpty();
+    }
+
+    @Test
     void aLostConnectionAlsoFailsWhatWaits() {
         RequestAndCompletionHandler first = join(request(1, 10)).get(0);
         join(request(1, 11));
