@@ -1,4 +1,7 @@
 package io.twinlog.groups;
+import java.util.Set;
+import org.apache.kafka.common.ElectionType;
+import io.twinlog.lab.sandbox.Node;
 
 import static org.awaitility.Awaitility.await;
 
@@ -182,6 +185,15 @@ record Clients(Sandbox sandbox, String bootstrap) {
                 .all());
         soon().until(() -> describe(partition).replicas().size() == brokers.size()
                 && brokers.contains(describe(partition).leader().id()));
+    }
+
+    /** Moves a partition to two brokers, and waits until the first leads it. */
+    void elect(TopicPartition partition, Node leader, Node follower) {
+        place(partition, List.of(leader.id(), follower.id()));
+        soon().until(() -> {
+            admin(admin -> admin.electLeaders(ElectionType.PREFERRED, Set.of(partition)).partitions());
+            return describe(partition).leader().id() == leader.id();
+        });
     }
 
     /** The bytes in the leader's log, whether or not readers may see them. */

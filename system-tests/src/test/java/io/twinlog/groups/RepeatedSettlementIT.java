@@ -60,17 +60,17 @@ class RepeatedSettlementIT {
     private static void openDuringASecondSettlement(Sandbox sandbox, Clients west) throws Exception {
         Node driver = sandbox.west().brokers().get(0);
         Node coordinator = sandbox.west().brokers().get(1);
-        elect(west, OFFSETS, coordinator, driver);
-        elect(west, PAY, coordinator, driver);
+        west.elect(OFFSETS, coordinator, driver);
+        west.elect(PAY, coordinator, driver);
         sandbox.awaitPromotable(WEST);
         try (Breakpoint opening = new Breakpoint(sandbox, driver, "io.twinlog.core.flip.Transitions", "open")) {
             var switchover = CompletableFuture.runAsync(() -> sandbox.twinlog(WEST, "switchover"));
             var opener = opening.await();
             opening.letOthersPass();
-            elect(west, OFFSETS, driver, coordinator);
+            west.elect(OFFSETS, driver, coordinator);
             try (Breakpoint members = new Breakpoint(
                     sandbox, coordinator, "io.twinlog.agent.groups.promotion.Settlement", "installMembers")) {
-                elect(west, OFFSETS, coordinator, driver);
+                west.elect(OFFSETS, coordinator, driver);
                 members.await();
                 opener.resume();
                 switchover.join();
@@ -80,12 +80,4 @@ class RepeatedSettlementIT {
         }
     }
 
-    private static void elect(Clients west, TopicPartition partition, Node leader, Node follower) {
-        west.place(partition, List.of(leader.id(), follower.id()));
-        soon().until(() -> {
-            west.admin(admin -> admin.electLeaders(ElectionType.PREFERRED, Set.of(partition))
-                    .partitions());
-            return west.describe(partition).leader().id() == leader.id();
-        });
-    }
 }

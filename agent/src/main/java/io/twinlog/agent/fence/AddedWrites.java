@@ -1,4 +1,10 @@
 package io.twinlog.agent.fence;
+import java.util.stream.Stream;
+import io.twinlog.core.producers.Outcomes.Epoch;
+import java.util.Collection;
+import org.jspecify.annotations.Nullable;
+import io.twinlog.core.producers.Recent;
+import org.apache.kafka.common.record.internal.MemoryRecords;
 
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
@@ -30,9 +36,21 @@ import org.apache.kafka.network.Request;
  */
 final class AddedWrites {
     private static final short FIRST_THAT_ADDS = 12;
+    private static final int MAX_REMEMBERED = 20_000;
 
     private final Broker broker;
     private final CoordinatorLogs logs;
+    private final Recent<Sent, Epoch> underWay = new Recent<>(MAX_REMEMBERED);
+    /** A transaction's further writes to these partitions need not ask. */
+    private final Recent<Adding, Boolean> crossed = new Recent<>(MAX_REMEMBERED);
+
+    private record Sent(String connection, int correlationId) {
+        static Sent of(Request request) {
+            return new Sent(request.context().connectionId, request.header().correlationId());
+        }
+    }
+
+    private record Adding(@Nullable Epoch transaction, String topic, int partition) {}
 
     /** To the ID's coordinator. */
     record AwaitAdding(String link, String transactionalId) implements Call<Done> {}
@@ -43,34 +61,62 @@ final class AddedWrites {
     }
 
     void register() {
-        broker.calls().serveAsync(AwaitAdding.class, Access.NODE, (call, caller) -> crossed(call));
+        broker.calls().serveAsync(AwaitAdding.class, Access.NODE, (call, caller) -> answer(call));
+        broker.requests().before(ApiKeys.PRODUCE, this::noteTransaction);
         broker.requests().gate(ApiKeys.PRODUCE, this::pass);
     }
 
+    /** Kafka drops the records before it answers. */
+    private boolean noteTransaction(Request request) {
+        if (mayAdd(request)) {
+            request.body(ProduceRequest.class).data().topicData().stream()
+                    .flatMap(topic -> topic.partitionData().stream())
+                    .flatMap(partition -> Stream.ofNullable(((MemoryRecords) partition.records()).firstBatch()))
+                    .findFirst()
+                    .ifPresent(batch -> underWay.put(Sent.of(request), new Epoch(batch.producerId(), batch.producerEpoch())));
+        }
+        return false;
+    }
+
+    private static boolean mayAdd(Request request) {
+        return request.body(ProduceRequest.class).transactionalId() != null && request.header().apiVersion() >= FIRST_THAT_ADDS;
+    }
+
     private CompletableFuture<AbstractResponse> pass(Request request, AbstractResponse response) {
-        String id = request.body(ProduceRequest.class).transactionalId();
-        if (id == null || request.header().apiVersion() < FIRST_THAT_ADDS) {
+        if (!mayAdd(request)) {
             return CompletableFuture.completedFuture(response);
         }
+        Epoch transaction = underWay.remove(Sent.of(request));
         LinkView view = broker.view();
-        Map<String, List<PartitionProduceResponse>> stored = new HashMap<>();
+        Map<String, Map<Adding, PartitionProduceResponse>> byLink = new HashMap<>();
         for (var topic : ((ProduceResponse) response).data().responses()) {
-            Link link = view.linkOfTopic(Acknowledgements.topicName(view, topic));
-            for (PartitionProduceResponse partition : topic.partitionResponses()) {
-                if (link != null && link.spec().synchronous() && partition.errorCode() == Errors.NONE.code()) {
-                    stored.computeIfAbsent(link.name(), first -> new ArrayList<>())
-                            .add(partition);
+            String name = Acknowledgements.topicName(view, topic);
+            Link link = view.linkOfTopic(name);
+            for (PartitionProduceResponse answer : topic.partitionResponses()) {
+                Adding adding = new Adding(transaction, name, answer.index());
+                if (link != null && link.spec().synchronous() && answer.errorCode() == Errors.NONE.code()
+                        && (transaction == null || crossed.get(adding) == null)) {
+                    byLink.computeIfAbsent(link.name(), first -> new HashMap<>()).put(adding, answer);
                 }
             }
         }
-        return Futures.all(stored.entrySet().stream()
-                        .map(link -> ask(new AwaitAdding(link.getKey(), id))
-                                .exceptionally(failure -> withdraw(link.getValue())))
+        String id = request.body(ProduceRequest.class).transactionalId();
+        return Futures.all(byLink.entrySet().stream()
+                        .map(link -> await(new AwaitAdding(link.getKey(), id), link.getValue()))
                         .toList())
                 .thenApply(all -> response);
     }
 
-    private static Done withdraw(List<PartitionProduceResponse> answers) {
+    private CompletableFuture<Done> await(AwaitAdding call, Map<Adding, PartitionProduceResponse> answers) {
+        return ask(call)
+                .thenApply(done -> {
+                    answers.keySet().forEach(adding -> crossed.put(adding, true));
+                    return done;
+                })
+                .exceptionally(failure -> withdraw(answers.values()));
+    }
+
+    private static Done withdraw(Collection<PartitionProduceResponse> answers) {
         answers.forEach(answer -> answer.setErrorCode(Errors.NOT_ENOUGH_REPLICAS_AFTER_APPEND.code())
                 .setBaseOffset(-1)
                 .setLogAppendTimeMs(-1));
@@ -83,11 +129,11 @@ final class AddedWrites {
             return CompletableFuture.failedFuture(new NoAnswer("the coordinator is offline"));
         }
         return log.leader == broker.brokerId()
-                ? crossed(call)
+                ? answer(call)
                 : broker.network().call(new Address.Broker(log.leader), call, CoordinatorGate.LIMIT);
     }
 
-    private CompletableFuture<Done> crossed(AwaitAdding call) {
+    private CompletableFuture<Done> answer(AwaitAdding call) {
         return logs.entryCrossed(broker.view().chosen(call.link()), logOf(call), call.transactionalId())
                 .orTimeout(CoordinatorGate.LIMIT.toMillis(), TimeUnit.MILLISECONDS)
                 .handle((crossed, failure) -> {

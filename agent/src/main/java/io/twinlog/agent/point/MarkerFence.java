@@ -1,4 +1,5 @@
 package io.twinlog.agent.point;
+import io.twinlog.agent.log.Internals;
 
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Clients;
@@ -87,7 +88,7 @@ final class MarkerFence {
                     if (error == Errors.NONE && link != null && !isLedAndOpen(link, partition)) {
                         error = Errors.NOT_LEADER_OR_FOLLOWER;
                     }
-                    if (error != Errors.NONE) {
+                    if (error != Errors.NONE || (link != null && isRepeat(marker, partition))) {
                         refused.computeIfAbsent(marker.producerId(), id -> new HashMap<>())
                                 .put(partition, error);
                     }
@@ -140,6 +141,23 @@ final class MarkerFence {
                 && local.get().isLeader()
                 && !broker.service(Openings.class).isOpen(link, local.get());
         return !closed && broker.service(Leases.class).holds(link) ? Errors.NONE : Errors.NOT_LEADER_OR_FOLLOWER;
+    }
+
+    /**
+     * Whether the producer has gone on here since this marker's transaction ended. A failover can keep that, and lose the
+     * coordinator's record of the end. Kafka would refuse the marker, and the coordinator never try again.
+     */
+    private boolean isRepeat(WritableTxnMarker marker, TopicPartition partition) {
+        var log = broker.server().replicaManager().localLog(partition);
+        if (log.isEmpty() || !MarkerRequests.endOneEpoch(List.of(marker))) {
+            return false;
+        }
+        synchronized (Internals.lock(log.get())) {
+            return log.get().hasOngoingTransaction(marker.producerId(), marker.producerEpoch())
+                    || log.get().producerStateManager().lastEntry(marker.producerId())
+                            .filter(producer -> producer.producerEpoch() > marker.producerEpoch())
+                            .isPresent();
+        }
     }
 
     private boolean isLedAndOpen(Link link, TopicPartition partition) {

@@ -32,7 +32,11 @@ final class MarkerRequests {
     /** Kafka's client keeps one connection for each node ID. No broker has a negative one. */
     private final Map<Lane, Integer> aliases = new HashMap<>();
 
-    private record Lane(int broker, int index) {}
+    private record Lane(int broker, int index) {
+        boolean takes(RequestAndCompletionHandler part) {
+            return index == 0 || endOneEpoch(markersOf(part));
+        }
+    }
 
     private final Map<Integer, List<RequestAndCompletionHandler>> waiting = new HashMap<>();
     private final Set<Lane> busy = new HashSet<>();
@@ -43,10 +47,9 @@ final class MarkerRequests {
                 .add(request));
         List<RequestAndCompletionHandler> ready = new ArrayList<>();
         waiting.forEach((broker, queue) -> {
-            boolean mayOvertake = queue.stream().allMatch(part -> endOneEpoch(markersOf(part)));
-            for (int index = 0; index < (mayOvertake ? LANES : 1); index++) {
+            for (int index = 0; index < LANES && !queue.isEmpty(); index++) {
                 Lane lane = new Lane(broker, index);
-                if (busy.add(lane)) {
+                if (queue.stream().anyMatch(lane::takes) && busy.add(lane)) {
                     ready.add(takeJoined(lane, queue, nowMs));
                     break;
                 }
@@ -79,7 +82,7 @@ final class MarkerRequests {
         WriteTxnMarkersRequestData data = new WriteTxnMarkersRequestData();
         List<RequestAndCompletionHandler> parts = new ArrayList<>();
         Set<Long> producers = new HashSet<>();
-        for (RequestAndCompletionHandler part : queue) {
+        for (RequestAndCompletionHandler part : queue.stream().filter(lane::takes).toList()) {
             List<WritableTxnMarker> markers = markersOf(part);
             if (markers.stream().anyMatch(marker -> producers.contains(marker.producerId()))) {
                 break;
@@ -88,7 +91,7 @@ final class MarkerRequests {
             data.markers().addAll(markers);
             parts.add(part);
         }
-        queue.subList(0, parts.size()).clear();
+        queue.removeAll(new HashSet<>(parts));
         return new RequestAndCompletionHandler(
                 nowMs,
                 through(lane, parts.get(parts.size() - 1).destination),

@@ -1,4 +1,7 @@
 package io.twinlog.agent.producers;
+import org.apache.kafka.common.TopicPartition;
+import java.util.function.Predicate;
+import io.twinlog.core.producers.Outcomes;
 
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Leases;
@@ -43,7 +46,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Ends what a lossless failover finds open in a partition, although no coordinator is going to end it there: a transaction
- * that was hanging already, as when an unclean election took its marker. Until an old transaction has ended, its producer
+ * that was hanging already, as when an unclean election took its marker, or whose records crossed before their adding. Until an old transaction has ended, its producer
  * cannot write to that partition, since the next commit would take it in.
  */
 public final class HangingTransactions {
@@ -107,6 +110,8 @@ public final class HangingTransactions {
                 .map(offsetOf)
                 .orElse(-1L);
         if (offset >= 0 && precedesFailover(broker.view(), log, offset)) {
+            long producerId = batch.producerId();
+            broker.threads().workers().execute(() -> broker.service(HangingTransactions.class).abortUndecided(log.topicPartition(), producerId));
             throw new NotLeaderOrFollowerException("The producer's transaction from before the failover is ending.");
         }
     }
@@ -136,7 +141,7 @@ public final class HangingTransactions {
         }
         List<CompletableFuture<Void>> sweeps = new ArrayList<>();
         for (Link link : view.links()) {
-            Map<AbortedTransaction, Leader> open = stillOpen(view, link);
+            Map<AbortedTransaction, Leader> open = stillOpen(view, link, any -> true);
             if (!open.isEmpty()) {
                 sweeps.add(sweep(link, open));
             }
@@ -148,11 +153,24 @@ public final class HangingTransactions {
         });
     }
 
-    private Map<AbortedTransaction, Leader> stillOpen(LinkView view, Link link) {
+    /** For a producer that is waiting. No coordinator can commit such a transaction, so none is asked. */
+    private void abortUndecided(TopicPartition partition, long producerId) {
+        LinkView view = broker.view();
+        Link link = view.linkOfTopic(partition.topic());
+        if (link == null) {
+            return;
+        }
+        Outcomes outcomes = Outcomes.Stored.of(broker, link).outcomes();
+        Map<AbortedTransaction, Leader> open = stillOpen(view, link, partition::equals);
+        open.keySet().removeIf(one -> one.producerId() != producerId || !outcomes.isUndecided(one));
+        endAll(link, open);
+    }
+
+    private Map<AbortedTransaction, Leader> stillOpen(LinkView view, Link link, Predicate<TopicPartition> in) {
         Map<AbortedTransaction, Leader> open = new HashMap<>();
         if (view.cuts(link).filter(Cuts::abortsOpen).isPresent()) {
             for (Leader leader : Leader.of(broker, link)) {
-                leader.shared(() -> true, () -> stillOpen(view, link, leader).forEach(one -> open.put(one, leader)));
+                leader.shared(() -> in.test(leader.name()), () -> stillOpen(view, link, leader).forEach(one -> open.put(one, leader)));
             }
         }
         return open;
@@ -196,26 +214,26 @@ public final class HangingTransactions {
     private void endAll(Link link, Map<AbortedTransaction, Leader> hanging) {
         Outcomes.Stored stored = Outcomes.Stored.of(broker, link);
         if (stored.complete()) {
-            hanging.forEach((one, leader) -> end(
-                    link,
-                    leader,
-                    one,
-                    stored.outcomes().commits(one) ? ControlRecordType.COMMIT : ControlRecordType.ABORT));
+hanging.forEach((one, leader) -> end(link, leader, one, stored.outcomes()));
         }
     }
 
     /** Its own marker may have come since the question, and its producer have begun another. */
-    private void end(Link link, Leader leader, AbortedTransaction hanging, ControlRecordType outcome) {
+    private void end(Link link, Leader leader, AbortedTransaction hanging, Outcomes outcomes) {
+        ControlRecordType outcome = outcomes.commits(hanging) ? ControlRecordType.COMMIT : ControlRecordType.ABORT;
+        // Its coordinator would let the producer go on, but the next epoch makes it abort.
+        boolean interrupts = outcome == ControlRecordType.ABORT && outcomes.isUndecided(hanging);
+        int epoch = hanging.producerEpoch() + (interrupts ? 1 : 0);
         long first = hanging.firstOffset();
         boolean ended = leader.exclusive(
                 () -> takesMarkers(link, leader)
                         && stillOpen(broker.view(), link, leader).anyMatch(hanging::equals),
                 () -> leader.openBelow(first + 1).stream()
                         .filter(producer -> producer.producerId() == hanging.producerId())
-                        .forEach(producer -> leader.end(producer, outcome)));
+                        .forEach(producer -> leader.end(producer.setProducerEpoch(epoch), outcome)));
         if (ended && outcome == ControlRecordType.COMMIT) {
             LOG.info("Committed {} again, whose marker was lost", hanging);
-        } else if (ended) {
+        } else if (ended && !interrupts) {
             LOG.warn("Aborted {}, which no coordinator would have ended", hanging);
             Losses.record(broker, link, Losses.Kind.HANGING, List.of(leader.range(first, first + 1)), List.of(hanging));
         }

@@ -15,7 +15,7 @@ final class RequestWays {
 
             // Records, and where to find them.
             Way.of(ApiKeys.PRODUCE)
-                    .before("TransactionFence", "SequenceGaps", "SharedProducers")
+                    .before("TransactionFence", "SequenceGaps", "SharedProducers", "AddedWrites")
                     .gate("AddedWrites")
                     .after(
                             "Brakes",

@@ -43,6 +43,7 @@ final class SimCoordinators implements CoordinatorLogs {
         TORN,
         /** An acknowledged record is aborted, and nothing keeps its producer from committing the rest. */
         HALF_FORGOTTEN,
+        UNDECIDED_COMMITTED,
         COMMIT_LOST,
         EPOCH_LOST
     }
@@ -54,6 +55,7 @@ final class SimCoordinators implements CoordinatorLogs {
         CLIENTS_ADDING_NOT_HELD(Answer.CLIENTS_ADDING, Broken.LEFT_OPEN),
         OFFSETS_ADDING_NOT_HELD(Answer.OFFSETS_ADDING, Broken.LEFT_OPEN),
         WRITE_ANSWERED_BEFORE_ITS_ADDING(null, Broken.HALF_FORGOTTEN),
+        REPEATED_MARKER_ENDS_THE_NEXT(null, Broken.UNDECIDED_COMMITTED),
         HANGING_NOT_ABORTED(null, Broken.LEFT_OPEN),
         OFFSETS_NOT_HELD(Answer.OFFSETS, Broken.TORN),
         DECISION_NOT_HELD(Answer.DECISION, Broken.COMMIT_LOST),
@@ -371,6 +373,11 @@ final class SimCoordinators implements CoordinatorLogs {
                         open.add(entry);
                         continue;
                     }
+                    // A leader knows a repeat by its epoch, which under version 2 tells the transaction.
+                    if (entry == marker && producer % 2 == 0 && weakening != Weakening.REPEATED_MARKER_ENDS_THE_NEXT
+                            && open.stream().anyMatch(record -> all.indexOf(record.of()) > all.indexOf(entry.of()))) {
+                        continue;
+                    }
                     if (entry.kind() == Kind.COMMIT) {
                         open.forEach(record -> committed.merge(record.of(), 1, Integer::sum));
                     }
@@ -390,7 +397,9 @@ final class SimCoordinators implements CoordinatorLogs {
         }
         for (Transaction transaction : all) {
             int kept = committed.getOrDefault(transaction, 0);
-            if (kept > 0 && kept < transaction.partitions.size()) {
+            if (kept > 0 && transaction.decisionCrossed == null) {
+                broken.accept(Broken.UNDECIDED_COMMITTED);
+            } else if (kept > 0 && kept < transaction.partitions.size()) {
                 broken.accept(Broken.TORN);
             } else if (kept == 0 && transaction.confirmed) {
                 broken.accept(Broken.COMMIT_LOST);
