@@ -23,43 +23,28 @@ import org.apache.kafka.coordinator.group.Group;
  */
 public final class UnheardMembers {
     private static final int MAX_REMEMBERED = 200_000;
-    /** From the promotion. A member's first heartbeat goes to the old writer, so it needs longer than any other. */
-    private static final int CROSSING_MS = 7000;
-
-    private static final int QUICK_BEAT_MS = 1000;
 
     private record Member(int generation, String group, String id) {}
 
     private final Recent<Member, Boolean> heard = new Recent<>(MAX_REMEMBERED);
 
-    /** By group, when its short sessions end. Further newcomers must not prolong them. */
-    private final Recent<String, Long> deadlinesMs = new Recent<>(MAX_REMEMBERED);
+    private final ShortSessions sessions = new ShortSessions(() -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
 
     public UnheardMembers(Requests requests) {
         requests.after(ApiKeys.CONSUMER_GROUP_HEARTBEAT, (request, response) -> {
             var answer = ((ConsumerGroupHeartbeatResponse) response).data();
             String group =
                     request.body(ConsumerGroupHeartbeatRequest.class).data().groupId();
-            answer.setHeartbeatIntervalMs(intervalMs(group, answer.heartbeatIntervalMs()));
+            answer.setHeartbeatIntervalMs(sessions.intervalMs(group, answer.heartbeatIntervalMs()));
             return response;
         });
         requests.after(ApiKeys.STREAMS_GROUP_HEARTBEAT, (request, response) -> {
             var answer = ((StreamsGroupHeartbeatResponse) response).data();
             String group =
                     request.body(StreamsGroupHeartbeatRequest.class).data().groupId();
-            answer.setHeartbeatIntervalMs(intervalMs(group, answer.heartbeatIntervalMs()));
+            answer.setHeartbeatIntervalMs(sessions.intervalMs(group, answer.heartbeatIntervalMs()));
             return response;
         });
-    }
-
-    /** Under these protocols a member gets a dead one's partitions only at its next heartbeat. */
-    private int intervalMs(String group, int usualMs) {
-        Long deadline = deadlinesMs.get(group);
-        return deadline != null && nowMs() < deadline + QUICK_BEAT_MS ? Math.min(usualMs, QUICK_BEAT_MS) : usualMs;
-    }
-
-    private static long nowMs() {
-        return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
     }
 
     public void heardFrom(Shard shard, String name, String id) {
@@ -78,18 +63,8 @@ public final class UnheardMembers {
                             .shorten(
                                     group,
                                     other -> heard.get(new Member(generation, name, other)) == null,
-                                    leftMs(name, sinceMs)));
+                                    sessions.leftMs(name, sinceMs)));
         }
-    }
-
-    private int leftMs(String group, long sincePromotionMs) {
-        long now = nowMs();
-        Long deadline = deadlinesMs.get(group);
-        if (deadline == null || deadline <= now) {
-            deadline = now + Math.max(Regrouping.SHORT_SESSION_MS, CROSSING_MS - sincePromotionMs);
-            deadlinesMs.put(group, deadline);
-        }
-        return (int) (deadline - now);
     }
 
     /** Empty unless the members that it kept are in their first session. */
