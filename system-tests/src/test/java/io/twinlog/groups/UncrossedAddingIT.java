@@ -1,4 +1,5 @@
 package io.twinlog.groups;
+import org.junit.jupiter.api.Timeout;
 
 import static io.twinlog.groups.Clients.soon;
 import static io.twinlog.lab.sandbox.Sandbox.EAST;
@@ -36,6 +37,7 @@ class UncrossedAddingIT {
     private static final String UNANSWERED = "u".repeat(1000);
 
     @Test
+    @Timeout(400)
     void suchAWriteIsNotAnsweredAndAFailoverMakesItsProducerAbort(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir)
             throws Exception {
         SandboxOptions options = new SandboxOptions()
