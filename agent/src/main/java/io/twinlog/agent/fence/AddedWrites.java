@@ -1,4 +1,11 @@
 package io.twinlog.agent.fence;
+import org.apache.kafka.server.transaction.AddPartitionsToTxnManager.TransactionSupportedOperation;
+import org.apache.kafka.server.transaction.AddPartitionsToTxnManager.AppendCallback;
+import net.bytebuddy.asm.Advice;
+import io.twinlog.core.link.NameFilter;
+import java.util.stream.Collectors;
+import org.apache.kafka.common.TopicPartition;
+import io.twinlog.core.link.Internal;
 import java.util.stream.Stream;
 import io.twinlog.core.producers.Outcomes.Epoch;
 import java.util.Collection;
@@ -34,7 +41,7 @@ import org.apache.kafka.network.Request;
  * Under transaction version 2 a leader adds its partition to the transaction, and appends without waiting for that to cross. The
  * write's answer waits instead. Otherwise a failover could abort the record, and let its producer commit the rest.
  */
-final class AddedWrites {
+public final class AddedWrites {
     private static final short FIRST_THAT_ADDS = 12;
     private static final int MAX_REMEMBERED = 20_000;
 
@@ -61,6 +68,7 @@ final class AddedWrites {
     }
 
     void register() {
+        broker.provide(AddedWrites.class, this);
         broker.calls().serveAsync(AwaitAdding.class, Access.NODE, (call, caller) -> answer(call));
         broker.requests().before(ApiKeys.PRODUCE, this::noteTransaction);
         broker.requests().gate(ApiKeys.PRODUCE, this::pass);
@@ -114,6 +122,43 @@ final class AddedWrites {
                     return done;
                 })
                 .exceptionally(failure -> withdraw(answers.values()));
+    }
+
+    /**
+     * Nothing would end offsets that crossed without their adding, so their append waits. It does so here and not at the
+     * coordinator, where it would hold up this broker's other addings.
+     */
+    public static AppendCallback beforeAppend(String transactionalId, Collection<TopicPartition> partitions, AppendCallback append) {
+        Broker broker = Broker.running();
+        if (broker == null || partitions.stream().noneMatch(partition -> Internal.isInternal(partition.topic()))) {
+            return append;
+        }
+        return errors -> {
+            var waits = broker.links().stream()
+                    .filter(link -> errors.isEmpty() && awaitsOffsets(link))
+                    .map(link -> broker.service(AddedWrites.class).ask(new AwaitAdding(link.name(), transactionalId)));
+            Futures.all(waits.toList()).whenComplete((all, failure) -> append.complete(
+                    failure == null ? errors : partitions.stream().collect(Collectors.toMap(each -> each, each -> Errors.COORDINATOR_LOAD_IN_PROGRESS))));
+        };
+    }
+
+    /** With a link of only some topics, only the coordinator can tell whose transaction it is. */
+    static boolean awaitsOffsets(Link link) {
+        return link.spec().synchronous() && link.phase().writerSide() && link.spec().topics().equals(NameFilter.ALL);
+    }
+
+    static final class Offsets {
+        @Advice.OnMethodEnter
+        @SuppressWarnings("UnusedVariable")
+        static void enter(
+                @Advice.Argument(0) String transactionalId,
+                @Advice.Argument(3) Collection<TopicPartition> partitions,
+                @Advice.Argument(value = 4, readOnly = false) AppendCallback append,
+                @Advice.Argument(5) TransactionSupportedOperation operation) {
+            if (operation.supportsEpochBump) {
+                append = beforeAppend(transactionalId, partitions, append);
+            }
+        }
     }
 
     private static Done withdraw(Collection<PartitionProduceResponse> answers) {

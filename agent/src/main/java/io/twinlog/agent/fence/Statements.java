@@ -248,9 +248,9 @@ public final class Statements {
                     error -> result.topicResults()
                             .forEach(topic -> topic.resultsByPartition()
                                     .forEach(partition -> partition.setPartitionErrorCode(error.code()))));
-            boolean toTopics = errors.stream().allMatch(Errors.NONE::equals)
-                    && result.topicResults().stream().noneMatch(topic -> Internal.isInternal(topic.name()));
-            all.add(toTopics ? added.awaitedElsewhere() : added);
+            boolean leaderWaits = errors.stream().allMatch(Errors.NONE::equals)
+                    && (links.stream().allMatch(AddedWrites::awaitsOffsets) || result.topicResults().stream().noneMatch(topic -> Internal.isInternal(topic.name())));
+            all.add(leaderWaits ? added.awaitedElsewhere() : added);
         }
     }
 

@@ -303,7 +303,8 @@ final class SimCoordinators implements CoordinatorLogs {
                 adding == Answer.LEADERS_ADDING && weakening != Weakening.WRITE_ANSWERED_BEFORE_ITS_ADDING
                         ? transactions.answered()
                         : CompletableFuture.completedFuture(null);
-        after(say(adding, Errors.NONE), () -> {
+        boolean appendWaits = adding == Answer.OFFSETS_ADDING && weakening != Weakening.OFFSETS_ADDING_NOT_HELD;
+        after(CompletableFuture.allOf(say(adding, Errors.NONE), appendWaits ? transactions.answered() : CompletableFuture.completedFuture(null)), () -> {
             log.entries.add(new Entry(producer, epoch, Kind.RECORD, transaction, Set.of()));
             after(
                     CompletableFuture.allOf(added, log == offsets ? say(Answer.OFFSETS, Errors.NONE) : log.answered()),
