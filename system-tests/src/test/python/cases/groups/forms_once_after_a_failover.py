@@ -22,7 +22,9 @@ def join(wire, group):
     """The generation that a new member gets."""
     subscription = struct.pack(">hi", 0, 1) + text("in") + struct.pack(">i", -1)
     protocols = struct.pack(">i", 1) + text("range") + struct.pack(">i", len(subscription)) + subscription
-    code = wire.error(11, 2, text(group) + struct.pack(">ii", 6000, 600_000) + text("") + text("consumer") + protocols, 4)
+    code = wire.error(
+        11, 2, text(group) + struct.pack(">ii", 6000, 600_000) + text("") + text("consumer") + protocols, 4
+    )
     need(code == 0, f"a join of {group} gets {code}")
     return struct.unpack_from(">i", wire.answer, 6)[0]
 

@@ -1,7 +1,4 @@
 package io.twinlog.groups;
-import java.util.Set;
-import org.apache.kafka.common.ElectionType;
-import io.twinlog.lab.sandbox.Node;
 
 import static org.awaitility.Awaitility.await;
 
@@ -10,6 +7,7 @@ import io.twinlog.client.Dialer;
 import io.twinlog.client.Endpoint;
 import io.twinlog.client.KafkaConnection;
 import io.twinlog.core.Futures;
+import io.twinlog.lab.sandbox.Node;
 import io.twinlog.lab.sandbox.Sandbox;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -17,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -30,6 +29,7 @@ import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.ElectionType;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.TopicPartitionInfo;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
@@ -191,7 +191,8 @@ record Clients(Sandbox sandbox, String bootstrap) {
     void elect(TopicPartition partition, Node leader, Node follower) {
         place(partition, List.of(leader.id(), follower.id()));
         soon().until(() -> {
-            admin(admin -> admin.electLeaders(ElectionType.PREFERRED, Set.of(partition)).partitions());
+            admin(admin -> admin.electLeaders(ElectionType.PREFERRED, Set.of(partition))
+                    .partitions());
             return describe(partition).leader().id() == leader.id();
         });
     }

@@ -1,6 +1,5 @@
 package io.twinlog.groups;
 
-import static io.twinlog.groups.Clients.soon;
 import static io.twinlog.lab.sandbox.Sandbox.EAST;
 import static io.twinlog.lab.sandbox.Sandbox.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -12,10 +11,8 @@ import io.twinlog.lab.sandbox.Sandbox;
 import io.twinlog.lab.sandbox.SandboxOptions;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.admin.NewTopic;
-import org.apache.kafka.common.ElectionType;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
@@ -79,5 +76,4 @@ class RepeatedSettlementIT {
             }
         }
     }
-
 }

@@ -1,5 +1,4 @@
 package io.twinlog.groups;
-import org.junit.jupiter.api.Timeout;
 
 import static io.twinlog.groups.Clients.soon;
 import static io.twinlog.lab.sandbox.Sandbox.EAST;
@@ -15,17 +14,16 @@ import io.twinlog.lab.sandbox.SandboxOptions;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.Future;
 import org.apache.kafka.clients.admin.ListTopicsOptions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
-import org.apache.kafka.common.ElectionType;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TransactionAbortableException;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -58,7 +56,8 @@ class UncrossedAddingIT {
             west.elect(PAY, records, transactions);
             west.elect(transactionsShadow(west), transactions, records);
             begin(busy, "committed").get();
-            soon().until(() -> sandbox.twinlog(WEST, "status").path("protection").asText().equals("zero-loss"));
+            soon().until(() ->
+                    sandbox.twinlog(WEST, "status").path("protection").asText().equals("zero-loss"));
 
             Breakpoint markers = new Breakpoint(sandbox, records, TAP, "take");
             busy.commitTransaction();
@@ -75,7 +74,8 @@ class UncrossedAddingIT {
 
                 assertThat(report.path("lossless").asBoolean()).isTrue();
             }
-            writes.forEach(write -> assertThatThrownBy(write::get).hasCauseInstanceOf(TransactionAbortableException.class));
+            writes.forEach(
+                    write -> assertThatThrownBy(write::get).hasCauseInstanceOf(TransactionAbortableException.class));
             for (var producer : producers) {
                 producer.abortTransaction();
                 begin(producer, "again");
@@ -84,20 +84,27 @@ class UncrossedAddingIT {
             soon().untilAsserted(() -> assertThat(west.readAll(PAY.topic()))
                     .extracting(ConsumerRecord::value)
                     .containsExactly("committed", "again", "again"));
-            soon().untilAsserted(() -> assertThat(sandbox.twinlog(WEST, "history").findValues("report"))
+            soon().untilAsserted(() -> assertThat(
+                            sandbox.twinlog(WEST, "history").findValues("report"))
                     .anyMatch(report -> report.path("aborted_transactions").size() == 2));
-            assertThat(sandbox.twinlog(WEST, "history").findValuesAsText("kind")).doesNotContain("hanging");
+            assertThat(sandbox.twinlog(WEST, "history").findValuesAsText("kind"))
+                    .doesNotContain("hanging");
         }
     }
 
     private static void createTopic(Sandbox sandbox) {
         sandbox.twinlog(EAST, "link", "alter", "--degrade-after", "never");
-        Clients.direct(sandbox, EAST).admin(admin -> admin.createTopics(List.of(new NewTopic(PAY.topic(), 1, (short) 2))).all());
+        Clients.direct(sandbox, EAST)
+                .admin(admin -> admin.createTopics(List.of(new NewTopic(PAY.topic(), 1, (short) 2)))
+                        .all());
         List.of(EAST, WEST).forEach(cluster -> Brokers.awaitTopic(sandbox, cluster, PAY.topic()));
     }
 
     private static TopicPartition transactionsShadow(Clients west) {
-        return west.admin(admin -> admin.listTopics(new ListTopicsOptions().listInternal(true)).names()).stream()
+        return west
+                .admin(admin -> admin.listTopics(new ListTopicsOptions().listInternal(true))
+                        .names())
+                .stream()
                 .filter(name -> name.endsWith(".transactions"))
                 .map(name -> new TopicPartition(name, 0))
                 .findAny()

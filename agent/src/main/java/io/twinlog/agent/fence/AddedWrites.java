@@ -1,17 +1,4 @@
 package io.twinlog.agent.fence;
-import org.apache.kafka.server.transaction.AddPartitionsToTxnManager.TransactionSupportedOperation;
-import org.apache.kafka.server.transaction.AddPartitionsToTxnManager.AppendCallback;
-import net.bytebuddy.asm.Advice;
-import io.twinlog.core.link.NameFilter;
-import java.util.stream.Collectors;
-import org.apache.kafka.common.TopicPartition;
-import io.twinlog.core.link.Internal;
-import java.util.stream.Stream;
-import io.twinlog.core.producers.Outcomes.Epoch;
-import java.util.Collection;
-import org.jspecify.annotations.Nullable;
-import io.twinlog.core.producers.Recent;
-import org.apache.kafka.common.record.internal.MemoryRecords;
 
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
@@ -21,21 +8,32 @@ import io.twinlog.core.Futures;
 import io.twinlog.core.NoAnswer;
 import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Done;
+import io.twinlog.core.link.Internal;
 import io.twinlog.core.link.Link;
+import io.twinlog.core.link.NameFilter;
 import io.twinlog.core.link.Shadow;
-import java.util.ArrayList;
+import io.twinlog.core.producers.Outcomes.Epoch;
+import io.twinlog.core.producers.Recent;
+import java.util.Collection;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import net.bytebuddy.asm.Advice;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.ProduceRequest;
 import org.apache.kafka.common.requests.ProduceResponse;
 import org.apache.kafka.network.Request;
+import org.apache.kafka.server.transaction.AddPartitionsToTxnManager.AppendCallback;
+import org.apache.kafka.server.transaction.AddPartitionsToTxnManager.TransactionSupportedOperation;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Under transaction version 2 a leader adds its partition to the transaction, and appends without waiting for that to cross. The
@@ -81,13 +79,15 @@ public final class AddedWrites {
                     .flatMap(topic -> topic.partitionData().stream())
                     .flatMap(partition -> Stream.ofNullable(((MemoryRecords) partition.records()).firstBatch()))
                     .findFirst()
-                    .ifPresent(batch -> underWay.put(Sent.of(request), new Epoch(batch.producerId(), batch.producerEpoch())));
+                    .ifPresent(batch ->
+                            underWay.put(Sent.of(request), new Epoch(batch.producerId(), batch.producerEpoch())));
         }
         return false;
     }
 
     private static boolean mayAdd(Request request) {
-        return request.body(ProduceRequest.class).transactionalId() != null && request.header().apiVersion() >= FIRST_THAT_ADDS;
+        return request.body(ProduceRequest.class).transactionalId() != null
+                && request.header().apiVersion() >= FIRST_THAT_ADDS;
     }
 
     private CompletableFuture<AbstractResponse> pass(Request request, AbstractResponse response) {
@@ -102,9 +102,12 @@ public final class AddedWrites {
             Link link = view.linkOfTopic(name);
             for (PartitionProduceResponse answer : topic.partitionResponses()) {
                 Adding adding = new Adding(transaction, name, answer.index());
-                if (link != null && link.spec().synchronous() && answer.errorCode() == Errors.NONE.code()
+                if (link != null
+                        && link.spec().synchronous()
+                        && answer.errorCode() == Errors.NONE.code()
                         && (transaction == null || crossed.get(adding) == null)) {
-                    byLink.computeIfAbsent(link.name(), first -> new HashMap<>()).put(adding, answer);
+                    byLink.computeIfAbsent(link.name(), first -> new HashMap<>())
+                            .put(adding, answer);
                 }
             }
         }
@@ -128,7 +131,8 @@ public final class AddedWrites {
      * Nothing would end offsets that crossed without their adding, so their append waits. It does so here and not at the
      * coordinator, where it would hold up this broker's other addings.
      */
-    public static AppendCallback beforeAppend(String transactionalId, Collection<TopicPartition> partitions, AppendCallback append) {
+    public static AppendCallback beforeAppend(
+            String transactionalId, Collection<TopicPartition> partitions, AppendCallback append) {
         Broker broker = Broker.running();
         if (broker == null || partitions.stream().noneMatch(partition -> Internal.isInternal(partition.topic()))) {
             return append;
@@ -137,14 +141,21 @@ public final class AddedWrites {
             var waits = broker.links().stream()
                     .filter(link -> errors.isEmpty() && awaitsOffsets(link))
                     .map(link -> broker.service(AddedWrites.class).ask(new AwaitAdding(link.name(), transactionalId)));
-            Futures.all(waits.toList()).whenComplete((all, failure) -> append.complete(
-                    failure == null ? errors : partitions.stream().collect(Collectors.toMap(each -> each, each -> Errors.COORDINATOR_LOAD_IN_PROGRESS))));
+            Futures.all(waits.toList())
+                    .whenComplete((all, failure) -> append.complete(
+                            failure == null
+                                    ? errors
+                                    : partitions.stream()
+                                            .collect(Collectors.toMap(
+                                                    each -> each, each -> Errors.COORDINATOR_LOAD_IN_PROGRESS))));
         };
     }
 
     /** With a link of only some topics, only the coordinator can tell whose transaction it is. */
     static boolean awaitsOffsets(Link link) {
-        return link.spec().synchronous() && link.phase().writerSide() && link.spec().topics().equals(NameFilter.ALL);
+        return link.spec().synchronous()
+                && link.phase().writerSide()
+                && link.spec().topics().equals(NameFilter.ALL);
     }
 
     static final class Offsets {

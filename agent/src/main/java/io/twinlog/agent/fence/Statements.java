@@ -249,7 +249,8 @@ public final class Statements {
                             .forEach(topic -> topic.resultsByPartition()
                                     .forEach(partition -> partition.setPartitionErrorCode(error.code()))));
             boolean leaderWaits = errors.stream().allMatch(Errors.NONE::equals)
-                    && (links.stream().allMatch(AddedWrites::awaitsOffsets) || result.topicResults().stream().noneMatch(topic -> Internal.isInternal(topic.name())));
+                    && (links.stream().allMatch(AddedWrites::awaitsOffsets)
+                            || result.topicResults().stream().noneMatch(topic -> Internal.isInternal(topic.name())));
             all.add(leaderWaits ? added.awaitedElsewhere() : added);
         }
     }

@@ -1,5 +1,4 @@
 package io.twinlog.agent.point;
-import io.twinlog.agent.log.Internals;
 
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Clients;
@@ -8,6 +7,7 @@ import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.broker.Openings;
 import io.twinlog.agent.fence.CoordinatorLogs;
 import io.twinlog.agent.fence.Statements;
+import io.twinlog.agent.log.Internals;
 import io.twinlog.core.call.Loop;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.Shadow;
@@ -154,7 +154,9 @@ final class MarkerFence {
         }
         synchronized (Internals.lock(log.get())) {
             return log.get().hasOngoingTransaction(marker.producerId(), marker.producerEpoch())
-                    || log.get().producerStateManager().lastEntry(marker.producerId())
+                    || log.get()
+                            .producerStateManager()
+                            .lastEntry(marker.producerId())
                             .filter(producer -> producer.producerEpoch() > marker.producerEpoch())
                             .isPresent();
         }

@@ -82,7 +82,8 @@ final class MarkerRequests {
         WriteTxnMarkersRequestData data = new WriteTxnMarkersRequestData();
         List<RequestAndCompletionHandler> parts = new ArrayList<>();
         Set<Long> producers = new HashSet<>();
-        for (RequestAndCompletionHandler part : queue.stream().filter(lane::takes).toList()) {
+        for (RequestAndCompletionHandler part :
+                queue.stream().filter(lane::takes).toList()) {
             List<WritableTxnMarker> markers = markersOf(part);
             if (markers.stream().anyMatch(marker -> producers.contains(marker.producerId()))) {
                 break;

@@ -1,7 +1,4 @@
 package io.twinlog.agent.producers;
-import org.apache.kafka.common.TopicPartition;
-import java.util.function.Predicate;
-import io.twinlog.core.producers.Outcomes;
 
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Leases;
@@ -33,8 +30,10 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.NotLeaderOrFollowerException;
 import org.apache.kafka.common.record.internal.ControlRecordType;
 import org.apache.kafka.common.record.internal.MemoryRecords;
@@ -111,7 +110,10 @@ public final class HangingTransactions {
                 .orElse(-1L);
         if (offset >= 0 && precedesFailover(broker.view(), log, offset)) {
             long producerId = batch.producerId();
-            broker.threads().workers().execute(() -> broker.service(HangingTransactions.class).abortUndecided(log.topicPartition(), producerId));
+            broker.threads()
+                    .workers()
+                    .execute(() ->
+                            broker.service(HangingTransactions.class).abortUndecided(log.topicPartition(), producerId));
             throw new NotLeaderOrFollowerException("The producer's transaction from before the failover is ending.");
         }
     }
@@ -170,7 +172,9 @@ public final class HangingTransactions {
         Map<AbortedTransaction, Leader> open = new HashMap<>();
         if (view.cuts(link).filter(Cuts::abortsOpen).isPresent()) {
             for (Leader leader : Leader.of(broker, link)) {
-                leader.shared(() -> in.test(leader.name()), () -> stillOpen(view, link, leader).forEach(one -> open.put(one, leader)));
+                leader.shared(
+                        () -> in.test(leader.name()),
+                        () -> stillOpen(view, link, leader).forEach(one -> open.put(one, leader)));
             }
         }
         return open;
@@ -214,7 +218,7 @@ public final class HangingTransactions {
     private void endAll(Link link, Map<AbortedTransaction, Leader> hanging) {
         Outcomes.Stored stored = Outcomes.Stored.of(broker, link);
         if (stored.complete()) {
-hanging.forEach((one, leader) -> end(link, leader, one, stored.outcomes()));
+            hanging.forEach((one, leader) -> end(link, leader, one, stored.outcomes()));
         }
     }
 

@@ -304,15 +304,20 @@ final class SimCoordinators implements CoordinatorLogs {
                         ? transactions.answered()
                         : CompletableFuture.completedFuture(null);
         boolean appendWaits = adding == Answer.OFFSETS_ADDING && weakening != Weakening.OFFSETS_ADDING_NOT_HELD;
-        after(CompletableFuture.allOf(say(adding, Errors.NONE), appendWaits ? transactions.answered() : CompletableFuture.completedFuture(null)), () -> {
-            log.entries.add(new Entry(producer, epoch, Kind.RECORD, transaction, Set.of()));
-            after(
-                    CompletableFuture.allOf(added, log == offsets ? say(Answer.OFFSETS, Errors.NONE) : log.answered()),
-                    () -> {
-                        transaction.acknowledged = true;
-                        write(producer, epoch, transaction, left.subList(1, left.size()));
-                    });
-        });
+        after(
+                CompletableFuture.allOf(
+                        say(adding, Errors.NONE),
+                        appendWaits ? transactions.answered() : CompletableFuture.completedFuture(null)),
+                () -> {
+                    log.entries.add(new Entry(producer, epoch, Kind.RECORD, transaction, Set.of()));
+                    after(
+                            CompletableFuture.allOf(
+                                    added, log == offsets ? say(Answer.OFFSETS, Errors.NONE) : log.answered()),
+                            () -> {
+                                transaction.acknowledged = true;
+                                write(producer, epoch, transaction, left.subList(1, left.size()));
+                            });
+                });
     }
 
     private void end(int producer, int epoch, Transaction transaction, Kind outcome) {
@@ -375,7 +380,9 @@ final class SimCoordinators implements CoordinatorLogs {
                         continue;
                     }
                     // A leader knows a repeat by its epoch, which under version 2 tells the transaction.
-                    if (entry == marker && producer % 2 == 0 && weakening != Weakening.REPEATED_MARKER_ENDS_THE_NEXT
+                    if (entry == marker
+                            && producer % 2 == 0
+                            && weakening != Weakening.REPEATED_MARKER_ENDS_THE_NEXT
                             && open.stream().anyMatch(record -> all.indexOf(record.of()) > all.indexOf(entry.of()))) {
                         continue;
                     }

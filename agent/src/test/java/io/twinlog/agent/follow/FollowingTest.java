@@ -1,5 +1,4 @@
 package io.twinlog.agent.follow;
-import org.apache.kafka.network.Request;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -15,14 +14,21 @@ import org.apache.kafka.common.requests.RequestContext;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.apache.kafka.common.security.auth.KafkaPrincipal;
 import org.apache.kafka.common.security.auth.SecurityProtocol;
+import org.apache.kafka.network.Request;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class FollowingTest {
     @ParameterizedTest
-    @CsvSource({"apache-kafka-java, TRANSACTION, false", "apache-kafka-java, GROUP, true", "librdkafka, TRANSACTION, true"})
+    @CsvSource({
+        "apache-kafka-java, TRANSACTION, false",
+        "apache-kafka-java, GROUP, true",
+        "librdkafka, TRANSACTION, true"
+    })
     void afterAHandoverOnlyAClientThatSleepsAnywayIsSentAhead(String software, CoordinatorType type, boolean waits) {
-        var body = new FindCoordinatorRequest.Builder(new FindCoordinatorRequestData().setKeyType(type.id()).setKey("name")).build();
+        var body = new FindCoordinatorRequest.Builder(
+                        new FindCoordinatorRequestData().setKeyType(type.id()).setKey("name"))
+                .build();
         RequestContext context = new RequestContext(
                 new RequestHeader(body.apiKey(), body.version(), "client", 0),
                 "connection",
@@ -32,8 +38,10 @@ class FollowingTest {
                 SecurityProtocol.PLAINTEXT,
                 new ClientInformation(software, "4.4.0"),
                 false);
-        Request request = new Request(0, context, 0, MemoryPool.NONE, body.serialize().buffer(), null);
+        Request request =
+                new Request(0, context, 0, MemoryPool.NONE, body.serialize().buffer(), null);
 
-        assertThat(Following.waits(request, Kind.of(request), Route.PEER_OPENING)).isEqualTo(waits);
+        assertThat(Following.waits(request, Kind.of(request), Route.PEER_OPENING))
+                .isEqualTo(waits);
     }
 }

@@ -32,6 +32,8 @@ final class ShortSessions {
     /** Under the newer protocols a member gets a dead one's partitions only at its next heartbeat. */
     int intervalMs(String group, int usualMs) {
         Long deadline = deadlinesMs.get(group);
-        return deadline != null && clockMs.getAsLong() < deadline + QUICK_BEAT_MS ? Math.min(usualMs, QUICK_BEAT_MS) : usualMs;
+        return deadline != null && clockMs.getAsLong() < deadline + QUICK_BEAT_MS
+                ? Math.min(usualMs, QUICK_BEAT_MS)
+                : usualMs;
     }
 }
