@@ -16,6 +16,9 @@ import org.apache.kafka.common.TopicPartition;
 /** Finds out from both quarantines and the writer's logs what has become of quarantined records. */
 final class Fates {
     private static final int RANGES_A_BATCH = 500;
+/** A batch costs a dozen round trips to the writer, so a command that only reads takes large ones. */
+static final int RANGES_A_READING = 4000;
+
     private static final long RECORDS_A_BATCH = 200_000;
     private static final long BYTES_A_BATCH = 128 << 20;
 
@@ -61,13 +64,15 @@ final class Fates {
     }
 
     /** Groups that fit in memory, and have each partition once. */
-    static List<List<Held>> batches(List<Held> ranges) {
+    static List<List<Held>> batches(List<Held> ranges) { return batches(ranges, RANGES_A_BATCH); }
+
+static List<List<Held>> batches(List<Held> ranges, int mostRanges) {
         List<List<Held>> batches = new ArrayList<>();
         Map<TopicPartition, Held> batch = new LinkedHashMap<>();
         long records = 0;
         long bytes = 0;
         for (Held held : ranges) {
-            if (batch.size() == RANGES_A_BATCH
+            if (batch.size() == mostRanges
                     || records > RECORDS_A_BATCH
                     || bytes > BYTES_A_BATCH
                     || batch.containsKey(held.target())) {

@@ -90,7 +90,7 @@ public final class LostCommand extends ClusterCommand {
                 .collect(Collectors.groupingBy(Held::target, LinkedHashMap::new, Collectors.toList()));
         Progress progress = new Progress(output, ranges.size());
         for (List<Held> batch :
-                Fates.batches(ranges.values().stream().map(some -> some.get(0)).toList())) {
+                Fates.batches(ranges.values().stream().map(some -> some.get(0)).toList(), Fates.RANGES_A_READING)) {
             List<Held> all = batch.stream()
                     .flatMap(first -> ranges.getOrDefault(first.target(), List.of()).stream())
                     .toList();
