@@ -16,8 +16,8 @@ import org.apache.kafka.common.TopicPartition;
 /** Finds out from both quarantines and the writer's logs what has become of quarantined records. */
 final class Fates {
     private static final int RANGES_A_BATCH = 500;
-/** A batch costs a dozen round trips to the writer, so a command that only reads takes large ones. */
-static final int RANGES_A_READING = 4000;
+    /** A batch costs a dozen round trips to the writer, so a command that only reads takes large ones. */
+    static final int RANGES_A_READING = 4000;
 
     private static final long RECORDS_A_BATCH = 200_000;
     private static final long BYTES_A_BATCH = 128 << 20;
@@ -64,9 +64,11 @@ static final int RANGES_A_READING = 4000;
     }
 
     /** Groups that fit in memory, and have each partition once. */
-    static List<List<Held>> batches(List<Held> ranges) { return batches(ranges, RANGES_A_BATCH); }
+    static List<List<Held>> batches(List<Held> ranges) {
+        return batches(ranges, RANGES_A_BATCH);
+    }
 
-static List<List<Held>> batches(List<Held> ranges, int mostRanges) {
+    static List<List<Held>> batches(List<Held> ranges, int mostRanges) {
         List<List<Held>> batches = new ArrayList<>();
         Map<TopicPartition, Held> batch = new LinkedHashMap<>();
         long records = 0;

@@ -1,7 +1,5 @@
 package io.twinlog.cli.quarantine;
 
-import io.twinlog.core.call.Quarantined.AllReads;
-import org.apache.kafka.clients.producer.Producer;
 import io.twinlog.cli.Output;
 import io.twinlog.cli.Remote;
 import io.twinlog.core.call.Operator;
@@ -38,7 +36,8 @@ final class Holdings {
     private final Map<List<Object>, Quarantined.Producer> producers = new HashMap<>();
     private final Map<List<Object>, Map<Long, Integer>> lastCommitted = new HashMap<>();
     private final Map<List<Object>, OldLogs> oldLogs = new HashMap<>();
-    private final Map<List<Object>, Set<Suffix>> cutOff = new HashMap<>(); private @Nullable Map<Long, String> names;
+    private final Map<List<Object>, Set<Suffix>> cutOff = new HashMap<>();
+    private @Nullable Map<Long, String> names;
     private @Nullable Map<List<Object>, Set<Truncation>> truncations;
 
     /** @param link null for every link */
@@ -64,7 +63,12 @@ final class Holdings {
     private Saved refiled(Saved saved) {
         int next = saved.generation() + 1;
         boolean cut = saved.transactions() == null
-                && cutOff.computeIfAbsent(List.of(saved.link(), next), first -> flip(saved.link(), FlipReport.Kind.FAILOVER, next).map(failover -> new HashSet<>(failover.ranges())).orElseGet(HashSet::new)).contains(saved.range());
+                && cutOff.computeIfAbsent(
+                                List.of(saved.link(), next),
+                                first -> flip(saved.link(), FlipReport.Kind.FAILOVER, next)
+                                        .map(failover -> new HashSet<>(failover.ranges()))
+                                        .orElseGet(HashSet::new))
+                        .contains(saved.range());
         return cut ? saved.filedUnder(saved.link(), next) : saved;
     }
 

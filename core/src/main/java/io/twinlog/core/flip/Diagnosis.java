@@ -58,11 +58,18 @@ final class Diagnosis {
     }
 
     private void noteDegraded(String doubt) {
-        problems.add(new Problem(
-                "degraded",
-                false,
-                "A failover would not be lossless, and needs --accept-loss, since " + doubt + ".",
-                "That ends by itself once both clusters and the witness answer, and the standby has caught up."));
+        problems.add(
+                new Problem(
+                        "degraded",
+                        false,
+                        "A failover would not be lossless, and needs --accept-loss, since " + doubt + ".",
+                        isDisarmed()
+                                ? "That lasts until the link is armed, and the standby has caught up."
+                                : "That ends by itself once both clusters and the witness answer, and the standby has caught up."));
+    }
+
+    private boolean isDisarmed() {
+        return link.state().disarmed() || (link.phase() == Phase.FOLLOWING && contacts.peerIs(LinkState::disarmed));
     }
 
     private void checkJoining() {
@@ -93,7 +100,7 @@ final class Diagnosis {
                             : "The other one has the later copy: fail over there.");
             return;
         }
-        if (link.state().disarmed() || (link.phase() == Phase.FOLLOWING && contacts.peerIs(LinkState::disarmed))) {
+        if (isDisarmed()) {
             blocking(
                     "disarmed",
                     "The link is disarmed, so the standby cannot be promoted.",

@@ -275,7 +275,7 @@ final class FailoverOrder {
         if (state.justHandedOver()
                 ? witness.aloneAt().atLeast(state.ticket())
                 : !state.ticket().atLeast(witness.aloneAt())) {
-            return Optional.of("its writer has since continued alone");
+            return Optional.of("its writer has since continued alone, or been disarmed");
         }
         boolean witnessVouches = witness.heard().contains(link.spec().peerClusterId())
                 && (contacts.isConfirmed(link) || witness.floor().generation() == link.generation());
@@ -286,6 +286,9 @@ final class FailoverOrder {
     }
 
     private Order vouch(Order order, String obstacle, boolean peerLeads) {
+        if (!call.vouchPeerDead() || peerLeads) {
+            Maintenance.checkArmed(contacts.livePeer());
+        }
         String refused = "Link '" + link.name() + "' cannot fail over safely, since " + obstacle + "; ";
         if (!call.vouchPeerDead()) {
             throw new Refusal(

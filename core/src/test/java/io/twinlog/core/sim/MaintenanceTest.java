@@ -25,7 +25,7 @@ class MaintenanceTest extends SynchronousStories {
         writesFor(40_000);
 
         assertThat(refusal(FAILOVER.deposingLiveWriter(true).acceptingLoss(true)))
-                .contains("not armed");
+                .contains("link arm");
         assertThat(refusal(new Operator.StartFlip(null, Kind.SWITCHOVER, false, 0, false)))
                 .contains("link arm");
         succeed(ARM);
@@ -93,6 +93,18 @@ class MaintenanceTest extends SynchronousStories {
         world.clock.runFor(15_000);
 
         assertThat(refusal(world.east, DISARM)).contains("later writer");
+    }
+
+    @Test
+    void aDisarmedWriterThatIsLostIsFailedOverFromOnTheOperatorsWord() {
+        protect(1000);
+        succeed(DISARM);
+
+        world.faults.kill(world.east);
+
+        assertThat(failOver(new Operator.StartFlip(null, Kind.FAILOVER, false, 0, true).acceptingLoss(true))
+                        .lossless())
+                .isFalse();
     }
 
     private void succeed(Call<?> command) {
