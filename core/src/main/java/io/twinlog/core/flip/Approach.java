@@ -20,7 +20,7 @@ import java.util.concurrent.CompletableFuture;
  */
 final class Approach {
     /** A standby that is no further behind catches up in the pause. */
-    private static final Duration CLOSE = Duration.ofMillis(1500);
+    static final Duration CLOSE = Duration.ofMillis(1500);
 
     static final String ACTIVITY = "slowing the producers to half their rate until the standby has caught up";
 
@@ -58,7 +58,9 @@ final class Approach {
     /** Whether the producers must be slowed first. Refused if the pause would be too long even then. */
     CompletableFuture<Boolean> isNeeded() {
         return sample().thenCompose(measured -> {
-            if (isClose() || last.lagMs() == null) {
+            if (isClose()
+                    || last.lagMs() == null
+                    || ((isWaitedFor() || lacksLittle()) && objection().isEmpty())) {
                 return completedFuture(false);
             }
             if (hasMeasured(MEASURING) && (slowingHelps() || objection().isEmpty())) {
@@ -78,7 +80,7 @@ final class Approach {
     private boolean slowingHelps() {
         double gainPerS = pace.copiedPerS() - pace.writtenPerS() / 2;
         return gainPerS > 0
-                && pace.backlog() > pace.copiedPerS() * closeMs() / 1000
+                && !lacksLittle()
                 && fitsPause(pace.backlog() - gainPerS * (deadlineNanos - site.loop.nanos()) / 1e9)
                 && link.spec().throttleBytesPerSecond() == 0
                 && site.cluster.protocolWith(link) >= ProtocolVersion.FIFTH;
@@ -117,6 +119,15 @@ final class Approach {
 
     private long closeMs() {
         return Math.min(CLOSE.toMillis(), order.timeoutMs() / 2);
+    }
+
+    private boolean isWaitedFor() {
+        return !link.state().protection().degraded();
+    }
+
+    /** Among thousands of partitions, one is often late. */
+    private boolean lacksLittle() {
+        return pace.backlog() < pace.copiedPerS() * closeMs() / 1000;
     }
 
     private boolean isClose() {

@@ -38,7 +38,11 @@ final class FlipTimes {
 
     /** Notes a step of the standby's in the switchover that the writer is fenced for. */
     void reached(Link fenced, String step) {
-        if (ordered != null && ordered.isFor(fenced.state().order())) {
+        reached(fenced.state().order(), step);
+    }
+
+    void reached(@Nullable Order order, String step) {
+        if (ordered != null && ordered.isFor(order)) {
             ordered.reached(step);
         }
     }

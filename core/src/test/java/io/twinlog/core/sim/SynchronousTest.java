@@ -284,6 +284,15 @@ class SynchronousTest extends SynchronousStories {
     }
 
     @Test
+    void aSwitchoverToALevelStandbyDoesNotWaitForItsSlowestPartition() {
+        protect(1000);
+        world.steps.load.fallBehind(3000, 1);
+
+        assertThat(timeUntilOpen(Kind.SWITCHOVER)).isLessThan(1000);
+        assertThat(world.steps.load.slowedUntil).isZero();
+    }
+
+    @Test
     void aSwitchoverHasNoDegradedPeriod() {
         protect(1000);
         order(world.west, Kind.SWITCHOVER, 30_000);
