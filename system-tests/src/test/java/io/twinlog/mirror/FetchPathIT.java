@@ -142,6 +142,24 @@ class FetchPathIT {
     }
 
     @Test
+    void aPartitionThatJoinsAStreamDoesNotWaitOutTheRequestsThatAreHeld() {
+        int epoch = createOnOneBroker("joined", 2);
+        TopicPartition joining = new TopicPartition("joined", 1);
+        east.write(joining, List.of("a=1"));
+        try (RawStream stream = open("joined")) {
+            stream.want(0, epoch);
+            assertThat(stream.next(0, 1 << 20)).containsOnlyKeys(0);
+            stream.sendAhead(3_600_000);
+            stream.want(1, epoch);
+            stream.sendAhead(3_600_000);
+
+            assertThat(offsets(stream.receive().get(1))).containsExactly(0L);
+            east.write(joining, List.of("a=2"));
+            assertThat(offsets(stream.receive().get(1))).containsExactly(1L);
+        }
+    }
+
+    @Test
     void backlogsTakeTurnsAndLeaveRoomInEachAnswerForAPartitionThatKeepsUp() {
         int epoch = createOnOneBroker("turns", 3);
         try (var producer = east.producer(Map.of())) {

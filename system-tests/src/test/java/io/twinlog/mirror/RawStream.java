@@ -1,5 +1,6 @@
 package io.twinlog.mirror;
 
+import org.apache.kafka.common.protocol.types.RawTaggedField;
 import io.twinlog.client.Dialer;
 import io.twinlog.client.Endpoint;
 import io.twinlog.client.KafkaConnection;
@@ -15,9 +16,10 @@ import org.apache.kafka.common.requests.FetchMetadata;
 import org.apache.kafka.common.requests.FetchRequest;
 import org.apache.kafka.common.requests.FetchResponse;
 
-/** Speaks to a writer's broker as a standby of any release does, one request at a time, about one topic. */
+/** Speaks to a writer's broker as a standby of any release does, about one topic. */
 public final class RawStream implements AutoCloseable {
     private static final long STREAMED = -0x7477;
+    private static final int OVERLAPS = 0x747a;
     private static final short VERSION = 17;
     private static final Duration LIMIT = Duration.ofSeconds(60);
 
@@ -48,6 +50,26 @@ public final class RawStream implements AutoCloseable {
 
     /** The partitions of the next answer. Throws its error. */
     public Map<Integer, FetchResponseData.PartitionData> next(int waitMs, int maxBytes) {
+        FetchResponse answer = (FetchResponse) connection.exchange(new FetchRequest(request(waitMs, maxBytes), VERSION), LIMIT);
+        var partitions = partitions(answer);
+        session = session.isFull() ? FetchMetadata.newIncremental(answer.sessionId()) : session.nextIncremental();
+        return partitions;
+    }
+
+    /** Sends a request that later ones may overlap, as a synchronous link's do. */
+    public void sendAhead(int waitMs) {
+        FetchRequestData request = request(waitMs, 1 << 20);
+        request.unknownTaggedFields().add(new RawTaggedField(OVERLAPS, new byte[Long.BYTES]));
+        connection.send(new FetchRequest(request, VERSION), LIMIT);
+        session = session.nextIncremental();
+    }
+
+    /** The partitions in the answer to the oldest of those. */
+    public Map<Integer, FetchResponseData.PartitionData> receive() {
+        return partitions((FetchResponse) connection.receive(LIMIT));
+    }
+
+    private FetchRequestData request(int waitMs, int maxBytes) {
         FetchRequestData request = new FetchRequestData()
                 .setSessionId(session.sessionId())
                 .setSessionEpoch(session.epoch())
@@ -56,9 +78,11 @@ public final class RawStream implements AutoCloseable {
                 .setMaxWaitMs(waitMs)
                 .setTopics(wanted.partitions().isEmpty() ? List.of() : List.of(wanted.duplicate()));
         wanted.partitions().clear();
-        FetchResponse answer = (FetchResponse) connection.exchange(new FetchRequest(request, VERSION), LIMIT);
+        return request;
+    }
+
+    private static Map<Integer, FetchResponseData.PartitionData> partitions(FetchResponse answer) {
         Errors.forCode(answer.data().errorCode()).maybeThrow();
-        session = session.isFull() ? FetchMetadata.newIncremental(answer.sessionId()) : session.nextIncremental();
         Map<Integer, FetchResponseData.PartitionData> partitions = new TreeMap<>();
         answer.data()
                 .responses()
