@@ -30,16 +30,32 @@ link's version, so a failover's seal fixes the set. A source that has yet to set
 
 The two logs need not agree. A commit that is decided in a renewed transaction shadow ends the offsets that a stale group coordinator still has open, and it cannot have completed, since its marker there had no receipt.
 
-After `--abort-open-transactions` the failover is still a doubt until the rejoin has ended. I first let stale coordinators abort their own. A second reader found that a commit which was decided beyond the final point
-stands on the old writer, perhaps with some markers, while the new writer's cut has aborted it.
-
 A first design aborted a stale coordinator's transactions in the take-back's own step. Reading showed that one with offsets alone would then send its marker before the settlement installs those offsets.
+
+## A switchover that aborts
+
+Its leaders used to write the abort markers at the cut. A commit that was decided beyond the final point then stood on the old writer, perhaps with some markers, while the new writer had aborted it.
+So the failover stayed a doubt until the rejoin had ended.
+
+| Option | Finding, by reasoning |
+|---|---|
+| Stale coordinators abort their own | The first design. A second reader found the commit above |
+| A doubt only while a shadow is stale or a copy unaligned | Shorter, but not gone. And a renewed coordinator would not know of a marker that has yet to cross |
+| Abort on the old writer, before the final point | A switchover that times out would have aborted for nothing, and the pause would wait for markers |
+| **Cut as any switchover does, and let the new coordinators abort,** as at a [lossless failover](lossless-promotion.md) | Chosen. Their markers wait for the decision's receipt, so the table above holds unchanged |
+
+A transaction from before the link may have only offsets in it. Those now cross, so it must cross too. My first form aborted it on the fenced writer, where it never ended, and the switchover timed out.
+It is now stored as the link's before the final point.
+
+Two more bugs of this window: [an ID that changes links](bugs/id-changes-links-at-a-switchover.md), and [a new writer that loses power](bugs/new-writer-loses-power.md).
 
 ## Checks
 
 `CoordinatorSimulationTest` now switches over up to three times in a run. It fails if a stale shadow gives receipts, is read, is renewed before the settlement, or lets its coordinator retire. It models that for the transaction log only.
 
 `SynchronousTest.anOldWriterThatHasNotRejoinedCannotFailOverWithoutLoss` was replaced by four `anOldWriter` stories. A helper who did not write them found them stricter, and recorded six such deaths of its own, all lossless.
+
+The refusal after a switchover that aborts gave way to `anOldWriterWhoseTransactionsWereAbortedFailsOverWithoutLoss`. Another model read it and found it as strict. It noted that no aborting round of the case hides both logs.
 
 On processes, one broker a side and 60 ms apart, librdkafka producers ran transactions over three partitions and an offset, and the new writer was killed at a chosen time after its open.
 
@@ -54,8 +70,8 @@ Those three producers had asked the old writer for its brokers alone. That answe
 
 ## Left
 
-1. A switchover that aborts transactions, as above. A doubt only while some shadow is stale or some copy unaligned would narrow it from seconds to the turn-round.
+1. A switchover's report lists a transaction as aborted whose commit the old writer decided after its shadow's last fetch. A failover before that shadow is renewed commits it. No client was told otherwise.
 2. A take-back of a handover that never had a lease loses nothing, but its report says `lossless: false`, with no doubt.
-3. With two links, a stale coordinator's idle entries stay unmarked. An ID that goes on with the other link's topics meanwhile could lose an open transaction at that link's failover. Found by reading.
+3. A lossless failover may leave open the linked offsets of a transaction that began before the link. Found by reading.
 4. On a link of some topics, a producer's start is answered after 1 s without a receipt, and a failover then fences that instance.
 5. Not staged: a coordinator that settles late on either side, and share groups. The log simulation stores no `StaleShadows`.

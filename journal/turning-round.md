@@ -43,9 +43,48 @@ A standby writes every copied commit into its own offsets log, and Kafka compact
 
 The old shadow is then copied again from nothing, which costs a [stale](stale-shadows.md) one no protection. My first form called a method that Kafka 4.3 has in another class, and so stopped the agent there. Only the whole suite showed it.
 
+## At a broker's real share
+
+Twelve probes of 750 partitions hid the worst case. The second rig has 2 x 5 brokers and 1,250 partitions, so each leads 250 and holds 750. It writes to **every** partition. Branch `mirror-ab` has its scripts.
+
+| Wait, found by reading | Change |
+|---|---|
+| Finding and dialling the leaders took four round trips from the handover, longer than a small promotion | The mirror is made at the fence, and only dials until the handover |
+| The raise waited a round trip, to hear of the promotion | It starts at the handover. A copy that it outranks still follows its source's last log start |
+| A follower that has the new epoch before its leader sleeps for 1 s. One that has it last waits out a fetch of 500 ms | `NewEpochs` shortens both for 3 s, after any new epoch of a copy |
+| A stream's first request went alone, and its answer was usually empty. A partition that joined later waited behind up to 500 ms of held requests | The writer reads past held requests, and a change counts at once. Each answer says how many later requests it knows |
+| The thread that starts receipts blocked for the writer's metadata. An emptied feed hung up | Metadata is read aside, feeds are dialled beside the comparison, and stay for 5 s |
+| At a first switchover the feeds came before the new writer knew its peer's listener, and kept a send buffer of 100 KiB | The kernel sizes all buffers until the listener is known. The sandbox's relay hides this, so it was not measured |
+
+An idle machine of 32 cores, ms from the open, four switchovers a run. The brokers were cold: nothing was written between the flips. The last four rows each take one change out, in one run.
+
+| Build | Writes, first flip | Writes, later flips | A commit, later flips | `FOLLOWING`, later flips |
+|---|---|---|---|---|
+| b4404e4f, two runs | 1,041, 955 | 802, 823, 853; 784, 779, 756 | 309 to 355 | 716 to 824 |
+| All changes, two runs | 765, 716 | 504, 647, 425; 701, 734, 470 | 239 to 302 | 452 to 655 |
+| Without `NewEpochs` | 836 | 599, 671, 532 | 229 to 313 | 426 to 663 |
+| Without dialling at the fence | 866 | 502, 652, 547 | 236 to 281 | 426 to 624 |
+| Without overlapping requests | 939 | 772, 621, 596 | 232 to 299 | 602 to 849 |
+| Without the early raise | 917 | 792, 608, 581 | 245 to 262 | 495 to 638 |
+
+Together they gain about 0.2 s. **No single one stands out of the noise in later flips;** in the first, each is worth 70 to 220 ms. Every copy was aligned 60 to 180 ms after the open of a later flip,
+so most of what is left comes after that.
+
+## At 2 x 48
+
+Two switchovers at 600 MB/s, on machines of eight cores, some of which lost over half their time to their hosts. The times are ms from the handover until a broker's last copy, from its `Mirror times` line.
+
+| | The open | Raised: median, worst broker | Topics aligned | Shadows renewed |
+|---|---|---|---|---|
+| First flip | 470 | 500, 1,973 | 722, 2,219 | 2,045, 4,567 |
+| Second | 600 | 553, 934 | 739, 1,343 | 1,607, 2,619 |
+
+The median broker can copy 140 to 250 ms after the open. Both flips still degraded the link, each for a wait of 4 s at one slow machine. **Coordinators wait 1 to 1.5 s longer than topics.**
+
 ## Left
 
-1. Time it at 2 x 48, with TLS, and with 100 MB in every offsets partition.
-2. Align while the raise is applied, and keep the tap when only the local epoch rose: about 160 ms here, and it would serve the standby's elections too.
-3. Put the alignment's proof into the first fetch: one more round trip.
-4. Changes of leader do not dial ahead. The log simulation's links are never `LEVEL`, so it does not run `TurnRound`.
+1. The shadows' renewal: their backlog, a truncation and a second alignment for each that was compacted, and a controller commit. It was not split by step. Copying them back before the fence would leave only the commit.
+2. The raise takes 0.5 s at 2 x 48, and is hidden only while promotions are as slow. Copying at the old epochs would remove it.
+3. A change of the standby's leader still needs the writer's metadata, the comparison and the first fetch: three round trips. Reusing routes for 3 s was written and taken out unmeasured, since a seed of the log simulation then lost its fault.
+4. The rejoin's steps after a switchover run one after another, 1.3 to 1.6 s at 2 x 48, and its first recovery point takes 3 to 5 s more. Degrading starts them all again.
+5. Not timed: TLS, and 100 MB in every offsets partition. The log simulation's links are never `LEVEL`, so it does not run `TurnRound`. No test has a log start that waits as the epochs rise.

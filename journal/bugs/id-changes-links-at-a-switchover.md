@@ -1,0 +1,29 @@
+# A producer that changed links just after a switchover lost a commit
+
+State: fixed
+Found by: a model reading the design of [stale shadows](../stale-shadows.md)
+
+## How it showed
+
+West wrote one link. A second was switched over to it, and a producer of that one began a transaction on the first. West died before east had rejoined.
+Both failovers were lossless. East's leader aborted the records as hanging, and the producer's commit **succeeded**: Kafka took it for a repeat of the last one that east knew.
+
+## Cause
+
+Only a rejoin marks the old writer's idle entries as given up. A settlement never replaced an unmarked entry of the same producer ID, since it looked in use.
+
+## Options
+
+| Option | Finding, by reasoning |
+|---|---|
+| Mark idle entries at the handover | Leaves a shorter window, and a handover that is taken back never marks them |
+| Mark them before the other link settles | Needs a rule for each order of the two failovers |
+| **An unmarked entry yields to the same producer's later work** | Chosen (`Settlement.isOutdated`). An idle one yields to an unfinished transaction unless its epoch is higher, and to a finished one of a higher epoch |
+
+Under version 1 the epochs can be equal, and the unfinished transaction wins. If that one is really older, the producer aborts once more; a repeat of its last commit would then be told to abort too.
+That takes a lossy failover of one link, and a lossless one of the other after the producer has gone on.
+
+## Test
+
+`links/id_changes_links_at_a_switchover.py`. Without its aborting switchover, which the earlier build refuses to fail over from, it failed there with the commit above.
+Not staged: version 2, and an entry that was still open at the handover, which can only have ended if the link degraded.

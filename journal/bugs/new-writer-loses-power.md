@@ -1,0 +1,29 @@
+# A new writer that lost power in a switchover spoilt the old writer's coordinators
+
+State: fixed
+Found by: a model checking its record of clients' requests against the promises (find 25)
+
+## How it showed
+
+The new writer's region lost power as it was promoted. Its topics stayed closed, and the old writer's failover was called lossless. But three transactions stayed open for good,
+six producers never committed again, two were fenced, and no recovery point advanced.
+
+## Cause
+
+The new coordinators waited 10 s for their short shadows, and then settled from them. The old writer's [stale shadows](../stale-shadows.md) were renewed from the result, so it gave up the only whole state.
+Reading found a second way: power fails just after a sound settlement. That log is doubted, but a stale shadow has nothing that it lacks, and so vouched for it.
+
+## Options
+
+| Option | Finding, by reasoning |
+|---|---|
+| Keep the old shadow's earlier bands | They hold nothing of the link's IDs, and a first switchover has none |
+| Settle, but do not describe the log to the old writer | The offsets log may be streaming already. And the wait for receipts degrades the link, which then serves the short state |
+| A `SHORT` standing for the coordinator's log | The next comparison would find it whole |
+| **Do not settle until the operator has chosen** (`ShortShadows`), and **let no stale shadow vouch** (`LastReplica`) | Chosen. Both show as `writer-short`, and end with a failover or `link accept-restore` |
+
+The second rule also closes a coordinator whose only replica rebooted in those moments and lost nothing. An asynchronous switchover still settles from a short shadow, with a warning.
+
+## Test
+
+`flips/new_writer_loses_power.py` has both moments and both choices.
