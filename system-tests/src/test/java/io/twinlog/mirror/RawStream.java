@@ -1,6 +1,5 @@
 package io.twinlog.mirror;
 
-import org.apache.kafka.common.protocol.types.RawTaggedField;
 import io.twinlog.client.Dialer;
 import io.twinlog.client.Endpoint;
 import io.twinlog.client.KafkaConnection;
@@ -12,6 +11,7 @@ import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.protocol.types.RawTaggedField;
 import org.apache.kafka.common.requests.FetchMetadata;
 import org.apache.kafka.common.requests.FetchRequest;
 import org.apache.kafka.common.requests.FetchResponse;
@@ -50,7 +50,8 @@ public final class RawStream implements AutoCloseable {
 
     /** The partitions of the next answer. Throws its error. */
     public Map<Integer, FetchResponseData.PartitionData> next(int waitMs, int maxBytes) {
-        FetchResponse answer = (FetchResponse) connection.exchange(new FetchRequest(request(waitMs, maxBytes), VERSION), LIMIT);
+        FetchResponse answer =
+                (FetchResponse) connection.exchange(new FetchRequest(request(waitMs, maxBytes), VERSION), LIMIT);
         var partitions = partitions(answer);
         session = session.isFull() ? FetchMetadata.newIncremental(answer.sessionId()) : session.nextIncremental();
         return partitions;

@@ -10,6 +10,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -21,15 +22,17 @@ import org.slf4j.LoggerFactory;
 /** Twinlog's threads in one node: daemons, named, and bounded. */
 public final class Threads implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Threads.class);
-    private static final int MAX_WORKERS = 1024;
+    static final int MAX_WORKERS = 1024;
 
     /** Longer than most pauses, so that a thread is not made anew for each run. */
     private static final Duration IDLE = Duration.ofSeconds(15);
 
-    private final ExecutorService workers = pool("worker", MAX_WORKERS);
+    /** For checks and workers alike, so that each does not keep idle threads for its own bursts. */
+    private final ExecutorService pool = new ThreadPoolExecutor(
+            0, Integer.MAX_VALUE, IDLE.toNanos(), TimeUnit.NANOSECONDS, new SynchronousQueue<>(), factory("worker"));
 
-    /** Apart from the workers, whose limit must not stop a check. It has at most a thread for each check. */
-    private final ExecutorService checks = pool("check", Integer.MAX_VALUE);
+    /** Checks need none, so that this limit stops no check. Each has one thread at most. */
+    private final Semaphore workerPermits = new Semaphore(MAX_WORKERS);
 
     private final ScheduledExecutorService timer = scheduler("timer");
     private final List<ExecutorService> loops = new CopyOnWriteArrayList<>();
@@ -45,11 +48,6 @@ public final class Threads implements AutoCloseable {
         };
     }
 
-    private static ExecutorService pool(String name, int most) {
-        return new ThreadPoolExecutor(
-                0, most, IDLE.toNanos(), TimeUnit.NANOSECONDS, new SynchronousQueue<>(), factory(name));
-    }
-
     private static ScheduledExecutorService scheduler(String name) {
         ScheduledThreadPoolExecutor thread =
                 new ScheduledThreadPoolExecutor(1, factory(name), new ThreadPoolExecutor.DiscardPolicy());
@@ -60,7 +58,25 @@ public final class Threads implements AutoCloseable {
 
     /** For short work that may block. Each task gets a thread at once, or is rejected. */
     public Executor workers() {
-        return workers;
+        return this::work;
+    }
+
+    private void work(Runnable task) {
+        if (!workerPermits.tryAcquire()) {
+            throw new RejectedExecutionException("all " + MAX_WORKERS + " workers are busy");
+        }
+        try {
+            pool.execute(() -> {
+                try {
+                    task.run();
+                } finally {
+                    workerPermits.release();
+                }
+            });
+        } catch (RejectedExecutionException | OutOfMemoryError noThread) {
+            workerPermits.release();
+            throw noThread;
+        }
     }
 
     /** A new loop with a thread of its own while it has work. A task that throws is logged, and the loop goes on. */
@@ -108,7 +124,7 @@ public final class Threads implements AutoCloseable {
 
     private void dispatch(String name, Duration pause, Runnable run) {
         try {
-            checks.execute(run);
+            pool.execute(run);
         } catch (RejectedExecutionException | OutOfMemoryError noThread) {
             if (!closed) {
                 LOG.error("No thread could be had for {}", name, noThread);
@@ -136,8 +152,7 @@ public final class Threads implements AutoCloseable {
     public void close() {
         closed = true;
         timer.shutdownNow();
-        checks.shutdown();
-        workers.shutdown();
+        pool.shutdown();
         loops.forEach(ExecutorService::shutdown);
     }
 }

@@ -1,12 +1,14 @@
 package io.twinlog.agent.call;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
@@ -51,5 +53,36 @@ final class ThreadsTest {
         } finally {
             unblocked.complete(null);
         }
+    }
+
+    @Test
+    void workersAreRefusedAtTheirLimitWhichStopsNoCheck() throws Exception {
+        CompletableFuture<Void> unblocked = new CompletableFuture<>();
+        try (Threads threads = new Threads()) {
+            for (int worker = 0; worker < Threads.MAX_WORKERS; worker++) {
+                threads.workers().execute(unblocked::join);
+            }
+            assertThatThrownBy(() -> threads.workers().execute(() -> {}))
+                    .isInstanceOf(RejectedExecutionException.class);
+
+            CountDownLatch checked = new CountDownLatch(1);
+            threads.repeat("check", PAUSE, checked::countDown);
+            assertThat(checked.await(1, TimeUnit.MINUTES)).isTrue();
+        } finally {
+            unblocked.complete(null);
+        }
+    }
+
+    @Test
+    void workThatHasEndedDoesNotCountTowardsTheLimit() throws Exception {
+        AtomicInteger runs = new AtomicInteger();
+        try (Threads threads = new Threads()) {
+            for (int task = 0; task <= Threads.MAX_WORKERS; task++) {
+                CompletableFuture.runAsync(runs::incrementAndGet, threads.workers())
+                        .get(1, TimeUnit.MINUTES);
+            }
+        }
+
+        assertThat(runs).hasValue(Threads.MAX_WORKERS + 1);
     }
 }
