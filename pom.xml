@@ -19,6 +19,8 @@
     <module>lab</module>
     <module>cli</module>
     <module>dist</module>
+    <module>system-tests/kafka-2.8</module>
+    <module>system-tests/kafka-3.9</module>
     <module>system-tests/kafka-4.3</module>
     <module>system-tests/connect</module>
     <module>system-tests/frameworks</module>

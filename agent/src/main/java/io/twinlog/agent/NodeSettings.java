@@ -24,6 +24,7 @@ public final class NodeSettings {
 
     private static final String WEBHOOK = "webhook.";
     private static final String PROTOCOL = AdminClientConfig.SECURITY_PROTOCOL_CONFIG;
+    private static final List<String> LOGINS = List.of("peer.", "source.");
     private static final String INTERVAL = "mirror.interval.ms";
     private static final String KEPT = "deleted.topics.retention.ms";
     private static final String LINK = "link.id";
@@ -55,7 +56,7 @@ public final class NodeSettings {
     static NodeSettings of(@Nullable String file) {
         NodeSettings settings = new NodeSettings(file == null || file.isBlank() ? null : Path.of(file));
         settings.checkNames();
-        settings.checkProtocol();
+        LOGINS.forEach(settings::checkProtocol);
         settings.checkWebhook();
         settings.deletedTopicsRetention();
         return settings;
@@ -64,7 +65,8 @@ public final class NodeSettings {
     /** A misspelt security setting would otherwise mean no security. */
     private void checkNames() {
         List<String> known = Stream.concat(
-                        AdminClientConfig.configNames().stream().map(name -> "peer." + name),
+                        AdminClientConfig.configNames().stream()
+                                .flatMap(name -> LOGINS.stream().map(login -> login + name)),
                         Stream.concat(
                                 TlsSettings.NAMES.stream().map(name -> "witness." + name),
                                 Stream.of(INTERVAL, KEPT, LINK)))
@@ -75,7 +77,7 @@ public final class NodeSettings {
             SettingsFile.checked(
                     file,
                     Stream.concat(known.stream(), webhookNames()).toList(),
-                    key -> key.startsWith("peer.config.providers"));
+                    key -> LOGINS.stream().anyMatch(login -> key.startsWith(login + "config.providers")));
         }
     }
 
@@ -100,11 +102,11 @@ public final class NodeSettings {
     }
 
     /** Kafka's client would ignore the keys and the login, and send the records in the clear. */
-    private void checkProtocol() {
-        Set<String> names = peer().keySet();
+    private void checkProtocol(String login) {
+        Set<String> names = under(login).keySet();
         if (!names.contains(PROTOCOL) && names.stream().anyMatch(name -> name.matches("(ssl|sasl)\\..*"))) {
             throw new Refusal("The settings file " + file
-                    + " has TLS or SASL settings for the other cluster that would not be used; set peer." + PROTOCOL
+                    + " has TLS or SASL settings for the other cluster that would not be used; set " + login + PROTOCOL
                     + ".");
         }
     }
@@ -138,6 +140,15 @@ public final class NodeSettings {
             throw new Refusal(
                     "The settings file " + file + " has no URL for webhook.url; give one that starts with https://.");
         }
+    }
+
+    /** A Kafka client's settings for the source of a migration. Without any, it is reached as the other cluster is. */
+    public Map<String, String> source() {
+        // These lines are mostly added while the node runs, after the checks at its start.
+        checkNames();
+        checkProtocol("source.");
+        Map<String, String> own = under("source.");
+        return own.isEmpty() ? peer() : own;
     }
 
     public Map<String, String> witness() {

@@ -46,6 +46,7 @@ public final class Twinlog {
             ContinueAloneCommand.class,
             RehearsalCommands.class,
             OpenCommand.class,
+            MigrateCommands.class,
             HistoryCommand.class,
             LostCommand.class,
             QuarantineCommands.class,

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param version rises with each change, which is a compare-and-set
  * @param topics by name, those that are copied
+ * @param level null while no topic is compacted
  * @param order the cut-over that is under way, or being undone, or done
  * @param failure why the last cut-over was given up
  */
@@ -28,6 +29,7 @@ public record Migration(
         Spec spec,
         long version,
         Map<String, Topic> topics,
+        @Nullable Level level,
         Step step,
         @Nullable Order order,
         @Nullable String failure,
@@ -82,7 +84,7 @@ public record Migration(
     /** What the operator chose. */
     public record Choice(List<String> source, NameFilter topics, NameFilter groups, NameFilter principals) {
         public boolean coversTopic(String topic) {
-            return !Internal.isInternal(topic) && topics.matches(topic);
+            return !Internal.staysLocal(topic) && topics.matches(topic);
         }
     }
 
@@ -94,6 +96,9 @@ public record Migration(
 
     /** @param localId a new one makes every replica of the copy start again from nothing */
     public record Topic(UUID sourceId, UUID localId) {}
+
+    /** Where the source's compacted logs ended at a time. It tells a copy's new leader how old the tombstones that it lacks can be. */
+    public record Level(long atMs, Positions ends) {}
 
     public record Version(UUID id, long version) {}
 
@@ -115,7 +120,7 @@ public record Migration(
     public record Outcome(Positions cuts, long pauseMs, Positions grown) {}
 
     public static Migration begin(Spec spec) {
-        return new Migration(spec, 1, Map.of(), Step.COPYING, null, null, null);
+        return new Migration(spec, 1, Map.of(), null, Step.COPYING, null, null, null);
     }
 
     public Version at() {
@@ -138,7 +143,11 @@ public record Migration(
     }
 
     public Migration withTopics(Map<String, Topic> next) {
-        return new Migration(spec, version + 1, next, step, order, failure, outcome);
+        return new Migration(spec, version + 1, next, level, step, order, failure, outcome);
+    }
+
+    public Migration withLevel(Level next) {
+        return new Migration(spec, version + 1, topics, next, step, order, failure, outcome);
     }
 
     public Migration to(Step next) {
@@ -150,6 +159,7 @@ public record Migration(
                 spec,
                 version + 1,
                 next == Step.ABORTED ? Map.of() : topics,
+                level,
                 next,
                 under,
                 next == Step.COPYING ? failure : null,
@@ -157,10 +167,10 @@ public record Migration(
     }
 
     public Migration givenUp(String why) {
-        return new Migration(spec, version + 1, topics, Step.LIFTING, order, why, null);
+        return new Migration(spec, version + 1, topics, level, Step.LIFTING, order, why, null);
     }
 
     public Migration opened(Outcome with) {
-        return new Migration(spec, version + 1, topics, Step.OPEN, order, null, with);
+        return new Migration(spec, version + 1, topics, null, Step.OPEN, order, null, with);
     }
 }

@@ -90,7 +90,7 @@ final class Pair implements AutoCloseable {
                 .toList();
     }
 
-    private static SandboxOptions options(Contender contender, Plan plan, int basePort) {
+    static SandboxOptions options(Contender contender, Plan plan, int basePort) {
         SandboxOptions options = new SandboxOptions()
                 .withoutLink()
                 .mode(contender == Contender.TWINLOG_SYNC ? LinkMode.SYNC : LinkMode.ASYNC)

@@ -36,7 +36,7 @@ final class Site implements AutoCloseable {
     private final Map<String, Object> connection;
     private final List<TopicPartition> partitions;
     private final Admin admin;
-    private Map<TopicPartition, Long> starts = Map.of();
+    private Map<TopicPartition, Long> starts;
 
     /**
      * The committed records of a partition.
@@ -51,6 +51,12 @@ final class Site implements AutoCloseable {
     }
 
     Site(Map<String, Object> connection, List<TopicPartition> partitions) {
+        this(connection, partitions, Map.of());
+    }
+
+    /** @param starts where the records that have not been discarded begin */
+    Site(Map<String, Object> connection, List<TopicPartition> partitions, Map<TopicPartition, Long> starts) {
+        this.starts = starts;
         this.connection = connection;
         this.partitions = partitions;
         this.admin = Admin.create(connection);

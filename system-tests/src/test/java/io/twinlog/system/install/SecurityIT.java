@@ -74,6 +74,7 @@ class SecurityIT {
     private static final List<String> LOOKING = List.of(
             "ListLinks",
             "ListCleaned",
+            "DescribeMigration",
             "DescribeLink",
             "ListPermissions",
             "Status",
@@ -93,6 +94,10 @@ class SecurityIT {
             "AlterLink",
             "DeleteLink",
             "ReopenListeners",
+            "StartMigration",
+            "OrderCutover",
+            "AbortMigration",
+            "ForgetMigration",
             "StartFlip",
             "ContinueAlone",
             "DisarmLink",

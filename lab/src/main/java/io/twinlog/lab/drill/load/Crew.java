@@ -80,6 +80,23 @@ final class Crew implements Share {
         awaitReady();
     }
 
+    /** Stops each application wherever it is, and starts it again with other addresses. Its records' IDs count on. */
+    void restartAt(Bootstraps addresses) {
+        stage.addresses = addresses;
+        for (Map<Worker, Thread> crew : List.of(sources, pipeline, readers)) {
+            Map<Worker, Thread> applications = new LinkedHashMap<>(crew);
+            applications.keySet().removeIf(worker -> worker.client.site().isPresent());
+            Await.until(
+                    STOP_LIMIT,
+                    () -> {
+                        applications.values().forEach(Thread::interrupt);
+                        return applications.values().stream().noneMatch(Thread::isAlive);
+                    },
+                    () -> "Some clients did not stop; see their threads.");
+            launch(List.copyOf(applications.keySet()), crew);
+        }
+    }
+
     private void awaitReady() {
         Await.until(
                 START_LIMIT,

@@ -37,6 +37,11 @@ public final class Load implements Closeable {
         order(Order.START);
     }
 
+    /** As after a migration. Only for a load of one shard. */
+    public void restartAt(Bootstraps addresses) {
+        shares.forEach(share -> ((Crew) share).restartAt(addresses));
+    }
+
     public void probe(boolean on) {
         order(on ? Order.START_PROBES : Order.STOP_PROBES);
     }

@@ -33,7 +33,7 @@ final class Stage {
     private static final int CALLS_NAMED = 10;
 
     final Layout layout;
-    final Bootstraps addresses;
+    volatile Bootstraps addresses;
     final Consumer<Event> events;
     volatile boolean producing = true;
     volatile boolean probing;

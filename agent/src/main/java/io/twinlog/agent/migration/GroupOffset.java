@@ -1,0 +1,26 @@
+package io.twinlog.agent.migration;
+
+import java.util.List;
+import java.util.Objects;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponseGroup;
+
+/** What a group has committed for one partition. */
+record GroupOffset(String topic, int partition, long offset, int leaderEpoch, String metadata) {
+    static List<GroupOffset> in(OffsetFetchResponseGroup answer) {
+        return answer.topics().stream()
+                .flatMap(topic -> topic.partitions().stream()
+                        .filter(partition -> partition.committedOffset() >= 0)
+                        .map(partition -> new GroupOffset(
+                                topic.name(),
+                                partition.partitionIndex(),
+                                partition.committedOffset(),
+                                partition.committedLeaderEpoch(),
+                                Objects.requireNonNullElse(partition.metadata(), ""))))
+                .toList();
+    }
+
+    TopicPartition name() {
+        return new TopicPartition(topic, partition);
+    }
+}

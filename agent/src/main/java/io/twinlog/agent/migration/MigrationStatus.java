@@ -1,0 +1,82 @@
+package io.twinlog.agent.migration;
+
+import io.twinlog.core.NoAnswer;
+import io.twinlog.core.Refusal;
+import io.twinlog.core.link.Position;
+import io.twinlog.core.migration.Migration;
+import io.twinlog.core.migration.Migration.Step;
+import io.twinlog.core.migration.MigrationCalls;
+import io.twinlog.core.sync.Names;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.UUID;
+import org.apache.kafka.common.KafkaException;
+
+/** Puts together what {@code migrate status} shows. */
+final class MigrationStatus {
+    private MigrationStatus() {}
+
+    static MigrationCalls.Status of(Migration stored, MigrationDriver driver, boolean measure) {
+        Migration migration = stored;
+        Step step = stored.step();
+        List<String> problems = new ArrayList<>(driver.problems());
+        MigrationDriver.Lag lag = null;
+        try {
+            if (measure && step == Step.OPEN) {
+                migration = driver.watch(stored);
+            } else if (measure && step != Step.ABORTED) {
+                lag = driver.lag(stored);
+            }
+        } catch (NoAnswer | Refusal | KafkaException e) {
+            problems.add("The source cannot be measured: " + e.getMessage());
+        }
+        if (lag != null && !lag.troubles().isEmpty()) {
+            problems.add("Copying is held up at " + Names.first(lag.troubles()));
+        }
+        lag = step == Step.OPEN ? new MigrationDriver.Lag(0, 0L, List.of()) : lag;
+        Migration.Outcome outcome = migration.outcome();
+        Migration.Order order = migration.order();
+        return new MigrationCalls.Status(
+                step,
+                migration.spec().choice().source(),
+                migration.topics().keySet(),
+                lag == null ? null : lag.records(),
+                lag == null ? null : lag.timeLeftMs(),
+                step.hasEnded() ? null : driver.obstacle(step),
+                migration.failure(),
+                problems,
+                migration.spec().notices(),
+                outcome == null ? List.of() : cuts(migration.names(), outcome),
+                order == null ? Set.of() : order.aborted(),
+                outcome == null ? null : outcome.pauseMs(),
+                outcome == null ? List.of() : growth(migration.names(), outcome));
+    }
+
+    private static List<MigrationCalls.Cut> cuts(Map<UUID, String> names, Migration.Outcome outcome) {
+        List<MigrationCalls.Cut> cuts = new ArrayList<>();
+        outcome.cuts()
+                .byPartition()
+                .forEach((id, cut) -> cuts.add(new MigrationCalls.Cut(
+                        Objects.requireNonNull(names.get(id.topic())), id.index(), cut.offset())));
+        cuts.sort(Comparator.comparing(MigrationCalls.Cut::topic).thenComparing(MigrationCalls.Cut::partition));
+        return cuts;
+    }
+
+    private static List<MigrationCalls.Growth> growth(Map<UUID, String> names, Migration.Outcome outcome) {
+        List<MigrationCalls.Growth> grown = new ArrayList<>();
+        outcome.grown().byPartition().forEach((id, end) -> {
+            Position cut = outcome.cuts().get(id);
+            grown.add(new MigrationCalls.Growth(
+                    Objects.requireNonNull(names.get(id.topic())),
+                    id.index(),
+                    cut == null ? 0 : cut.offset(),
+                    end.offset()));
+        });
+        grown.sort(Comparator.comparing(MigrationCalls.Growth::topic).thenComparing(MigrationCalls.Growth::partition));
+        return grown;
+    }
+}

@@ -1,0 +1,205 @@
+package io.twinlog.agent.migration;
+
+import io.twinlog.core.NoAnswer;
+import io.twinlog.core.Refusal;
+import io.twinlog.core.migration.FencePlan;
+import io.twinlog.core.migration.FencePlan.Level;
+import io.twinlog.core.migration.Migration;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.AlterConfigsOptions;
+import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.common.acl.AclBinding;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.config.TopicConfig;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.DescribeAclsRequest;
+import org.apache.kafka.common.requests.DescribeAclsResponse;
+import org.apache.kafka.common.resource.ResourceType;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Stops a source's writers with what stock Kafka offers. ACLs stop all but super users. A size limit stops those too, but
+ * it stops markers as well, so it goes down to nothing only once no transaction is open.
+ */
+final class SourceFence {
+    static final String LIMIT = TopicConfig.MAX_MESSAGE_BYTES_CONFIG;
+
+    private static final int MARKER_BYTES = 78;
+
+    /** A KRaft controller takes 10,000 changes at once, and ZooKeeper must get through them in time. */
+    private static final int CHANGES_A_REQUEST = 1_000;
+
+    private final SourceCluster source;
+
+    SourceFence(SourceCluster source) {
+        this.source = source;
+    }
+
+    /** The topic's own limit at a level; empty for none. */
+    static String limit(FencePlan fence, String topic, Level level) {
+        return switch (level) {
+            case NONE -> fence.limits().getOrDefault(topic, "");
+            case RECORDS -> String.valueOf(MARKER_BYTES);
+            case EVERYTHING -> "0";
+        };
+    }
+
+    /** Why a topic cannot be migrated, if an earlier cut-over has fenced it. */
+    static Optional<String> earlier(String topic, SourceSettings settings) {
+        return Optional.ofNullable(settings.own().get(LIMIT))
+                .filter(limit -> Long.parseLong(limit.trim()) <= MARKER_BYTES)
+                .map(limit -> "The source has " + LIMIT + "=" + limit + " on " + topic
+                        + ", as after an earlier cut-over; exclude it, or raise the setting.");
+    }
+
+    static Refusal cannotFence(String why) {
+        return new Refusal("The source cannot be fenced: " + why
+                + ". Stop its producers and consumers, and repeat the command with --producers-stopped.");
+    }
+
+    /** @param groups those that read nothing but migrated topics */
+    FencePlan plan(Migration migration, Set<String> groups) {
+        boolean stopped = Objects.requireNonNull(migration.order()).terms().producersStopped();
+        Set<String> topics = migration.topics().keySet();
+        Set<Integer> silent = source.layout(topics).silentBrokers();
+        if (!silent.isEmpty() && !stopped) {
+            throw cannotFence("its brokers " + silent + " are down or cut off, and would not learn of the fence");
+        }
+        Map<String, String> limits = new TreeMap<>();
+        SourceSettings.read(source, topics).forEach((topic, settings) -> {
+            earlier(topic, settings).ifPresent(why -> {
+                throw new Refusal(why);
+            });
+            limits.put(topic, settings.own().getOrDefault(LIMIT, ""));
+        });
+        FencePlan bare = new FencePlan(limits, true, false, Set.of(), Set.of(), Set.of());
+        Optional<SourceAcls> acls = SourceAcls.read(source);
+        if (acls.isEmpty() && !stopped) {
+            throw cannotFence("it has no authorizer");
+        }
+        boolean sizes = isAllowed(stopped, () -> setLimits(bare, topics, Level.EVERYTHING, true));
+        if (acls.isEmpty() || !isAllowed(stopped, () -> create(List.of(FenceAcls.trial(migration))))) {
+            return new FencePlan(limits, sizes, false, Set.of(), Set.of(), Set.of());
+        }
+        Set<String> unguarded = new TreeSet<>();
+        if (firstAclShutsOut(FenceAcls.trial(migration))) {
+            Map.of(ResourceType.TOPIC, topics, ResourceType.GROUP, groups)
+                    .forEach((type, names) -> names.stream()
+                            .filter(acls.get().guards(type).negate())
+                            .forEach(name -> unguarded.add(FenceAcls.key(type, name))));
+        }
+        delete(List.of(FenceAcls.trial(migration)));
+        FencePlan whole = new FencePlan(limits, sizes, true, groups, unguarded, Set.of());
+        Set<String> present = FenceAcls.denials(whole, Level.EVERYTHING).stream()
+                .filter(acls.get().all()::contains)
+                .map(FenceAcls::key)
+                .collect(Collectors.toSet());
+        return new FencePlan(limits, sizes, true, groups, unguarded, present);
+    }
+
+    private static boolean isAllowed(boolean producersStopped, Runnable trial) {
+        try {
+            trial.run();
+            return true;
+        } catch (Refusal e) {
+            if (producersStopped) {
+                return false;
+            }
+            throw new Refusal(
+                    e.getMessage()
+                            + " If it cannot be allowed, stop the source's producers and consumers, and add --producers-stopped.");
+        }
+    }
+
+    /** No request shows {@code allow.everyone.if.no.acl.found}, and a grant where it is off would open the topics to all. */
+    private boolean firstAclShutsOut(AclBinding trial) {
+        String with = trial.pattern().name();
+        String without = with + "-bare";
+        return Attempts.briefly(() -> source.onAny(connection -> {
+                    DescribeAclsResponse known =
+                            connection.call(new DescribeAclsRequest.Builder(trial.toFilter()), SourceCluster.TIMEOUT);
+                    Map<String, Errors> errors =
+                            source.layout(connection, List.of(with, without)).errors();
+                    return Optional.of(errors.get(with) == Errors.TOPIC_AUTHORIZATION_FAILED
+                                    && errors.get(without) == Errors.UNKNOWN_TOPIC_OR_PARTITION)
+                            .filter(answer -> !known.acls().isEmpty());
+                })
+                .orElseThrow(() -> new NoAnswer("the source's brokers have yet to learn of a new ACL")));
+    }
+
+    void impose(Migration migration, @Nullable FencePlan fence, Level level) {
+        Set<AclBinding> acls = SourceAcls.read(source).map(SourceAcls::all).orElse(Set.of());
+        if (acls.contains(FenceAcls.trial(migration))) {
+            delete(List.of(FenceAcls.trial(migration)));
+        }
+        if (fence == null) {
+            return;
+        }
+        if (level == Level.NONE) {
+            Set<String> topics = new TreeSet<>(fence.limits().keySet());
+            Map<String, Errors> errors = source.layout(topics).errors();
+            topics.removeIf(topic -> errors.get(topic) == Errors.UNKNOWN_TOPIC_OR_PARTITION);
+            setLimits(fence, topics, level, false);
+            delete(FenceAcls.denials(fence, Level.EVERYTHING));
+            delete(FenceAcls.grants(fence));
+        } else {
+            create(FenceAcls.grants(fence).stream()
+                    .filter(acl -> !acls.contains(acl))
+                    .toList());
+            source.together(
+                    () -> create(FenceAcls.denials(fence, level).stream()
+                            .filter(acl -> !acls.contains(acl))
+                            .toList()),
+                    () -> setLimits(fence, fence.limits().keySet(), level, false));
+        }
+    }
+
+    private void create(List<AclBinding> acls) {
+        inParts(
+                acls,
+                some -> source.admin(
+                        "create ACLs", admin -> admin.createAcls(some).all()));
+    }
+
+    private void delete(List<AclBinding> acls) {
+        inParts(
+                acls.stream().map(AclBinding::toFilter).toList(),
+                some -> source.admin(
+                        "delete ACLs", admin -> admin.deleteAcls(some).all()));
+    }
+
+    private void setLimits(FencePlan fence, Set<String> all, Level level, boolean dryRun) {
+        inParts(fence.sizes() ? List.copyOf(all) : List.<String>of(), topics -> {
+            Map<ConfigResource, Collection<AlterConfigOp>> changes = new HashMap<>();
+            for (String topic : topics) {
+                String limit = limit(fence, topic, level);
+                changes.put(
+                        new ConfigResource(ConfigResource.Type.TOPIC, topic),
+                        List.of(new AlterConfigOp(
+                                new ConfigEntry(LIMIT, limit),
+                                limit.isEmpty() ? AlterConfigOp.OpType.DELETE : AlterConfigOp.OpType.SET)));
+            }
+            source.admin(
+                    "change " + LIMIT,
+                    admin -> admin.incrementalAlterConfigs(changes, new AlterConfigsOptions().validateOnly(dryRun))
+                            .all());
+        });
+    }
+
+    private static <T> void inParts(List<T> changes, Consumer<List<T>> request) {
+        for (int from = 0; from < changes.size(); from += CHANGES_A_REQUEST) {
+            request.accept(changes.subList(from, Math.min(changes.size(), from + CHANGES_A_REQUEST)));
+        }
+    }
+}

@@ -1,0 +1,142 @@
+package io.twinlog.agent.migration;
+
+import io.twinlog.core.NoAnswer;
+import io.twinlog.core.Refusal;
+import io.twinlog.core.sync.Names;
+import java.util.Collections;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import org.apache.kafka.clients.admin.ListTransactionsOptions;
+import org.apache.kafka.clients.admin.TransactionListing;
+import org.apache.kafka.clients.admin.TransactionState;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.protocol.ApiKeys;
+
+/** Finds and aborts the source's unfinished transactions. For one thread. */
+final class SourceTransactions implements AutoCloseable {
+    private static final Set<TransactionState> UNFINISHED = EnumSet.of(
+            TransactionState.ONGOING,
+            TransactionState.PREPARE_ABORT,
+            TransactionState.PREPARE_COMMIT,
+            TransactionState.PREPARE_EPOCH_FENCE);
+
+    private final SourceCluster source;
+    private final TransactionLogTail tail;
+
+    /** @param undecided false once only its markers are missing */
+    record Unfinished(long producerId, Set<String> topics, boolean undecided) {}
+
+    private record InLog(TopicPartition partition, long producerId, long firstOffset) {
+        @Override
+        public String toString() {
+            return "offset " + firstOffset + " of " + partition;
+        }
+    }
+
+    SourceTransactions(SourceCluster source) {
+        this.source = source;
+        tail = new TransactionLogTail(source);
+    }
+
+    /**
+     * The coordinators are asked as well as the logs: a transaction whose writes were all refused shows in no log, and still
+     * has markers to write.
+     */
+    Set<String> open(Set<String> topics) {
+        Map<String, Unfinished> unfinished = new TreeMap<>(ofCoordinators());
+        unfinished.values().removeIf(transaction -> Collections.disjoint(transaction.topics(), topics));
+        Set<String> undecided = new TreeSet<>(unfinished.keySet());
+        undecided.removeIf(id -> !Objects.requireNonNull(unfinished.get(id)).undecided());
+        if (undecided.isEmpty() && !unfinished.isEmpty()) {
+            throw new NoAnswer("the markers of " + Names.some(unfinished.keySet()) + " have yet to land");
+        }
+        Set<InLog> unlisted = undecided.isEmpty() ? inLogs(topics) : Set.of();
+        if (!unlisted.isEmpty()) {
+            throw new NoAnswer("no coordinator lists the transaction at "
+                    + unlisted.iterator().next());
+        }
+        return undecided;
+    }
+
+    /** Before the fence, since such a transaction would keep the source fenced until the time ran out. */
+    void refuseHanging(Set<String> topics) {
+        Set<InLog> unlisted = inLogs(topics);
+        Set<Long> listed =
+                ofCoordinators().values().stream().map(Unfinished::producerId).collect(Collectors.toSet());
+        unlisted.removeIf(open -> listed.contains(open.producerId()));
+        unlisted.retainAll(unlisted.isEmpty() ? Set.of() : inLogs(topics));
+        if (!unlisted.isEmpty()) {
+            throw new Refusal(
+                    "No coordinator of the source lists the open transaction at "
+                            + unlisted.iterator().next()
+                            + "; let the login write every transactional ID, or if it hangs, abort it with kafka-transactions.sh.");
+        }
+    }
+
+    private Map<String, Unfinished> ofCoordinators() {
+        if (!source.onAny(broker -> broker.serves(ApiKeys.LIST_TRANSACTIONS, SourceCluster.TIMEOUT))) {
+            return tail.unfinished();
+        }
+        List<String> ids = source
+                .admin(
+                        "list its transactions",
+                        admin -> admin.listTransactions(new ListTransactionsOptions().filterStates(UNFINISHED))
+                                .all())
+                .stream()
+                .map(TransactionListing::transactionalId)
+                .toList();
+        Map<String, Unfinished> unfinished = new HashMap<>();
+        source.admin(
+                        "describe its transactions",
+                        admin -> admin.describeTransactions(ids).all())
+                .forEach((id, now) -> {
+                    if (UNFINISHED.contains(now.state())) {
+                        unfinished.put(
+                                id,
+                                new Unfinished(
+                                        now.producerId(),
+                                        now.topicPartitions().stream()
+                                                .map(TopicPartition::topic)
+                                                .collect(Collectors.toSet()),
+                                        now.state() == TransactionState.ONGOING));
+                    }
+                });
+        return unfinished;
+    }
+
+    private Set<InLog> inLogs(Set<String> topics) {
+        List<TopicPartition> partitions = source.layout(topics).routes().stream()
+                .map(SourceLayout.Route::name)
+                .toList();
+        Set<InLog> open = new HashSet<>();
+        var logs = source.admin(
+                "describe its producers",
+                admin -> admin.describeProducers(partitions).all());
+        for (var log : logs.entrySet()) {
+            for (var producer : log.getValue().activeProducers()) {
+                producer.currentTransactionStartOffset()
+                        .ifPresent(offset -> open.add(new InLog(log.getKey(), producer.producerId(), offset)));
+            }
+        }
+        return open;
+    }
+
+    void abort(Set<String> transactionalIds) {
+        source.admin(
+                "abort the transactions of " + Names.some(transactionalIds),
+                admin -> admin.fenceProducers(transactionalIds).all());
+    }
+
+    @Override
+    public void close() {
+        tail.close();
+    }
+}

@@ -1,0 +1,222 @@
+package io.twinlog.core.migration;
+
+import io.twinlog.core.Futures;
+import io.twinlog.core.NoAnswer;
+import io.twinlog.core.Refusal;
+import io.twinlog.core.link.PartitionId;
+import io.twinlog.core.link.Positions;
+import io.twinlog.core.migration.Migration.Order;
+import io.twinlog.core.migration.Migration.Step;
+import io.twinlog.core.sync.Names;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Carries out the stored order of a migration. Each step may be repeated, and ends by storing the next, so any broker can
+ * go on where another died. For one thread.
+ *
+ * <p>The clusters' methods block. A {@link NoAnswer} from one means "not yet", and a {@link Refusal} gives the cut-over up.
+ */
+public final class Cutover {
+    private final Source source;
+    private final Destination destination;
+    private final LongSupplier nanos;
+    private final LongSupplier wallMillis;
+
+    /** When this driver took up the part before the fence, or that behind it. */
+    private long sinceNanos;
+
+    private Migration.@Nullable Version followed;
+    private @Nullable Imposed unconfirmed;
+
+    public interface Source {
+        /** Finds out how the source can be fenced. It stops nobody. */
+        FencePlan plan(Migration migration);
+
+        void impose(Migration migration, @Nullable FencePlan fence, FencePlan.Level level);
+
+        /** Returns if each of its brokers shows the fence that the step calls for. */
+        void prove(Migration migration);
+
+        /** The transactional IDs with an undecided transaction in the topics; empty only if every marker has landed. */
+        Set<String> openTransactions(Migration migration);
+
+        void abort(Set<String> transactionalIds);
+
+        /** By local topic ID. */
+        Map<PartitionId, SourceRange> ranges(Migration migration);
+    }
+
+    public interface Destination {
+        /** What the active controller has. */
+        @Nullable
+        Migration stored();
+
+        /** A compare-and-set. */
+        void store(Migration current, Migration next);
+
+        /** Returns the same state once topics, settings and ACLs are copied, or else the one that it has stored for them. */
+        Migration prepare(Migration migration);
+
+        /**
+         * Waits briefly for the copies' in-sync replicas.
+         *
+         * @param exactly whether they must also hold no more, and no open transaction
+         */
+        void reach(Migration migration, Map<PartitionId, SourceRange> ranges, boolean exactly);
+
+        /** @param last whether they must be final, with no transaction about to change one */
+        void takeOffsets(Migration migration, boolean last);
+    }
+
+    /** A change of the source, made for a state that another driver may have left by then. */
+    private record Imposed(Migration.Version at, @Nullable FencePlan fence) {}
+
+    public Cutover(Source source, Destination destination, LongSupplier nanos, LongSupplier wallMillis) {
+        this.source = source;
+        this.destination = destination;
+        this.nanos = nanos;
+        this.wallMillis = wallMillis;
+    }
+
+    /** Takes one step of an order that is under way, or throws what holds it up. */
+    public void advance(Migration now) {
+        if (!now.at().equals(followed)) {
+            followed = now.at();
+            sinceNanos = nanos.getAsLong();
+        }
+        Migration next;
+        try {
+            Migration prepared = now.step() == Step.PREPARING ? destination.prepare(now) : now;
+            if (prepared.version() != now.version()) {
+                followed = prepared.at();
+                return;
+            }
+            next = step(now);
+        } catch (NoAnswer | Refusal obstacle) {
+            next = giveUp(now, obstacle);
+        }
+        destination.store(now, next);
+        unconfirmed = null;
+        followed = next.step() == Step.FENCING || !next.step().isUnderWay() ? null : next.at();
+    }
+
+    private Migration step(Migration now) {
+        return switch (now.step()) {
+            case PREPARING -> plan(now, Objects.requireNonNull(now.order()));
+            case FENCING -> fence(now).to(Step.DRAINING);
+            case DRAINING -> drain(now, Objects.requireNonNull(now.order()));
+            case SEALING -> fence(now).to(Step.COMPARING);
+            case COMPARING -> compare(now, Objects.requireNonNull(now.order()));
+            case LIFTING -> fence(now).to(Step.COPYING, null);
+            case ABORTING -> fence(now).to(Step.ABORTED, null);
+            case COPYING, OPEN, ABORTED -> throw new IllegalArgumentException("No order is under way");
+        };
+    }
+
+    private Migration giveUp(Migration now, RuntimeException obstacle) {
+        Order order = now.order();
+        if (order == null || now.step() == Step.LIFTING || now.step() == Step.ABORTING) {
+            throw obstacle;
+        }
+        if (obstacle instanceof Refusal) {
+            return now.givenUp(Futures.message(obstacle));
+        }
+        if (elapsedMs() < order.terms().timeoutMs()) {
+            throw obstacle;
+        }
+        return now.givenUp("Its time ran out while " + now.step() + " (" + obstacle.getMessage()
+                + "); see to that, or give a longer --timeout.");
+    }
+
+    /** Whatever can fail or take long is tried here first, while the source still takes writes. */
+    private Migration plan(Migration now, Order order) {
+        long askedMs = wallMillis.getAsLong();
+        Map<PartitionId, SourceRange> ranges = source.ranges(now);
+        destination.reach(now, ranges, false);
+        FencePlan fence = source.plan(now);
+        destination.takeOffsets(now, false);
+        return now.withLevel(new Migration.Level(askedMs, SourceRange.ends(ranges)))
+                .to(Step.FENCING, new Order(order.terms(), fence, wallMillis.getAsLong(), Set.of()));
+    }
+
+    private Migration fence(Migration now) {
+        confirm(now);
+        unconfirmed = new Imposed(now.at(), now.fence());
+        source.impose(now, now.fence(), now.step().fence);
+        source.prove(now);
+        return now;
+    }
+
+    private Migration drain(Migration now, Order order) {
+        Map<PartitionId, SourceRange> before = source.ranges(now);
+        Set<String> open = source.openTransactions(now);
+        if (open.isEmpty()) {
+            // A super user's smallest records still pass, and the next step would tear its next transaction.
+            requireStill(now, before);
+            return now.to(Step.SEALING);
+        }
+        if (elapsedMs() >= order.terms().transactionWaitMs()) {
+            Set<String> aborted = new TreeSet<>(order.aborted());
+            if (aborted.addAll(open)) {
+                return now.to(Step.DRAINING, new Order(order.terms(), order.fence(), order.fencedAtMs(), aborted));
+            }
+            confirm(now);
+            source.abort(open);
+        }
+        throw new NoAnswer("the transactions of " + Names.some(open) + " are open");
+    }
+
+    private Migration compare(Migration now, Order order) {
+        Map<PartitionId, SourceRange> ranges = source.ranges(now);
+        destination.takeOffsets(now, true);
+        destination.reach(now, ranges, true);
+        // A tool that manages the source's settings may have taken the fence away.
+        source.prove(now);
+        requireStill(now, ranges);
+        long pauseMs = Math.max(0, wallMillis.getAsLong() - order.fencedAtMs());
+        return now.opened(new Migration.Outcome(SourceRange.ends(ranges), pauseMs, Positions.NONE));
+    }
+
+    private void requireStill(Migration now, Map<PartitionId, SourceRange> before) {
+        if (!SourceRange.ends(source.ranges(now)).equals(SourceRange.ends(before))) {
+            throw new NoAnswer("the source's logs are still changing");
+        }
+    }
+
+    private long elapsedMs() {
+        return TimeUnit.NANOSECONDS.toMillis(nanos.getAsLong() - sinceNanos);
+    }
+
+    private void confirm(Migration now) {
+        Migration stored = destination.stored();
+        if (stored == null || !stored.at().equals(now.at())) {
+            throw new NoAnswer("the migration has moved on");
+        }
+    }
+
+    /**
+     * The source cannot refuse a driver that was paused while another went on. So one that finds itself overtaken puts the
+     * fence as the stored state has it. Call it before each step, and also once this broker no longer drives.
+     */
+    public void mend() {
+        while (unconfirmed != null) {
+            Imposed last = unconfirmed;
+            Migration stored = destination.stored();
+            if (stored != null && stored.at().equals(last.at())) {
+                return;
+            }
+            if (stored != null && stored.spec().id().equals(last.at().id())) {
+                source.impose(stored, stored.fence() == null ? last.fence() : stored.fence(), stored.step().fence);
+            }
+            if (Objects.equals(stored, destination.stored())) {
+                unconfirmed = null;
+            }
+        }
+    }
+}

@@ -1,0 +1,206 @@
+package io.twinlog.core.migration;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.twinlog.core.NoAnswer;
+import io.twinlog.core.link.NameFilter;
+import io.twinlog.core.link.PartitionId;
+import io.twinlog.core.migration.FencePlan.Level;
+import io.twinlog.core.migration.Migration.Step;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Cut-overs against a model of a source, with drivers that die or pause between any two calls. */
+class CutoverTest {
+    private static final int SEEDS = 2_000;
+
+    private enum Weakening {
+        NO_PROOF,
+        NO_DRAIN,
+        NO_COMPARISON,
+        NO_MENDING
+    }
+
+    @Test
+    void everyOrderEndsWithOneWriterAndNothingLostOrTorn() {
+        assertThat(IntStream.range(0, SEEDS).mapToObj(seed -> new World(seed, Set.of()).run()))
+                .containsOnly(Step.OPEN, Step.COPYING, Step.ABORTED);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void eachRuleIsNeeded(Weakening weakening) {
+        assertThatThrownBy(() -> IntStream.range(0, SEEDS).forEach(seed -> new World(seed, Set.of(weakening)).run()))
+                .isInstanceOf(AssertionError.class);
+    }
+
+    private static final class Killed extends RuntimeException {
+        private static final long serialVersionUID = 1L;
+    }
+
+    private static final class World implements Cutover.Source, Cutover.Destination {
+        private static final PartitionId LOG = new PartitionId(new UUID(0, 1), 0);
+
+        private final int seed;
+        private final SplittableRandom random;
+        private final Set<Weakening> weakened;
+        private Migration stored;
+        private Level ordered = Level.NONE;
+        private Level enforced = Level.NONE;
+        private long end;
+        private long copied;
+        private boolean transactionOpen;
+        private boolean torn;
+        private boolean overtaken;
+        private long nanos;
+
+        World(int seed, Set<Weakening> weakened) {
+            this.seed = seed;
+            this.weakened = weakened;
+            random = new SplittableRandom(seed);
+            var choice = new Migration.Choice(List.of(), NameFilter.ALL, NameFilter.ALL, NameFilter.ALL);
+            stored = Migration.begin(new Migration.Spec(new UUID(0, 2), choice, "old", 1, List.of()))
+                    .to(Step.PREPARING, new Migration.Order(new MigrationCalls.OrderCutover(false, 1_000, 6_000)));
+        }
+
+        Step run() {
+            drive();
+            assertThat(ordered).as("the fence of seed %d", seed).isEqualTo(stored.step().fence);
+            assertThat(torn && !overtaken)
+                    .as("seed %d tore a transaction", seed)
+                    .isFalse();
+            return stored.step();
+        }
+
+        private void drive() {
+            Cutover driver = new Cutover(this, this, () -> nanos, () -> 0);
+            for (int turn = 0; turn < 10_000; turn++) {
+                try {
+                    if (!weakened.contains(Weakening.NO_MENDING)) {
+                        driver.mend();
+                    }
+                    if (!stored.step().isUnderWay()) {
+                        return;
+                    }
+                    driver.advance(stored);
+                } catch (Killed e) {
+                    driver = new Cutover(this, this, () -> nanos, () -> 0);
+                } catch (NoAnswer e) {
+                    nanos += 50_000_000;
+                }
+            }
+            throw new AssertionError("seed " + seed + " hangs while " + stored.step());
+        }
+
+        /** Before each call. */
+        private void meanwhile() {
+            nanos += 100_000_000;
+            enforced = random.nextBoolean() ? ordered : enforced;
+            torn |= transactionOpen && enforced == Level.EVERYTHING;
+            if (enforced == Level.NONE || (transactionOpen && enforced == Level.RECORDS && random.nextInt(20) == 0)) {
+                end++;
+                transactionOpen = enforced == Level.NONE && random.nextBoolean();
+            }
+            copied = random.nextInt(8) == 0 ? end : copied;
+            int fate = random.nextInt(200);
+            if (fate == 0 && stored.step().isUnderWay()) {
+                stored = stored.to(Step.ABORTING);
+            } else if (fate < 4 && !overtaken) {
+                // This driver pauses until another has finished.
+                overtaken = true;
+                drive();
+            } else if (fate < 10 && !overtaken) {
+                throw new Killed();
+            } else if (fate < 20) {
+                throw new NoAnswer("lost");
+            }
+        }
+
+        @Override
+        public FencePlan plan(Migration migration) {
+            meanwhile();
+            return new FencePlan(Map.of(), true, true, Set.of(), Set.of(), Set.of());
+        }
+
+        @Override
+        public void impose(Migration migration, FencePlan fence, Level level) {
+            meanwhile();
+            ordered = fence == null ? ordered : level;
+        }
+
+        @Override
+        public void prove(Migration migration) {
+            meanwhile();
+            if (enforced != migration.step().fence && !weakened.contains(Weakening.NO_PROOF)) {
+                throw new NoAnswer("not yet");
+            }
+        }
+
+        @Override
+        public Set<String> openTransactions(Migration migration) {
+            meanwhile();
+            return transactionOpen && !weakened.contains(Weakening.NO_DRAIN) ? Set.of("open") : Set.of();
+        }
+
+        @Override
+        public void abort(Set<String> transactionalIds) {
+            meanwhile();
+            end += transactionOpen ? 1 : 0;
+            transactionOpen = false;
+        }
+
+        @Override
+        public Map<PartitionId, SourceRange> ranges(Migration migration) {
+            meanwhile();
+            return Map.of(LOG, new SourceRange(0, end, 0));
+        }
+
+        @Override
+        public Migration stored() {
+            meanwhile();
+            return stored;
+        }
+
+        @Override
+        public void store(Migration current, Migration next) {
+            meanwhile();
+            if (!current.at().equals(stored.at())) {
+                throw new NoAnswer("moved on");
+            }
+            if (next.step() == Step.OPEN) {
+                assertThat(List.of(copied, enforced, transactionOpen))
+                        .as("seed %d", seed)
+                        .isEqualTo(List.of(end, Level.EVERYTHING, false));
+            }
+            stored = next;
+            meanwhile();
+        }
+
+        @Override
+        public Migration prepare(Migration migration) {
+            meanwhile();
+            return migration;
+        }
+
+        @Override
+        public void reach(Migration migration, Map<PartitionId, SourceRange> ranges, boolean exactly) {
+            meanwhile();
+            if (copied < ranges.get(LOG).end() && !(exactly && weakened.contains(Weakening.NO_COMPARISON))) {
+                throw new NoAnswer("behind");
+            }
+        }
+
+        @Override
+        public void takeOffsets(Migration migration, boolean last) {
+            meanwhile();
+        }
+    }
+}
