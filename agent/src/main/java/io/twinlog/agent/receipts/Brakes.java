@@ -15,14 +15,13 @@ import io.twinlog.core.receipts.CatchUp;
 import io.twinlog.core.receipts.Overload;
 import io.twinlog.core.receipts.SlowProducers;
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Objects;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import kafka.network.RequestChannel;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.ProduceResponse;
@@ -39,10 +38,11 @@ final class Brakes {
     private final Loop loop;
     private final Map<UUID, OfLink> links = new ConcurrentHashMap<>();
 
-    /** All but the brake belongs to the loop. */
+    /** All but the brake and its mutes belongs to the loop. */
     private final class OfLink {
         final Brake brake = new Brake(loop.nanos());
         final Overload<Ledger> overload = new Overload<>(loop.nanos());
+        final Set<Request> muted = ConcurrentHashMap.newKeySet();
         long orderEndNanos = loop.nanos();
         boolean overloaded;
 
@@ -50,6 +50,21 @@ final class Brakes {
             long now = loop.nanos();
             long ownNanos = overloaded ? 2 * Overload.PERIOD.toNanos() : 0;
             brake.applyFor(Duration.ofNanos(Math.max(ownNanos, orderEndNanos - now)), now);
+            if (!brake.isOn(now)) {
+                muted.forEach(this::unmute);
+            }
+        }
+
+        void mute(Request request, Duration rest) {
+            broker.requests().apis().requestChannel().startThrottling(request);
+            muted.add(request);
+            loop.schedule(rest, () -> unmute(request));
+        }
+
+        void unmute(Request request) {
+            if (muted.remove(request)) {
+                broker.requests().apis().requestChannel().endThrottling(request);
+            }
         }
     }
 
@@ -74,6 +89,16 @@ final class Brakes {
                             .toList());
             broker.links().forEach(this::look);
         });
+    }
+
+    /** Lets go at once of a link that no longer takes writes, so that its producers hear of that. */
+    void linksChanged(LinkView view) {
+        for (Link link : view.links()) {
+            OfLink known = links.get(link.spec().id());
+            if (known != null && link.phase() != Phase.WRITING) {
+                known.muted.forEach(known::unmute);
+            }
+        }
     }
 
     private OfLink of(UUID link) {
@@ -132,22 +157,18 @@ final class Brakes {
 
     private AbstractResponse produced(Request request, AbstractResponse response) {
         LinkView view = broker.view();
-        Duration rest = ((ProduceResponse) response)
-                .data().responses().stream()
-                        .map(topic -> view.linkOfTopic(Acknowledgements.topicName(view, topic)))
-                        .filter(Objects::nonNull)
-                        .filter(link -> link.phase() == Phase.WRITING)
-                        .map(link -> link.spec().id())
-                        .distinct()
-                        .map(link -> of(link).brake.wrote(request.sizeInBytes(), loop.nanos()))
-                        .max(Comparator.naturalOrder())
-                        .orElse(Duration.ZERO);
-        // A connection can have one throttle at a time, and a quota's has begun by now.
-        if (rest.toMillis() > 0 && response.throttleTimeMs() == 0) {
-            RequestChannel channel = broker.requests().apis().requestChannel();
-            response.maybeSetThrottleTimeMs((int) rest.toMillis());
-            channel.startThrottling(request);
-            loop.schedule(rest, () -> channel.endThrottling(request));
+        Set<UUID> counted = new HashSet<>();
+        for (var topic : ((ProduceResponse) response).data().responses()) {
+            Link link = view.linkOfTopic(Acknowledgements.topicName(view, topic));
+            if (link != null && link.phase() == Phase.WRITING && counted.add(link.spec().id())) {
+                OfLink known = of(link.spec().id());
+                Duration rest = known.brake.wrote(request.sizeInBytes(), loop.nanos());
+                // A connection can have one throttle at a time, and a quota's has begun by now.
+                if (rest.toMillis() > 0 && response.throttleTimeMs() == 0) {
+                    response.maybeSetThrottleTimeMs((int) rest.toMillis());
+                    known.mute(request, rest);
+                }
+            }
         }
         return response;
     }

@@ -95,6 +95,7 @@ public final class ReceiptKeeper implements Component, Receipts {
     @Override
     public void afterMetadata(LinkView previous, LinkView view, MetadataDelta delta) {
         metadata.ended();
+        brakes.linksChanged(view);
         if (delta.clusterDelta() != null) {
             AbsentFollowers.forget(broker, loop.wallMillis());
         }

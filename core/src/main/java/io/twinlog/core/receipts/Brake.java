@@ -5,8 +5,10 @@ import java.util.concurrent.TimeUnit;
 
 /** Holds one link's producers on one broker to half of the bytes a second that they wrote before, and never to less. */
 public final class Brake {
-    /** A throttled client hears of a flip that much later, and its requests must not time out. */
-    private static final long LONGEST_THROTTLE_NANOS = TimeUnit.SECONDS.toNanos(1);
+    /** A client makes up for a shorter one with larger requests, but may hear of a flip that much later. */
+    private static final long LONGEST_THROTTLE_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+    private static final long CREDIT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private static final double MEMORY_NANOS = TimeUnit.SECONDS.toNanos(3);
 
@@ -49,7 +51,7 @@ public final class Brake {
         // The slowed rate is not remembered, or the next use would halve it again.
         wroteNanos = nowNanos;
         // The time that producers spend waiting for answers counts as rest.
-        long before = Math.max(-LONGEST_THROTTLE_NANOS, paidNanos - nowNanos);
+        long before = Math.max(-CREDIT_NANOS, paidNanos - nowNanos);
         long owed = (long) Math.min(LONGEST_THROTTLE_NANOS, before + bytes * nanosAByte);
         paidNanos = nowNanos + owed;
         return Duration.ofNanos(Math.max(0, owed));

@@ -116,6 +116,17 @@ class OverloadTest {
     }
 
     @Test
+    void aProducerGainsNothingByGatheringTwoSecondsInEachRequest() {
+        writtenIn(20_000);
+        brake.applyFor(Duration.ofSeconds(60), nanos());
+        int requests = 0;
+        for (; now < 79_000; requests++) {
+            now += ANSWER_MS + brake.wrote(2_000_000, nanos()).toMillis();
+        }
+        assertThat(requests).isBetween(15, 16);
+    }
+
+    @Test
     void theBrakeHalvesTheRateHoweverOftenItIsAppliedAndThenLetsGo() {
         writtenIn(20_000);
         for (int i = 0; i < 3; i++) {
