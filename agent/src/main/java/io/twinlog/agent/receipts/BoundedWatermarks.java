@@ -1,5 +1,6 @@
 package io.twinlog.agent.receipts;
 
+import java.util.List;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Leases;
 import io.twinlog.agent.broker.Protections;
@@ -102,22 +103,27 @@ final class BoundedWatermarks {
 
     /** Lets the watermark rise as far as is allowed now, and answers those who waited. Call it under no lock. */
     void raise(Partition partition) {
-        boolean risen;
+        raise(List.of(partition));
+    }
+
+    /** All rise first, since a request that one of them wakes looks at the others too. */
+    void raise(List<Partition> partitions) {
+        partitions.stream().filter(BoundedWatermarks::rises).toList().forEach(Partition::tryCompleteDelayedRequests);
+    }
+
+    private static boolean rises(Partition partition) {
         Lock lock = Internals.lock(partition).readLock();
         lock.lock();
         try {
             var log = partition.leaderLogIfLocal();
             // Not through the partition, which would stand still below its minimum of replicas, as the mark has.
-            risen = log.isDefined()
+            return log.isDefined()
                     && log.get().highWatermark() < LocalMarks.of(log.get())
                     && log.get().maybeIncrementHighWatermark(UNCHANGED).isPresent();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         } finally {
             lock.unlock();
-        }
-        if (risen) {
-            partition.tryCompleteDelayedRequests();
         }
     }
 }

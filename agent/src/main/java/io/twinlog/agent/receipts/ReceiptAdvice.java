@@ -1,5 +1,6 @@
 package io.twinlog.agent.receipts;
 
+import org.apache.kafka.server.purgatory.DelayedProduce.ProducePartitionStatus;
 import java.io.IOException;
 import kafka.cluster.Partition;
 import net.bytebuddy.asm.Advice;
@@ -42,6 +43,13 @@ final class ReceiptAdvice {
         static void exit(
                 @Advice.This Partition partition, @Advice.Return(readOnly = false) Tuple2<Object, Errors> outcome) {
             outcome = ReceiptHooks.replicated(partition, outcome);
+        }
+    }
+
+    static final class Look {
+        @Advice.OnMethodEnter(skipOn = Advice.OnNonDefaultValue.class)
+        static boolean enter(@Advice.FieldValue("produceStatus") java.util.Map<TopicIdPartition, ProducePartitionStatus> write) {
+            return ReceiptHooks.sleepsOn(write);
         }
     }
 

@@ -1,5 +1,7 @@
 package io.twinlog.agent.receipts;
 
+import io.twinlog.agent.mirror.Wakes;
+import org.apache.kafka.server.purgatory.DelayedProduce.ProducePartitionStatus;
 import io.twinlog.agent.log.LocalMarks;
 import java.io.IOException;
 import kafka.cluster.Partition;
@@ -39,6 +41,13 @@ public final class ReceiptHooks {
         return waits && running != null && running.holdsInVain(partition)
                 ? new Tuple2<>(false, Errors.NOT_LEADER_OR_FOLLOWER)
                 : stock;
+    }
+
+    /** Whether a waiting write can go on waiting without a look at its other partitions. */
+    public static boolean sleepsOn(java.util.Map<TopicIdPartition, ProducePartitionStatus> write) {
+        BoundedWatermarks running = watermarks;
+        Partition waking = Wakes.waking();
+        return running != null && waking != null && WideWrites.isUnchanged(waking, write) && running.holds(waking.topic());
     }
 
     public static short acks(short asked, Map<TopicIdPartition, ?> records) {

@@ -1,5 +1,7 @@
 package io.twinlog.agent.receipts;
 
+import java.util.List;
+import java.util.ArrayList;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Component;
 import io.twinlog.agent.broker.Doubts;
@@ -155,10 +157,12 @@ public final class ReceiptKeeper implements Component, Receipts {
                 .findFirst()
                 .orElseThrow(() -> new NoAnswer("the other cluster does not write generation " + call.generation()));
         Progress.Sender sender = sender(link, from);
+        List<Partition> received = new ArrayList<>();
         call.unpack()
                 .forEach((id, receipt) -> name(view, link, id)
                         .flatMap(name -> Logs.partition(broker, name))
-                        .ifPresent(partition -> receive(link, partition, receipt, sender)));
+                        .filter(partition -> receive(link, partition, receipt, sender)).ifPresent(received::add));
+        watermarks.raise(received);
         call.handedOver()
                 .forEach(id -> name(view, link, id)
                         .flatMap(name -> Logs.partition(broker, name))
@@ -176,7 +180,7 @@ public final class ReceiptKeeper implements Component, Receipts {
     }
 
     /** Another leader's receipt, or one for more than this log has, speaks of other records. */
-    private void receive(Link link, Partition partition, Receipt receipt, Progress.Sender sender) {
+    private boolean receive(Link link, Partition partition, Receipt receipt, Progress.Sender sender) {
         Ledger ledger = ledgers.open(link, partition);
         var log = partition.log();
         if (ledger != null
@@ -185,8 +189,9 @@ public final class ReceiptKeeper implements Component, Receipts {
                 && receipt.end() <= log.get().logEndOffset()) {
             ledger.receive(receipt.end(), sender, awakeNanos);
             ledger.release(ledger.receipt());
-            watermarks.raise(partition);
+            return true;
         }
+        return false;
     }
 
     private static Optional<TopicPartition> name(LinkView view, Link link, PartitionId id) {
