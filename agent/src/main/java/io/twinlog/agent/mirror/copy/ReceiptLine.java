@@ -1,5 +1,6 @@
 package io.twinlog.agent.mirror.copy;
 
+import io.twinlog.core.receipts.ReceiptPace;
 import io.twinlog.agent.call.Threads;
 import io.twinlog.client.Carrier;
 import io.twinlog.client.Dialer;
@@ -39,15 +40,13 @@ final class ReceiptLine {
     private static final Duration TIMEOUT = Duration.ofSeconds(3);
 
     private static final Duration DRAIN = Duration.ofMillis(1);
+    private static final long LOOK_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
     private static final long REST_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
     private static final long REDIAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-    /** One fetch of a follower raises many high watermarks, which then share a call. */
-    private static final long GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
     /** All are sent again this often, which also finds a connection whose other end has gone. */
     private static final long REPEAT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
-    private static final int MAX_IN_FLIGHT = 1024;
 
     private final Link link;
     private final Endpoint endpoint;
@@ -63,8 +62,7 @@ final class ReceiptLine {
     private final Set<PartitionId> handedOver = ConcurrentHashMap.newKeySet();
     private volatile boolean stopped;
     private long repeatedNanos = System.nanoTime();
-    /** The quickest answer so far. Only a wait beyond that shows a slow writer. */
-    private long roundTripNanos = TIMEOUT.toNanos();
+    private ReceiptPace pace = new ReceiptPace();
 
     private record Sent(SendReceipts call, long nanos) {}
 
@@ -108,6 +106,7 @@ final class ReceiptLine {
             }
             repeatAll();
             inFlight.clear();
+            pace = new ReceiptPace();
             pause(REDIAL_NANOS);
         }
     }
@@ -123,12 +122,14 @@ final class ReceiptLine {
             if (System.nanoTime() - repeatedNanos > REPEAT_NANOS) {
                 repeatAll();
             }
+            long toldNanos = System.nanoTime();
             boolean told = tell(connection);
-            readAnswers(connection, MAX_IN_FLIGHT);
+            readAnswers(connection, pace.calls());
             if (told) {
-                pause(gapNanos());
+                pause(pace.gapNanos() - (System.nanoTime() - toldNanos));
             } else if (changed.isEmpty() && handedOver.isEmpty() && !stopped) {
-                LockSupport.parkNanos(REST_NANOS);
+                // An answer that lay unread would pass for a late one.
+                LockSupport.parkNanos(inFlight.isEmpty() ? REST_NANOS : LOOK_NANOS);
             }
         }
         // A socket that is closed with answers unread may drop what it has yet to send.
@@ -150,13 +151,6 @@ final class ReceiptLine {
         return true;
     }
 
-    /** The writer serves a connection's calls in turn, so a slow one gets fewer and larger calls instead of a queue. */
-    private long gapNanos() {
-        Sent oldest = inFlight.peekFirst();
-        return oldest == null
-                ? GAP_NANOS
-                : Math.max(GAP_NANOS, (System.nanoTime() - oldest.nanos() - roundTripNanos) / 4);
-    }
 
     private Map<PartitionId, Receipt> news() {
         Map<PartitionId, Receipt> news = new HashMap<>();
@@ -178,7 +172,7 @@ final class ReceiptLine {
             long waitedNanos = System.nanoTime() - inFlight.getFirst().nanos();
             boolean mustWait = inFlight.size() >= tooMany;
             if (connection.hasAnswer(mustWait ? TIMEOUT : DRAIN)) {
-                roundTripNanos = Math.min(roundTripNanos, waitedNanos);
+                pace.answered(System.nanoTime() - inFlight.getFirst().nanos());
                 Carrier.reply(endpoint, connection.receive(TIMEOUT))
                         .open(inFlight.remove().call());
             } else if (mustWait || waitedNanos > TIMEOUT.toNanos()) {
