@@ -40,6 +40,7 @@ final class Ledger {
         this.partition = partition;
         this.leaderEpoch = leaderEpoch;
         lateness = new Lateness(partition.leaderEpochStartOffsetOpt().contains(0L), nowNanos);
+        lateness.startsCold(nowNanos);
     }
 
     String linkName() {

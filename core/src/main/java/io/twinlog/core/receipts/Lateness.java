@@ -30,6 +30,11 @@ public final class Lateness {
     /** However the receipt moves, no record waits longer than so many times the patience. */
     private static final int LONGEST_WAIT = 4;
 
+    /** After a flip both clusters are cold, and get at once all the writes that it held up. */
+    private static final int LONGEST_WAIT_WHILE_COLD = 10;
+
+    private static final long COLD_NANOS = TimeUnit.SECONDS.toNanos(30);
+
     private static final int SAMPLES_A_PATIENCE = 8;
 
     /** The records below an end have waited since about then. */
@@ -54,6 +59,7 @@ public final class Lateness {
     private long excusedReceipt = NO_RECEIPT;
     private long movedNanos;
     private long handoverEndNanos;
+    private long coldEndNanos;
     private long laggedNanos;
     private long steppedNanos;
     private long stepEnd;
@@ -68,6 +74,12 @@ public final class Lateness {
         graceEndNanos = nowNanos + (newPartition ? NEW_PARTITION_NANOS : NEW_LEADER_NANOS);
         steppedNanos = nowNanos;
         handoverEndNanos = nowNanos;
+        coldEndNanos = nowNanos;
+    }
+
+    /** This broker has just begun to lead the log. A standby that makes no progress gets no more time for that. */
+    public void startsCold(long nowNanos) {
+        coldEndNanos = nowNanos + COLD_NANOS;
     }
 
     /** The standby cannot fetch the log now, so its time for a first receipt has yet to begin. */
@@ -116,7 +128,7 @@ public final class Lateness {
         boolean excused = receipt <= excusedReceipt && graceEndNanos - nowNanos > 0;
         long still = Math.min(waited, nowNanos - movedNanos);
         boolean stalled = still > limit && nowNanos - handoverEndNanos >= 0;
-        overdue = excused ? null : judge(stalled, waited, patience);
+        overdue = excused ? null : judge(stalled, waited, patience, nowNanos);
         // Its first receipt may be far behind, and holding it again would then only stall it.
         boolean unknown = degraded && receipt == NO_RECEIPT && !waiting.isEmpty() && !newPartition;
         lags = unknown || (!excused && (still > limit / 2 || waited > limit));
@@ -125,12 +137,13 @@ public final class Lateness {
         takenOver &= late;
     }
 
-    private static @Nullable Overdue judge(boolean stalled, long waitedNanos, Duration patience) {
+    private @Nullable Overdue judge(boolean stalled, long waitedNanos, Duration patience, long nowNanos) {
         if (stalled) {
             return new Overdue(Limit.NO_PROGRESS, patience, Duration.ofNanos(waitedNanos));
         }
-        return waitedNanos > LONGEST_WAIT * patience.toNanos()
-                ? new Overdue(Limit.LONGEST_WAIT, patience.multipliedBy(LONGEST_WAIT), Duration.ofNanos(waitedNanos))
+        int times = coldEndNanos - nowNanos > 0 ? LONGEST_WAIT_WHILE_COLD : LONGEST_WAIT;
+        return waitedNanos > times * patience.toNanos()
+                ? new Overdue(Limit.LONGEST_WAIT, patience.multipliedBy(times), Duration.ofNanos(waitedNanos))
                 : null;
     }
 
@@ -150,7 +163,7 @@ public final class Lateness {
         boolean joins = last != null && nowNanos - last.nanos() < limit / SAMPLES_A_PATIENCE;
         waiting.add(new Sample(awaited, joins ? waiting.removeLast().nanos() : nowNanos));
         // With so many, the next oldest is overdue too.
-        if (waiting.size() > (LONGEST_WAIT + 1) * SAMPLES_A_PATIENCE) {
+        if (waiting.size() > (LONGEST_WAIT_WHILE_COLD + 1) * SAMPLES_A_PATIENCE) {
             waiting.removeFirst();
         }
     }

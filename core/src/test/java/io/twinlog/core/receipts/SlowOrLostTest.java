@@ -102,6 +102,21 @@ class SlowOrLostTest {
     }
 
     @Test
+    void justAfterAFlipThatCostsTenAndALostBrokerStillOne() {
+        logs.forEach(log -> log.lateness.startsCold(0));
+        assertThat(run(5000)).isEmpty();
+        logs.get(0).stillUntil = 15_100;
+        assertThat(run(60_000)).contains(Limit.LONGEST_WAIT);
+        assertThat(now).isBetween(14_750L, 15_050L);
+
+        logs.get(0).stillUntil = 0;
+        assertThat(run(20_000)).isEmpty();
+        ledByB.forEach(log -> log.stillUntil = Long.MAX_VALUE);
+        assertThat(run(60_000)).contains(Limit.NO_PROGRESS);
+        assertThat(now).isBetween(21_000L, 21_050L);
+    }
+
+    @Test
     void theFirstCopyToBeTakenOverFromADeadBrokerGivesTheOthersTime() {
         assertThat(run(5000)).isEmpty();
         for (int i = 0; i < ledByB.size(); i++) {
