@@ -25,7 +25,7 @@ public final class NeighbourWatch implements Component {
                 Neighbours.LOOK,
                 IDLE_LOOK,
                 () -> neighbours.look(
-                        broker.liveBrokers(), broker.links().stream().anyMatch(NeighbourWatch::isLevel)));
+                        broker.liveBrokers(), broker.links().stream().anyMatch(NeighbourWatch::isAwaited)));
         broker.calls()
                 .serve(
                         AskBrokerEpoch.class,
@@ -35,8 +35,9 @@ public final class NeighbourWatch implements Component {
                                 broker.server().lifecycleManager().brokerEpoch()));
     }
 
-    private static boolean isLevel(Link link) {
-        return link.phase().mirrors() && link.state().protection().stage() == Stage.LEVEL;
+    private static boolean isAwaited(Link link) {
+        Stage stage = link.state().protection().stage();
+        return link.phase().mirrors() && (stage == Stage.LEVELLING || stage == Stage.LEVEL);
     }
 
     @Override

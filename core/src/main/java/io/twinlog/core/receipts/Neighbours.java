@@ -55,7 +55,7 @@ public final class Neighbours {
     /**
      * Call it once in each {@link #LOOK} while it returns true.
      *
-     * @param level whether the standby is. A silence that began while it was is followed to its end
+     * @param level whether the standby is, or is becoming so. A silence that began while it was is followed to its end
      */
     public boolean look(Set<Integer> liveBrokers, boolean level) {
         List<Integer> next = liveBrokers.stream()
