@@ -22,17 +22,20 @@ public final class Express {
     private static volatile @Nullable Express running;
 
     private final KafkaApis apis;
+    private final Executor greetings;
     private final Executor calls;
     private final Executor streams;
     private final Predicate<Request> continuesStream;
 
     /**
+     * @param greetings for a connection's first request, after which Kafka also finishes clients' requests
      * @param calls for what only is authorized and passed on. Anybody can send such a request, so it must use few threads
      * @param streams for fetches, which may wait for a disk
      * @param continuesStream whether a fetch comes on a connection that was allowed a stream
      */
-    public Express(KafkaApis apis, Executor calls, Executor streams, Predicate<Request> continuesStream) {
+    public Express(KafkaApis apis, Executor greetings, Executor calls, Executor streams, Predicate<Request> continuesStream) {
         this.apis = apis;
+        this.greetings = greetings;
         this.calls = calls;
         this.streams = streams;
         this.continuesStream = continuesStream;
@@ -50,7 +53,7 @@ public final class Express {
 
     private boolean take(Request request) {
         return switch (request.header().apiKey()) {
-            case API_VERSIONS -> Clients.isTwinlog(request.context()) && handle(request, calls);
+            case API_VERSIONS -> Clients.isTwinlog(request.context()) && handle(request, greetings);
             case DESCRIBE_CLUSTER -> Carrier.payload(request.body().data()) != null && handle(request, calls);
             case FETCH -> continuesStream.test(request) && handle(request, streams);
             default -> false;
