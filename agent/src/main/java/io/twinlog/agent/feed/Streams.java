@@ -51,7 +51,8 @@ public final class Streams implements Component {
     public void start() {
         new Express(
                         broker.requests().apis(),
-                        broker.threads().loop("greetings"), broker.threads().loop("express"),
+                        broker.threads().loop("greetings"),
+                        broker.threads().loop("express"),
                         broker.threads().workers(),
                         this::continues)
                 .start();

@@ -33,7 +33,8 @@ public final class Express {
      * @param streams for fetches, which may wait for a disk
      * @param continuesStream whether a fetch comes on a connection that was allowed a stream
      */
-    public Express(KafkaApis apis, Executor greetings, Executor calls, Executor streams, Predicate<Request> continuesStream) {
+    public Express(
+            KafkaApis apis, Executor greetings, Executor calls, Executor streams, Predicate<Request> continuesStream) {
         this.apis = apis;
         this.greetings = greetings;
         this.calls = calls;

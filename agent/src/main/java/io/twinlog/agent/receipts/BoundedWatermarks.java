@@ -1,6 +1,5 @@
 package io.twinlog.agent.receipts;
 
-import java.util.List;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Leases;
 import io.twinlog.agent.broker.Protections;
@@ -12,6 +11,7 @@ import io.twinlog.agent.mirror.Mirror;
 import io.twinlog.core.link.Link;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.List;
 import java.util.concurrent.locks.Lock;
 import kafka.cluster.Partition;
 import org.apache.kafka.storage.internals.log.LogOffsetMetadata;

@@ -16,8 +16,8 @@ import io.twinlog.core.receipts.Overload;
 import io.twinlog.core.receipts.SlowProducers;
 import java.time.Duration;
 import java.util.HashMap;
-import java.util.Map;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -160,7 +160,9 @@ final class Brakes {
         Set<UUID> counted = new HashSet<>();
         for (var topic : ((ProduceResponse) response).data().responses()) {
             Link link = view.linkOfTopic(Acknowledgements.topicName(view, topic));
-            if (link != null && link.phase() == Phase.WRITING && counted.add(link.spec().id())) {
+            if (link != null
+                    && link.phase() == Phase.WRITING
+                    && counted.add(link.spec().id())) {
                 OfLink known = of(link.spec().id());
                 Duration rest = known.brake.wrote(request.sizeInBytes(), loop.nanos());
                 // A connection can have one throttle at a time, and a quota's has begun by now.

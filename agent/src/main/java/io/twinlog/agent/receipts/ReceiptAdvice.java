@@ -1,12 +1,12 @@
 package io.twinlog.agent.receipts;
 
-import org.apache.kafka.server.purgatory.DelayedProduce.ProducePartitionStatus;
 import java.io.IOException;
 import kafka.cluster.Partition;
 import net.bytebuddy.asm.Advice;
 import org.apache.kafka.common.TopicIdPartition;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.server.LogAppendResult;
+import org.apache.kafka.server.purgatory.DelayedProduce.ProducePartitionStatus;
 import org.apache.kafka.server.replica.Replica;
 import org.apache.kafka.storage.internals.log.AppendOrigin;
 import org.apache.kafka.storage.internals.log.LogOffsetMetadata;
@@ -48,7 +48,8 @@ final class ReceiptAdvice {
 
     static final class Look {
         @Advice.OnMethodEnter(skipOn = Advice.OnNonDefaultValue.class)
-        static boolean enter(@Advice.FieldValue("produceStatus") java.util.Map<TopicIdPartition, ProducePartitionStatus> write) {
+        static boolean enter(
+                @Advice.FieldValue("produceStatus") java.util.Map<TopicIdPartition, ProducePartitionStatus> write) {
             return ReceiptHooks.sleepsOn(write);
         }
     }

@@ -1,13 +1,13 @@
 package io.twinlog.agent.receipts;
 
-import io.twinlog.agent.mirror.Wakes;
-import org.apache.kafka.server.purgatory.DelayedProduce.ProducePartitionStatus;
 import io.twinlog.agent.log.LocalMarks;
+import io.twinlog.agent.mirror.Wakes;
 import java.io.IOException;
 import kafka.cluster.Partition;
 import org.apache.kafka.common.TopicIdPartition;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.server.LogAppendResult;
+import org.apache.kafka.server.purgatory.DelayedProduce.ProducePartitionStatus;
 import org.apache.kafka.server.replica.Replica;
 import org.apache.kafka.storage.internals.log.AppendOrigin;
 import org.apache.kafka.storage.internals.log.LogOffsetMetadata;
@@ -47,7 +47,10 @@ public final class ReceiptHooks {
     public static boolean sleepsOn(java.util.Map<TopicIdPartition, ProducePartitionStatus> write) {
         BoundedWatermarks running = watermarks;
         Partition waking = Wakes.waking();
-        return running != null && waking != null && WideWrites.isUnchanged(waking, write) && running.holds(waking.topic());
+        return running != null
+                && waking != null
+                && WideWrites.isUnchanged(waking, write)
+                && running.holds(waking.topic());
     }
 
     public static short acks(short asked, Map<TopicIdPartition, ?> records) {

@@ -1,7 +1,5 @@
 package io.twinlog.agent.receipts;
 
-import java.util.List;
-import java.util.ArrayList;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Component;
 import io.twinlog.agent.broker.Doubts;
@@ -26,7 +24,9 @@ import io.twinlog.core.receipts.Progress;
 import io.twinlog.core.receipts.Receipt;
 import io.twinlog.core.receipts.SendReceipts;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -161,7 +161,8 @@ public final class ReceiptKeeper implements Component, Receipts {
         call.unpack()
                 .forEach((id, receipt) -> name(view, link, id)
                         .flatMap(name -> Logs.partition(broker, name))
-                        .filter(partition -> receive(link, partition, receipt, sender)).ifPresent(received::add));
+                        .filter(partition -> receive(link, partition, receipt, sender))
+                        .ifPresent(received::add));
         watermarks.raise(received);
         call.handedOver()
                 .forEach(id -> name(view, link, id)

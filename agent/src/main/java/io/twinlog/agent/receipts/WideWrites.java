@@ -21,7 +21,8 @@ final class WideWrites {
     /** Whether Kafka would leave the waking partition's part of the write as it is. */
     static boolean isUnchanged(Partition waking, Map<TopicIdPartition, ProducePartitionStatus> write) {
         var id = waking.topicId();
-        ProducePartitionStatus part = id.isDefined() ? write.get(new TopicIdPartition(id.get(), waking.topicPartition())) : null;
+        ProducePartitionStatus part =
+                id.isDefined() ? write.get(new TopicIdPartition(id.get(), waking.topicPartition())) : null;
         if (part == null) {
             return false;
         }

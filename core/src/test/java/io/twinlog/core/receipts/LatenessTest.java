@@ -145,6 +145,13 @@ class LatenessTest {
     }
 
     @Test
+    void aLateLogReturnsAtASteadyLagBelowThePatience() {
+        until(lateness::isOverdue, time -> 0);
+        degraded = true;
+        assertThat(until(() -> !lateness.lagsBehind(), lagging(800))).isBetween(1950L, 2050L);
+    }
+
+    @Test
     void aNewLeaderOfALateCopyNeedOnlyCatchUp() {
         until(lateness::isOverdue, time -> 0);
         degraded = true;

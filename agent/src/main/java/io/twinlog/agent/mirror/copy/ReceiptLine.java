@@ -1,6 +1,5 @@
 package io.twinlog.agent.mirror.copy;
 
-import io.twinlog.core.receipts.ReceiptPace;
 import io.twinlog.agent.call.Threads;
 import io.twinlog.client.Carrier;
 import io.twinlog.client.Dialer;
@@ -13,6 +12,7 @@ import io.twinlog.core.call.Envelope;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.receipts.Receipt;
+import io.twinlog.core.receipts.ReceiptPace;
 import io.twinlog.core.receipts.SendReceipts;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -46,7 +46,6 @@ final class ReceiptLine {
 
     /** All are sent again this often, which also finds a connection whose other end has gone. */
     private static final long REPEAT_NANOS = TimeUnit.SECONDS.toNanos(2);
-
 
     private final Link link;
     private final Endpoint endpoint;
@@ -150,7 +149,6 @@ final class ReceiptLine {
         inFlight.add(new Sent(call, System.nanoTime()));
         return true;
     }
-
 
     private Map<PartitionId, Receipt> news() {
         Map<PartitionId, Receipt> news = new HashMap<>();
