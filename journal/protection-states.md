@@ -33,6 +33,8 @@ coordinators, and its shadows may lack them. It is now a doubt.
 | Case | Now |
 |---|---|
 | A copy goes offline after the verdict, and comes back on a disk that may have lost records | It stays closed until the operator opens it, and the report loses its verdict (`ShrunkCopies`). Opening it with only a changed report was the other way, but no offset is clamped after a lossless failover, so a group could skip new records. `flips/copy_shrinks_after_the_verdict.py` |
+| An offsets shadow comes back like that after the opening | Its leader notes it, and retracts the verdict when a coordinator asks for its end, which only one that has yet to settle does. That coordinator holds its pipelines. Storing who had not settled at the opening was the other way, but that misses one that loses its mark later, and needs a second note to end. `flips/offsets_shrink_after_the_opening.py` |
+| A handover that is taken back had no verdict. One that could not keep its transactions was even cut as a lossy failover | It is judged in its hold like any other, and goes ahead with a doubt too. The simulation now requires one or the other |
 | A false `continue-alone` | The old writer notes that it passed its receipts (`Passes`), and its rejoin overrules the verdict. `replay/false_lossless_verdict.py` |
 | A write with `acks=1` from before the link held | Levelling already covered those that had been answered (`EarlyAcks`). One that stalls until after that is now refused as its answer leaves. `FenceTest` |
 
@@ -41,6 +43,5 @@ coordinators, and its shadows may lack them. It is now a doubt.
 1. The seconds after a switchover are [lossless now](stale-shadows.md), unless it aborted transactions.
 2. **Levelling goes by `KeptUntil`,** twice, and `ReconcileTopics`. So a stalled recovery point prolongs a degraded period. Taking each log's local mark would not wait for it.
    That costs time and no right answer. The standby's offsets, log starts and readers follow the point too, so they would need their own proof first.
-3. The hold costs a commit and two trips to the witness before the seal. That was not timed. The look could reuse the order's.
-4. An offsets shadow that comes back short after the link has opened leaves the report lossless. Nothing stored says which group coordinators have yet to settle.
-5. The pause between returns is in the driver's memory, so a new driver starts at none.
+3. At 2 x 48 and 600 MB/s levelling took 19 to 28 s for that reason. A lossless promotion reads shadows and logs to their ends, so replicated ends would do for all but a `DeleteRecords` from the degraded period. The standby cannot tell that from retention.
+4. The pause between returns is in the driver's memory, so a new driver starts at none.
