@@ -99,7 +99,7 @@ public final class Internals {
         run(() -> CHECKPOINT_STARTS.invoke(LOG_MANAGER.invoke(broker.server())));
     }
 
-    /** The first offset of each transaction that begins below an offset and is aborted from it on, by producer. */
+    /** See {@link UndoneCommits#abortedAcross}. It knows only the local segments. */
     public static Map<Long, Long> abortedAcross(UnifiedLog log, long offset) {
         Map<Long, Long> firstOffsets = new TreeMap<>();
         List<?> aborted = log.collectAbortedTransactions(offset, log.logEndOffset());

@@ -93,7 +93,11 @@ final class ReplicaCoverage implements Coverage {
             return end;
         }
         Replica replica = replica(log);
-        return Math.min(end, replica.kept(mark(link, replica.id()), true).cutOffset());
+        Mark mark = mark(link, replica.id());
+        return Math.min(
+                end,
+                replica.kept(mark, !link.phase().mirrors() || link.state().releasing() || replica.isLocalFrom(mark))
+                        .cutOffset());
     }
 
     @Override

@@ -150,6 +150,10 @@ final class SharedProducers {
     }
 
     private static Optional<String> describe(Request request, long id) {
+        // It writes to no linked topic, and would restart only with its broker.
+        if (Clients.isRemoteLogMetadata(request.context())) {
+            return Optional.empty();
+        }
         return Optional.of("'" + Clients.id(request.context()) + "' at "
                 + request.context().clientAddress().getHostAddress() + " (ID " + id + ")");
     }

@@ -38,12 +38,19 @@ public final class FaultyStore implements RemoteStorageManager {
             }
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
-            throw new RemoteStorageException("The sandbox's store was too slow", e);
+            throw failure("too slow");
         }
         if (ThreadLocalRandom.current().nextInt(100) < now.failPercent()) {
-            throw new RemoteStorageException("The sandbox's store was told to fail");
+            throw failure("told to fail");
         }
         return folder;
+    }
+
+    /** Kafka logs each, so it has no stack trace. */
+    private static RemoteStorageException failure(String cause) {
+        RemoteStorageException failure = new RemoteStorageException("The sandbox's store was " + cause);
+        failure.setStackTrace(new StackTraceElement[0]);
+        return failure;
     }
 
     @Override

@@ -17,6 +17,7 @@ import io.twinlog.agent.mirror.replicas.IntactCopies;
 import io.twinlog.agent.mirror.replicas.Refills;
 import io.twinlog.agent.mirror.writer.Restores;
 import io.twinlog.agent.mirror.writer.SourceLogs;
+import io.twinlog.agent.tiered.Tiers;
 import io.twinlog.core.NoAnswer;
 import io.twinlog.core.link.EpochBands;
 import io.twinlog.core.link.Link;
@@ -149,6 +150,8 @@ public final class Aligner {
         for (Plan plan : plans) {
             if (truncator.awaitsFollowers(plan, restored)) {
                 plan.copy().postpone(null);
+            } else if (broker.service(Tiers.class).awaitsStore(plan.copy().leader, restored && !plan.changesLog())) {
+                plan.copy().postpone(Copy.Trouble.source("it waits for this cluster's remote store"));
             } else {
                 (plan.changesLog() || kept.contains(plan.copy()) ? changes : aligned).add(plan);
             }

@@ -16,6 +16,7 @@ import io.twinlog.agent.mirror.lossy.OldWriters;
 import io.twinlog.agent.mirror.replicas.Absences;
 import io.twinlog.agent.mirror.replicas.Refills;
 import io.twinlog.agent.mirror.writer.SourceLogs;
+import io.twinlog.agent.tiered.Tiers;
 import io.twinlog.core.Futures;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.PartitionId;
@@ -241,6 +242,7 @@ final class Truncator {
             refills.emptied(leader);
             if (plan.dropsReusedEpochs()) {
                 reusingEpochs.add(leader.id());
+                broker.service(Tiers.class).droppedReusedEpochs(leader.log());
             }
             LOG.info(
                     "Aligned {} with the writer: its log ended at {}, now {}",
