@@ -2,6 +2,7 @@ package io.twinlog.core.sync;
 
 import io.twinlog.core.Refusal;
 import io.twinlog.core.call.LocalCluster;
+import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.core.link.ClosedListeners;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkSpec;
@@ -140,14 +141,14 @@ public final class LinkRules {
                 .anyMatch(name -> one.matches(name) && other.matches(name));
     }
 
-    public static void checkSupported(Catalog catalog) {
+    public static void checkSupported(Catalog catalog, int protocol) {
         List<String> tiered = catalog.topics().stream()
                 .filter(TopicSettings::isTiered)
                 .map(TopicSpec::name)
                 .toList();
-        if (!tiered.isEmpty()) {
+        if (!tiered.isEmpty() && protocol < ProtocolVersion.FIFTH) {
             throw new Refusal("Tiered storage is on for " + Names.some(tiered)
-                    + " and cannot be mirrored; exclude those topics from the link.");
+                    + ", and a node runs an earlier release of Twinlog; finish the upgrade, or exclude those topics.");
         }
     }
 

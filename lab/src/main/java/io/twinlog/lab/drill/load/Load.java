@@ -67,8 +67,13 @@ public final class Load implements Closeable {
 
     /** Stops the writers, lets every reader reach the end, and then reads both clusters afresh. */
     public void finish() {
+        finish(() -> {});
+    }
+
+    public void finish(Runnable beforeReading) {
         order(Order.STOP_SOURCES);
         order(Order.STOP_PIPELINE);
+        beforeReading.run();
         order(Order.READ_TO_END);
     }
 

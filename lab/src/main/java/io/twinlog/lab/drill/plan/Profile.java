@@ -54,6 +54,7 @@ public record Profile(
         boolean deletions,
         boolean replay,
         boolean compacted,
+        boolean tiered,
         boolean watchGrowth,
         boolean shortTimeouts,
         boolean sync,

@@ -38,6 +38,7 @@ latest_groups = false
 deletions = false
 replay = true
 compacted = false
+tiered = false
 watch_growth = false
 mode = async
 assume_lossless = false
