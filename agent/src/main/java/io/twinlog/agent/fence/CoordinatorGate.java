@@ -4,7 +4,6 @@ import io.twinlog.agent.broker.Requests;
 import io.twinlog.agent.network.Pipelining;
 import io.twinlog.core.call.Loop;
 import io.twinlog.core.link.Link;
-import io.twinlog.core.link.NameFilter;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -109,9 +108,7 @@ final class CoordinatorGate {
     /** Brokers send one request at a time for all their transactions, so the next may be a bystander's too. */
     private boolean sharesItsAnswer(Statement statement) {
         return statement.withdraw() != null
-                && allLinks.get().stream()
-                        .noneMatch(link -> link.spec().topics().equals(NameFilter.ALL)
-                                && link.spec().groups().equals(NameFilter.ALL));
+                && allLinks.get().stream().noneMatch(link -> link.spec().coversAll());
     }
 
     private CompletableFuture<Void> receipt(Statement statement, Link link) {

@@ -2,6 +2,7 @@ package io.twinlog.agent.receipts;
 
 import io.twinlog.agent.broker.Private;
 import io.twinlog.agent.network.Pipelining;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import kafka.network.RequestChannel;
 import kafka.server.KafkaRequestHandler$;
@@ -16,7 +17,9 @@ import scala.collection.Map;
 /** Adapts the writes that must wait for a bounded watermark. */
 final class HeldWrites {
     private static final short ALL = -1;
-    private static final long MARKER_TIMEOUT_MS = 1000;
+    private static final long MARKER_TIMEOUT_MS = 5000;
+    /** While a request may hold up transactions outside the link. */
+    private static final long SHARED_MARKER_TIMEOUT_MS = 1000;
 
     /** Kafka sets it also where a transaction's write goes on, once its coordinator has answered. */
     private static final ThreadLocal<?> HANDLED = Private.get(
@@ -26,9 +29,11 @@ final class HeldWrites {
 
     private final RequestChannel channel;
     private final Predicate<String> held;
+    private final BooleanSupplier allLinked;
 
     /** @param held whether a topic's clients may have to wait for the standby */
-    HeldWrites(RequestChannel channel, Predicate<String> held) {
+    HeldWrites(RequestChannel channel, Predicate<String> held, BooleanSupplier allLinked) {
+        this.allLinked = allLinked;
         this.channel = channel;
         this.held = held;
     }
@@ -38,9 +43,14 @@ final class HeldWrites {
         return asked == 1 && holdsAny(records) ? ALL : asked;
     }
 
-    /** A coordinator sends a broker one request of markers at a time, and repeats those that time out. */
+    /**
+     * A coordinator sends a broker few requests of markers at a time, and repeats those that time out. The recovery point gets past
+     * a repeated marker only by holding every commit.
+     */
     long timeoutMs(long asked, AppendOrigin origin, Map<TopicIdPartition, ?> records) {
-        return origin == AppendOrigin.COORDINATOR && holdsAny(records) ? Math.min(asked, MARKER_TIMEOUT_MS) : asked;
+        return origin == AppendOrigin.COORDINATOR && holdsAny(records)
+                ? Math.min(asked, allLinked.getAsBoolean() ? MARKER_TIMEOUT_MS : SHARED_MARKER_TIMEOUT_MS)
+                : asked;
     }
 
     /**

@@ -81,7 +81,10 @@ public final class ReceiptKeeper implements Component, Receipts {
     @Override
     public void start() {
         ReceiptHooks.watermarks = watermarks;
-        ReceiptHooks.writes = new HeldWrites(broker.requests().apis().requestChannel(), watermarks::holds);
+        ReceiptHooks.writes = new HeldWrites(
+                broker.requests().apis().requestChannel(),
+                watermarks::holds,
+                () -> broker.links().stream().anyMatch(link -> link.spec().coversAll()));
         protections.onChange(ticker::wake);
         brakes.start();
         ticker.wake();
