@@ -43,8 +43,11 @@ An idle machine of 32 cores, 2 x 5 cold brokers 60 ms apart, 1,250 partitions, t
 **The election gained nothing on this rig.** Its writer's brokers return one after another, which the times include, and five sources make few notes. It has not been run at 2 x 48.
 
 One rejoin ran at 2 x 48 and 600 MB/s, on brokers that had just restarted, with 3,236 truncations. The median broker had aligned all its copies after 8.2 s, and the last after 16.5.
-It then **did not end for two minutes, until the load stopped.** One hot partition was missing in every look. Its source lost 50 to 64% of its time to its host, while its copy's leader was under half busy.
-That this starved it is likely, and not proven.
+It then **did not end for two minutes, until the load stopped.** The partitions that the first point lacked fell from 196 to one hot one. The stragglers whose source could be found came from the two
+writers that lost most time to their hosts, 57 and 63%. Each had about 700 MB to send beside its live traffic. That they were simply too slow is likely, and not proven: no bytes were counted.
+
+Two other guesses did not hold. The first point's target does not move unless commits are stuck, and none was reported. And answers do not shrink away: with a source stopped for 180 ms in every 200,
+a hot backlog still came at about 3 MB/s, in one run. Stopped for 190, it came at 0.2 MB/s beside 40 other backlogs.
 
 ## Left
 

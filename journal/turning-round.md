@@ -87,4 +87,5 @@ The median broker can copy 140 to 250 ms after the open. Both flips still degrad
 2. The raise takes 0.5 s at 2 x 48, and is hidden only while promotions are as slow. Copying at the old epochs would remove it.
 3. A change of the standby's leader still needs the writer's metadata, the comparison and the first fetch: three round trips. Reusing routes for 3 s was written and taken out unmeasured, since a seed of the log simulation then lost its fault.
 4. The rejoin's steps after a switchover run one after another, 1.3 to 1.6 s at 2 x 48, and its first recovery point takes 3 to 5 s more. Degrading starts them all again.
-5. Not timed: TLS, and 100 MB in every offsets partition. The log simulation's links are never `LEVEL`, so it does not run `TurnRound`. No test has a log start that waits as the epochs rise.
+5. When a feed hangs up, Kafka warns once for each request that was held: about 80 lines on each of the 48 brokers in that run.
+6. Not timed: TLS, and 100 MB in every offsets partition. The log simulation's links are never `LEVEL`, so it does not run `TurnRound`. No test has a log start that waits as the epochs rise.
