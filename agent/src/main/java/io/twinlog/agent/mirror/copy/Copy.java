@@ -77,7 +77,8 @@ public final class Copy {
     private volatile boolean oversized;
     private volatile boolean doubted;
     private volatile boolean stranded;
-    private volatile boolean outranked;
+    /** Whether its last tap ended with no sign that the logs differ, and they have not been compared since. */
+    private volatile boolean cutOff;
     /** This cluster's stamp when the source last looked restored; see {@link Restores}. */
     private volatile long suspectedAt = -1;
 
@@ -226,6 +227,7 @@ public final class Copy {
     synchronized void release(Tap ended, @Nullable Trouble why) {
         if (tap == ended) {
             tap = null;
+            cutOff = why != null && why.kind() == Trouble.Kind.SOURCE;
             retry(why);
         }
     }
@@ -314,19 +316,14 @@ public final class Copy {
 
     /** The deletions that were still waiting cross too. A switchover's old writer may have ended the tap by raising its epochs. */
     void followStartAtPromotion(boolean handedOver) {
-        if (state == State.FETCHING || (handedOver && outranked)) {
+        if (state == State.FETCHING || (handedOver && cutOff)) {
             followStart(() -> true);
         }
     }
 
-    /** The source has a later leader epoch than the tap's. */
-    void outranked() {
-        outranked = true;
-    }
-
     /** The source has described its log anew, so nothing that the last tap heard counts. */
     public void described() {
-        outranked = false;
+        cutOff = false;
     }
 
     private void followStart(BooleanSupplier allowed) {

@@ -68,9 +68,6 @@ public final class Tap {
                 return;
             }
             try {
-                if (answer.errorCode() == Errors.FENCED_LEADER_EPOCH.code()) {
-                    copy.outranked();
-                }
                 if (answer.errorCode() != Errors.NONE.code()) {
                     release(Copy.Trouble.source("the writer answers " + Errors.forCode(answer.errorCode())));
                 } else if (FetchResponse.isDivergingEpoch(answer)) {

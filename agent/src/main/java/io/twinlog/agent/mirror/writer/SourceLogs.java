@@ -174,9 +174,14 @@ public final class SourceLogs {
 
     /** Whether the other cluster may mirror through this listener. That is known from its first alignment, which only a synchronous link's feeds do not wait for. */
     public boolean servesPeer(String listener) {
-        return peerListeners.isEmpty()
-                ? broker.links().stream().anyMatch(link -> link.spec().synchronous())
-                : peerListeners.contains(listener);
+        if (!peerListeners.isEmpty()) {
+            return peerListeners.contains(listener);
+        }
+        List<Link> links = broker.links();
+        return links.stream().anyMatch(link -> link.spec().synchronous())
+                && links.stream()
+                        .flatMap(link -> link.spec().followingListeners().stream())
+                        .noneMatch(listener::equalsIgnoreCase);
     }
 
     private Described describe(DescribeSources call, Caller caller) throws InterruptedException {
