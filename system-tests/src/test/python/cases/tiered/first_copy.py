@@ -49,7 +49,7 @@ def check():
 
         def has_freed():
             waits.append(timed_write(producer))
-            return any(local_starts(p, "west", "cold"))
+            return len(waits) >= 20 and any(local_starts(p, "west", "cold"))
 
         until(has_freed, "the standby frees a segment", 120)
         need(local_starts(p, "west", "cold")[0] < end / 2, "the standby kept most of its first copy on disk")
