@@ -14,7 +14,8 @@ A closed log never degrades the link, but a change of the metadata did not ask w
 
 ## Fix
 
-A broker that leads a log in doubt lets the change wait, and time out (`Confirmations`). A broker that leads none can still degrade the link for its own writes, as it must.
+While a broker leads a log in doubt, is unconfirmed, or knows that its cluster is a backup, a change's wait does not count (`Confirmations`).
+The first mend asked only the first of those. The check then found a restored broker that led nothing, and degraded the link. A broker whose own logs are whole can still degrade it, as it must for its writes.
 
 ## Test
 

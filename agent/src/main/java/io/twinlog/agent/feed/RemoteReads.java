@@ -69,7 +69,7 @@ final class RemoteReads {
             if (store.getFetchThrottleTimeMs() > 0) {
                 failed.run();
             } else {
-                var unused = store.asyncRead(
+                store.asyncRead(
                         new RemoteStorageFetchInfo(READ_BYTES, true, log.name(), wanted, FetchIsolation.LOG_END),
                         result -> result.fetchDataInfo().ifPresentOrElse(data -> done.accept(data.records), failed));
             }

@@ -73,7 +73,7 @@ final class Confirmations {
     /**
      * @param links by name, as they are now
      * @param excused whether the standby's time has yet to begin
-     * @param inDoubt whether a log here may lack what the standby holds. The failover that keeps it must stay lossless
+     * @param inDoubt whether this cluster may lack what the standby holds. The failover that keeps it must stay lossless
      */
     Confirmations(
             Function<String, @Nullable Link> links,
@@ -133,11 +133,10 @@ final class Confirmations {
             // A standby copies the metadata afresh before it is level again.
             if (protections.holding(now) != Holding.EVERYTHING) {
                 wait.outcome.complete(Outcome.STANDS);
-            } else if (excused.getAsBoolean()) {
+            } else if (excused.getAsBoolean() || inDoubt.test(now)) {
                 wait.heardNanos = loop.nanos();
             } else if (loop.nanos() - wait.heardNanos > PATIENCE.toNanos()
-                    && now.spec().failover().degrades()
-                    && !inDoubt.test(now)) {
+                    && now.spec().failover().degrades()) {
                 protections.late(now, "a change of topics or permissions waited too long for the standby");
             }
         }

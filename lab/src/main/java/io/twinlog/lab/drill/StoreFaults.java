@@ -46,7 +46,7 @@ final class StoreFaults implements AutoCloseable {
         try {
             while (!closed.await(2 * random.nextLong(SHORTEST_MS, LONGEST_MS), TimeUnit.MILLISECONDS)) {
                 store.set(TROUBLES.get(random.nextInt(TROUBLES.size())));
-                var unused = closed.await(random.nextLong(SHORTEST_MS, LONGEST_MS), TimeUnit.MILLISECONDS);
+                closed.await(random.nextLong(SHORTEST_MS, LONGEST_MS), TimeUnit.MILLISECONDS);
                 store.set(RemoteStore.Condition.WELL);
             }
         } catch (InterruptedException e) {
