@@ -14,9 +14,9 @@ A closed log never degrades the link, but a change of the metadata did not ask w
 
 ## Fix
 
-While a broker leads a log in doubt, is unconfirmed, or knows that its cluster is a backup, a change's wait does not count (`Confirmations`).
+While a broker leads a log in doubt, is unconfirmed, or hears from the standby that its cluster is a backup, a change's wait does not count (`Confirmations`).
 The first mend asked only the first of those. The check then found a restored broker that led nothing, and degraded the link. A broker whose own logs are whole can still degrade it, as it must for its writes.
 
 ## Test
 
-`cases/logs/change_on_a_doubted_writer.py`.
+`cases/logs/change_on_a_doubted_writer.py`. The restored writer has only `ConfirmationsTest`.

@@ -9,7 +9,6 @@ import io.twinlog.core.link.Link;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Phase;
 import io.twinlog.core.link.Position;
-import io.twinlog.core.link.Positions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -168,19 +167,20 @@ final class Confirmations {
                         (stored, failure) -> {
                             asking.remove(id);
                             if (failure == null) {
-                                asked.forEach(wait -> hear(wait, stored.starts()));
+                                asked.forEach(wait -> hear(wait, stored));
                             }
                         },
                         loop);
     }
 
     /** A start moves only behind the recovery point. One that stalls, as for an offline partition, degrades nothing. */
-    private void hear(Wait wait, Positions reached) {
+    private void hear(Wait wait, StoredChanges.Stored stored) {
         wait.heardNanos = loop.nanos();
-        if (wait.starts.entrySet().stream().allMatch(start -> {
-            Position theirs = reached.get(start.getKey());
-            return theirs != null && theirs.offset() >= start.getValue();
-        })) {
+        if (!stored.writerIsRestored()
+                && wait.starts.entrySet().stream().allMatch(start -> {
+                    Position theirs = stored.starts().get(start.getKey());
+                    return theirs != null && theirs.offset() >= start.getValue();
+                })) {
             wait.outcome.complete(Outcome.STANDS);
         }
     }

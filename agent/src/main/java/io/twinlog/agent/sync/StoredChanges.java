@@ -4,6 +4,7 @@ import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.call.Access;
 import io.twinlog.agent.log.Logs;
+import io.twinlog.agent.mirror.writer.Restores;
 import io.twinlog.core.Call;
 import io.twinlog.core.Futures;
 import io.twinlog.core.NoAnswer;
@@ -39,8 +40,15 @@ final class StoredChanges {
     /** To a broker of the standby. */
     record AskLogStarts(List<PartitionId> logs) implements Call<Stored> {}
 
-    /** @param starts the lowest among each log's live replicas, for the logs whose leaders answered */
-    record Stored(Positions starts) {}
+    /**
+     * @param starts the lowest among each log's live replicas, for the logs whose leaders answered
+     * @param writerIsRestored whether nothing was copied, since the writer is a backup that nobody has chosen
+     */
+    record Stored(Positions starts, boolean writerIsRestored) {
+        Stored(Positions starts) {
+            this(starts, false);
+        }
+    }
 
     @FunctionalInterface
     interface Copier {
@@ -70,6 +78,9 @@ final class StoredChanges {
         if (call.metadata() && !wasHandedOver(view, link, call.generation())) {
             if (!link.phase().mirrors() || link.generation() != call.generation()) {
                 throw new NoAnswer("the other cluster does not follow generation " + call.generation());
+            }
+            if (broker.service(Restores.class).isRestored(link)) {
+                return new Stored(Positions.NONE, true);
             }
             copier.copyNow(link);
         }

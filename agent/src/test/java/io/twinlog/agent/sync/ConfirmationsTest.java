@@ -111,6 +111,19 @@ final class ConfirmationsTest implements Protections, Network {
     }
 
     @Test
+    void aRestoredWritersChangeTimesOutAndDegradesNothing() {
+        CompletableFuture<Outcome> change = confirmations.metadata(link);
+        loop.advance(MOMENT);
+        for (int round = 0; round < 1000 && !calls.isEmpty(); round++) {
+            calls.remove().complete(new Stored(Positions.NONE, true));
+            loop.advance(MOMENT);
+        }
+
+        assertThat(change).isCompletedWithValue(Outcome.UNKNOWN);
+        assertThat(late).isFalse();
+    }
+
+    @Test
     void aDeposedWriterDoesNotAnswerNorOneThatHasRejoinedMeanwhile() {
         CompletableFuture<Outcome> deposed = confirmations.metadata(link);
         link = in(1, Phase.DEPOSED);
