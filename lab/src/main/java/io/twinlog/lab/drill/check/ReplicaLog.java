@@ -51,7 +51,7 @@ public final class ReplicaLog implements AutoCloseable {
                     epochs(),
                     logs.isEmpty()
                             ? 0
-                            : Long.parseLong(logs.get(0).toFile().getName().substring(0, 20)));
+                            : Long.parseLong(logs.get(0).toFile().getName().replace(".log", "")));
             batches.addAll(remote.batches.values());
             abortIndexes.addAll(remote.abortIndexes);
             files.stream().filter(f -> f.toString().endsWith(".txnindex")).forEach(abortIndexes::add);
