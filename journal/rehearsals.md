@@ -33,7 +33,8 @@ Offsets are read before logs are cut, so a plain pipeline repeats work and skips
 ## Left, in order
 
 1. Never run: nodes on separate machines; a disk that fills during a rehearsal; SASL between brokers, which the clone's controller would then use; a tiered topic; a user other than root.
-2. The cases were not run with the pinned point or the guard taken out. The guard's case does require the guard's own message.
+2. No test needs the pinned point. With it taken out, `rehearsal.py` passed its one run: a small clone is probably cut before the point moves. A test must hold one broker back between the rounds.
+   The guard was not taken out, but its case requires the guard's own message.
 3. A topic that is deleted and made again on the clone is counted from the old one's end in `written`.
 4. The start rolls each busy copy. Like any roll, that leaves a producer snapshot with only each producer's last batch.
 5. A clone can serve from a truncated segment for up to 3 s before it is `void`.
