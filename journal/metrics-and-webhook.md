@@ -22,6 +22,8 @@ The alternatives were weighed by reading, and not built.
 `platform/monitoring.py` reads the gauges over JMX on a secured pair, and takes the webhook's calls over TLS. Once, JMX exporter 1.0.1 and Prometheus scraped a sandbox: each new panel's query gave data, and `TwinlogWritesHeld` and `TwinlogDegraded` fired.
 The console was looked at in Chromium, where its chart showed a loss for a link that would lose nothing. That is mended. The dashboard has not been opened in Grafana.
 
+Two tests changed. `MonitoringFilesTest` also allows the witness's names, and `LinkLifeIT` names a real topic for the series by topic. That one was overlooked, and failed a whole run of the suite.
+
 ## Left
 
 - Held commits of offsets and transactions are not in `HeldRecords`.
