@@ -88,6 +88,25 @@ Nothing was profiled, so the causes below are guesses from these figures.
 - **Idle partitions add nothing that shows to a busy writer.** That window comes later, on warmer brokers, which could hide 40 µs/s.
 - **At 8 MB/s, 0.3.0 lags 18 ms more than b42ee20 did above.** The pace changed between the two, but they were not run in turn.
 
+## Where a standby's CPU goes
+
+One run of `twinlog bench --contenders twinlog --steps steady` on an idle machine of 32 cores: 600 partitions, 20 MB/s, an asynchronous link, about 45 s after its start. The table has the standby's three brokers together.
+
+| Threads | ms a second |
+|---|---|
+| Kafka's request and network threads | 788 |
+| Kafka's followers | 673 |
+| The compilers, still warming | 598 |
+| Feeds | 461 |
+| Twinlog's workers, checks and point | 263 |
+| All | 2,983 |
+
+Of one broker's 336 Java samples, 114 were its followers' and 94 served followers. Building a follower's request took 67, since Kafka looks up every partition's log for each, and narrowing it on the leader 25.
+All three replicas' appends together took 28. So the cost is Kafka's work for each partition of a session in each fetch, and not the bytes.
+
+**Nothing was changed, and the target of 0.2 of MirrorMaker's CPU is not met.** Even free feeds and checks would save a quarter. It takes fewer fetches, by a longer `mirror.interval.ms` and so more lag,
+or a follower that builds its request from what changed, which means replacing that part of Kafka's fetcher.
+
 ## Not done
 
 - Sending small answers from memory. An earlier spike cut the standby's CPU by 17%, and made the lag's p99 worse in six pairs of six with Kafka's default socket buffers.

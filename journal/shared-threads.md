@@ -28,12 +28,12 @@ and six workers.
 
 ## Still over 25 on a standby
 
-Neither of these two changes is in the code. One broker a side on a synchronous link, 70 to 90 s after `sandbox up`, at a load near 180:
+Only the first of these two changes is in the code. One broker a side on a synchronous link, 70 to 90 s after `sandbox up`, at a load near 180:
 
 | | Writer | Standby | |
 |---|---|---|---|
 | As it is | 21, 22 | 27, 29 | Two samples. The standby has 6 of the groups, 6 workers and 4 to 6 checks |
-| Checks and workers share one pool, and a semaphore limits the workers | 16 to 18 | 24 to 26 | Four samples, from 60 s on. Not enough alone. No flip has run on it |
+| Checks and workers share one pool, and a semaphore limits the workers | 16 to 18 | 24 to 26 | Four samples, from 60 s on. Not enough alone. |
 | Also, a `Keeper` whose shadow is at rest gives up its thread | | | Written, but neither measured nor run in a broker |
 
 The second is the real cure, since today a standby holds a thread for each partition of the offsets log that it leads, and the sandbox has only six.
