@@ -21,7 +21,8 @@ The first mend always aborted. A second reader saw that this tears a commit for 
 failover aborted another transaction of its producer: the report and the quarantine went by producer ID, and would have called committed records aborted.
 
 Now each open transaction is judged by itself, once (`Outcomes`). After the cuts the driver names them to the coordinators, and stores the answers with the opening. The report, the leaders and the old writer's quarantine all go by that.
-A commit is known from the history of truncations, or under version 2 from the shadow, whose reader keeps a bit for each epoch that committed (`PastCommits`). It costs two local calls in the pause, and none if nothing is open.
+A commit is known from the history of truncations, or under version 2 from the shadow, whose reader keeps a bit for each epoch that committed (`PastCommits`). It costs two local rounds in the pause, and none if nothing is open.
+In one failover at 2 x 48, 327 ms passed from the settlement to the stored opening, against 69 and 92 in two switchovers, which need no judgement. Reading the history beside the cuts would save one round.
 If a coordinator is silent, the link opens and the judgement follows.
 
 | Other way | Why not |
