@@ -56,6 +56,16 @@ All ran on one machine with a load of 140 to 400. The seeds 7301 to 7303 were ch
 - **Not traced** (seed 11). After two unclean elections behind a cut line, the recovery point had not moved within 30 s, when a third election and a failover came. The checker found 6 losses that were too old,
   26 rereads below a commit, and 21 `OutOfOrderSequenceException`s at producers. Remote reads were then 20 times smaller, and the search for a late retry was only local. Both have changed.
 
+## Mended after the drills
+
+The three seeds were not run again with these. `restored_writer.py`, `uploaded_suffix.py` and `new_follower.py` passed once more.
+
+- **A rejoin starved** while its store failed 30% of calls, since one failure began a partition's quarantine again. A read is now tried eight times.
+  The script that found it had not finished its rejoin in 300 s; the restart and the rejoin then took 28 s, in one run. No case in the suite stages that rate.
+- **Only the leader that truncated knew that a purge was due**, unless the writer was suspected of a restore. Its successor could have taken old segments for the writer's records.
+  A `purge.*` note is now stored before the truncation. `restored_writer.py` was seen to write and remove it; no test changes the leader in between. The note of a topic that is deleted meanwhile stays.
+- **A replica that had yet to read its producers** gave a stable offset as if no transaction were open. It now gives its log's start. This was found by reading, and has no test.
+
 ## Tests
 
 | Case in `tiered/` | Passes | Seen to fail |

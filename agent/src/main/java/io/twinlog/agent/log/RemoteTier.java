@@ -40,6 +40,8 @@ import org.apache.kafka.storage.internals.log.UnifiedLog;
 /** One replica's segments in remote storage. Questions about them are answered from memory, and only reads reach the store. */
 public record RemoteTier(RemoteLogManager manager, UnifiedLog log) {
     private static final Duration PATIENCE = Duration.ofSeconds(20);
+    private static final int ATTEMPTS = 8;
+    private static final long BACKOFF_MS = 10;
 
     /** A store that hangs keeps so many threads at most. */
     private static final Semaphore READS = new Semaphore(32, true);
@@ -158,11 +160,26 @@ public record RemoteTier(RemoteLogManager manager, UnifiedLog log) {
         return Optional.of(new SnapshotFile(file));
     }
 
+    /** A long range takes many reads, and one that fails would have its reader begin again. */
+    private <T> T retry(StoreCall<T> call) {
+        long deadline = System.nanoTime() + PATIENCE.toNanos();
+        for (int attempt = 1; ; attempt++) {
+            try {
+                return run(call);
+            } catch (NoAnswer e) {
+                if (attempt == ATTEMPTS || System.nanoTime() - deadline > 0) {
+                    throw e;
+                }
+                Utils.sleep(attempt * BACKOFF_MS);
+            }
+        }
+    }
+
     private <T> T await(StoreCall<T> call) {
         try {
             if (READS.tryAcquire(PATIENCE.toMillis(), TimeUnit.MILLISECONDS)) {
                 CompletableFuture<T> answer = CompletableFuture.completedFuture(call)
-                        .thenApplyAsync(this::run, broker().threads().workers())
+                        .thenApplyAsync(this::retry, broker().threads().workers())
                         .whenComplete((value, failure) -> READS.release());
                 return answer.get(PATIENCE.toMillis(), TimeUnit.MILLISECONDS);
             }

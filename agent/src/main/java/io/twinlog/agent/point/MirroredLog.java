@@ -1,6 +1,7 @@
 package io.twinlog.agent.point;
 
 import io.twinlog.agent.log.RemoteTier;
+import io.twinlog.agent.log.UnknownProducers;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Position;
 import io.twinlog.core.link.Shadow;
@@ -28,6 +29,9 @@ record MirroredLog(PartitionId partition, UnifiedLog log, CommitTrail trail) imp
     /** Not the last stable offset, which is lowered to hold readers. */
     @Override
     public long openFrom() {
+        if (UnknownProducers.include(log)) {
+            return log.logStartOffset();
+        }
         long replicated = log.highWatermark();
         return Math.min(replicated, log.firstUnstableOffset().orElse(replicated));
     }

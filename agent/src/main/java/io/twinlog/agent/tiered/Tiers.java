@@ -5,6 +5,7 @@ import io.twinlog.agent.broker.Coverage;
 import io.twinlog.agent.broker.Health;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.broker.Openings;
+import io.twinlog.agent.log.Attachments;
 import io.twinlog.agent.log.Leader;
 import io.twinlog.agent.log.Logs;
 import io.twinlog.agent.log.RemoteTier;
@@ -17,12 +18,14 @@ import io.twinlog.core.link.Link;
 import io.twinlog.core.link.Mark;
 import io.twinlog.core.mirror.RemoteCover;
 import io.twinlog.core.report.Problem;
+import io.twinlog.core.store.Json;
 import io.twinlog.core.sync.Ancestors;
 import io.twinlog.core.sync.Names;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -54,6 +57,13 @@ public final class Tiers {
     private final Map<Integer, Loop> menders = new ConcurrentHashMap<>();
 
     record Tended(RemoteTier tier, TieredLog state) {}
+
+    /** Tells a log's next leader, too, that the store may hold dropped records whose epochs the source uses for others. */
+    public record Purge(long from) {
+        static String key(Leader leader) {
+            return "purge." + leader.id().topic() + "." + leader.id().index();
+        }
+    }
 
     /** @param mayExpire whether a log follows its own retention */
     public Tiers(Broker broker, Predicate<UnifiedLog> mayExpire) {
@@ -141,16 +151,25 @@ public final class Tiers {
     }
 
     /**
-     * Whether a copy must wait for its store before it is changed or fetches.
+     * Blocks. Whether a copy must wait for its store before it is changed or fetches.
      *
-     * @param reusesEpochs whether it is about to fetch from a writer that may have been restored
+     * @param aligned whether it is about to fetch
+     * @param restored whether the writer may have been restored
      */
-    public boolean awaitsStore(Leader leader, boolean reusesEpochs) {
+    public boolean awaitsStore(Link link, Leader leader, boolean aligned, boolean restored) {
         UnifiedLog log = leader.log();
         if (UnknownProducers.include(log)) {
             return true;
         }
-        if (!tends(log) || !(reusesEpochs || state(log).reusesEpochs)) {
+        if (!tends(log)) {
+            return false;
+        }
+        // This broker may not yet see its own note.
+        boolean noted = state(log).reusesEpochs
+                || broker.view()
+                        .attachment(link.name(), Purge.key(leader), Purge.class)
+                        .isPresent();
+        if (!noted && !(aligned && restored)) {
             return false;
         }
         Mender mender = mender(log);
@@ -159,8 +178,23 @@ public final class Tiers {
         mender.state().reusesEpochs = waits;
         if (waits) {
             mendSoon(log);
+        } else if (noted && aligned) {
+            Attachments.store(broker, link, Map.of(Purge.key(leader), ""));
+            LOG.info("The remote store of {} has no records of reused epochs any more", leader.name());
         }
         return waits;
+    }
+
+    /** Blocks. Before these logs drop records, from these offsets, whose epochs their source uses for others. */
+    public void noteReusedEpochs(Link link, Map<Leader, Long> drops) {
+        Map<String, String> notes = new HashMap<>();
+        drops.forEach((leader, from) -> {
+            if (tends(leader.log())) {
+                notes.put(Purge.key(leader), Json.write(new Purge(from)));
+                LOG.info("The remote store of {} may have records of reused epochs from {}", leader.name(), from);
+            }
+        });
+        Attachments.store(broker, link, notes);
     }
 
     /** The log has dropped records whose epochs its source uses for others. */

@@ -150,7 +150,8 @@ public final class Aligner {
         for (Plan plan : plans) {
             if (truncator.awaitsFollowers(plan, restored)) {
                 plan.copy().postpone(null);
-            } else if (broker.service(Tiers.class).awaitsStore(plan.copy().leader, restored && !plan.changesLog())) {
+            } else if (broker.service(Tiers.class)
+                    .awaitsStore(link, plan.copy().leader, !plan.changesLog(), restored)) {
                 plan.copy().postpone(Copy.Trouble.source("it waits for this cluster's remote store"));
             } else {
                 (plan.changesLog() || kept.contains(plan.copy()) ? changes : aligned).add(plan);

@@ -123,6 +123,15 @@ final class Truncator {
         broker.service(DroppedSuffixes.class).note(link, plans);
         broker.service(ReaderRewinds.class).note(link, plans);
         noteForFollowers(link, plans);
+        broker.service(Tiers.class)
+                .noteReusedEpochs(
+                        link,
+                        plans.stream()
+                                .filter(Plan::dropsReusedEpochs)
+                                .collect(Collectors.toMap(
+                                        plan -> plan.copy().leader,
+                                        plan -> plan.alignment().keepBelow(),
+                                        Math::min)));
     }
 
     /** Where readers go on in the logs that this cluster wrote before they joined the link. A rejoin lowers offsets by itself. */
