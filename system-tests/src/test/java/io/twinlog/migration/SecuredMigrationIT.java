@@ -222,6 +222,14 @@ class SecuredMigrationIT {
             migrate.run("abort");
             assertThat(cutover.join().exitCode()).isEqualTo(1);
             send(slow, ledger, "slow=3");
+
+            begin();
+            cutover = migrate.inBackground("cutover", "--transaction-wait=10m");
+            migrate.awaitState("draining");
+            assertThat(migrate.run("abort", "--source-gone").path("problems").toString()).contains("may still be fenced");
+            assertThat(cutover.join().exitCode()).isEqualTo(1);
+            assertThat(old.acls()).isNotEqualTo(acls);
+            migrate.run("abort");
             slow.commitTransaction();
         }
         assertThat(old.acls()).isEqualTo(acls);

@@ -1,5 +1,6 @@
 package io.twinlog.migration;
 
+import java.util.Collections;
 import static io.twinlog.lab.sandbox.Sandbox.EAST;
 import static io.twinlog.lab.sandbox.Sandbox.WEST;
 import static io.twinlog.migration.Stock.eventually;
@@ -92,6 +93,25 @@ class UnfencedSourceIT {
             assertThat(west.topics()).contains(partition.topic());
             assertThat(west.read(partition)).isEqualTo(old.read(partition)).isNotEmpty();
         });
+    }
+
+    @Test
+    @Order(0)
+    void theCopiesOutliveASourceThatLosesAllOfItsTopics() {
+        List<String> topics = List.of("first", "second");
+        topics.forEach(topic -> old.create(topic, Map.of(), 1));
+        migrate.run("start", "--source", source.far(), "--topics=first|second");
+        migrate.awaitLevel();
+
+        whileCutOff(() -> {
+            old.ask(admin -> admin.deleteTopics(topics).all());
+            eventually().until(() -> Collections.disjoint(old.topics(), topics));
+        });
+
+        eventually().until(() -> migrate.status().path("problems").toString().contains("their copies are kept"));
+        assertThat(west.topics()).containsAll(topics);
+        migrate.run("abort");
+        migrate.run("forget");
     }
 
     @Test

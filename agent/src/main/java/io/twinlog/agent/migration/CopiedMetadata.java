@@ -116,6 +116,11 @@ final class CopiedMetadata {
         if (missing.isEmpty()) {
             return missing;
         }
+        if (missing.size() > 1 && missing.size() == migration.topics().size()) {
+            problems.add("The source has lost all of the migrated topics at once, so their copies are kept;"
+                    + " if that was meant, run 'twinlog migrate abort'.");
+            return Set.of();
+        }
         List<SourceLayout> views = source.onEach(layout.brokers().values(), one -> source.layout(one, missing));
         Map<Boolean, List<String>> byCertainty = missing.stream()
                 .collect(Collectors.partitioningBy(name -> views.stream()

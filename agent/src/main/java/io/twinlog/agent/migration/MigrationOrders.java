@@ -108,7 +108,7 @@ record MigrationOrders(
             throw new Refusal(
                     "The topics are open on this cluster, and there is no way back; move the applications here.");
         }
-        if (migration.step() == Step.ABORTED) {
+        if (migration.step() == Step.ABORTED && (migration.fence() == null || call.sourceGone())) {
             return Done.DONE;
         }
         OwnDestination destination = drivers.apply(migration).destination;
@@ -120,7 +120,8 @@ record MigrationOrders(
             migration = migration.to(Step.ABORTING);
         }
         if (call.sourceGone()) {
-            destination.store(migration, migration.to(Step.ABORTED, null));
+            // The fence stays on record, so that another abort can lift it.
+            destination.store(migration, migration.to(Step.ABORTED));
         }
         return Done.DONE;
     }

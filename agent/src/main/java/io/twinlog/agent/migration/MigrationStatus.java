@@ -24,6 +24,9 @@ final class MigrationStatus {
         Migration migration = stored;
         Step step = stored.step();
         List<String> problems = new ArrayList<>(driver.problems());
+        if (step == Step.ABORTED && stored.fence() != null) {
+            problems.add("The source may still be fenced; if it returns, run 'twinlog migrate abort' again.");
+        }
         MigrationDriver.Lag lag = null;
         try {
             if (measure && step == Step.OPEN) {

@@ -1,5 +1,6 @@
 package io.twinlog.agent.migration;
 
+import org.slf4j.LoggerFactory;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.sync.Intake;
 import io.twinlog.core.NoAnswer;
@@ -36,6 +37,10 @@ record OwnDestination(
     public void store(Migration current, Migration next) {
         if (next.step() == Migration.Step.ABORTED) {
             metadata.dropAcls(current);
+        }
+        if (next.step() == Migration.Step.FENCING) {
+            // For lifting it by hand, should this cluster be lost.
+            LoggerFactory.getLogger(OwnDestination.class).info("Before its fence, the source has {}", next.fence());
         }
         state.replace(current.at(), next);
     }

@@ -150,9 +150,11 @@ final class SourceFence {
             Set<String> topics = new TreeSet<>(fence.limits().keySet());
             Map<String, Errors> errors = source.layout(topics).errors();
             topics.removeIf(topic -> errors.get(topic) == Errors.UNKNOWN_TOPIC_OR_PARTITION);
-            setLimits(fence, topics, level, false);
-            delete(FenceAcls.denials(fence, Level.EVERYTHING));
-            delete(FenceAcls.grants(fence));
+            // One topic's refused setting must not leave the denials on all.
+            source.together(() -> setLimits(fence, topics, level, false), () -> {
+                delete(FenceAcls.denials(fence, Level.EVERYTHING));
+                delete(FenceAcls.grants(fence));
+            });
         } else {
             create(FenceAcls.grants(fence).stream()
                     .filter(acl -> !acls.contains(acl))

@@ -98,7 +98,8 @@ public final class Cutover {
                 return;
             }
             next = step(now);
-        } catch (NoAnswer | Refusal obstacle) {
+        } catch (RuntimeException obstacle) {
+            // Also a failure that nobody foresaw must not keep the source fenced beyond the timeout.
             next = giveUp(now, obstacle);
         }
         destination.store(now, next);

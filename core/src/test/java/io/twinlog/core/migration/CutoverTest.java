@@ -35,6 +35,16 @@ class CutoverTest {
                 .containsOnly(Step.OPEN, Step.COPYING, Step.ABORTED);
     }
 
+    @Test
+    void anUnforeseenFailureBehindTheFenceEndsWithTheTimeout() {
+        assertThat(IntStream.range(0, 100).mapToObj(seed -> {
+                    World world = new World(seed, Set.of());
+                    world.broken = true;
+                    return world.run();
+                }))
+                .containsOnly(Step.COPYING, Step.ABORTED);
+    }
+
     @ParameterizedTest
     @EnumSource
     void eachRuleIsNeeded(Weakening weakening) {
@@ -42,7 +52,7 @@ class CutoverTest {
                 .isInstanceOf(AssertionError.class);
     }
 
-    private static final class Killed extends RuntimeException {
+    private static final class Killed extends Error {
         private static final long serialVersionUID = 1L;
     }
 
@@ -59,6 +69,7 @@ class CutoverTest {
         private long copied;
         private boolean transactionOpen;
         private boolean torn;
+        private boolean broken;
         private boolean overtaken;
         private long nanos;
 
@@ -93,7 +104,7 @@ class CutoverTest {
                     driver.advance(stored);
                 } catch (Killed e) {
                     driver = new Cutover(this, this, () -> nanos, () -> 0);
-                } catch (NoAnswer e) {
+                } catch (NoAnswer | IllegalStateException e) {
                     nanos += 50_000_000;
                 }
             }
@@ -147,6 +158,9 @@ class CutoverTest {
         @Override
         public Set<String> openTransactions(Migration migration) {
             meanwhile();
+            if (broken) {
+                throw new IllegalStateException("unforeseen");
+            }
             return transactionOpen && !weakened.contains(Weakening.NO_DRAIN) ? Set.of("open") : Set.of();
         }
 
