@@ -226,8 +226,13 @@ class SecuredMigrationIT {
             begin();
             cutover = migrate.inBackground("cutover", "--transaction-wait=10m");
             migrate.awaitState("draining");
+            sandbox.cut(Sandbox.WEST, Sandbox.EAST);
             assertThat(migrate.run("abort", "--source-gone").path("problems").toString()).contains("may still be fenced");
             assertThat(cutover.join().exitCode()).isEqualTo(1);
+            // The driver would go on trying for as long as it runs.
+            sandbox.kill(Sandbox.WEST);
+            sandbox.heal(Sandbox.WEST);
+            sandbox.start(Sandbox.WEST);
             assertThat(old.acls()).isNotEqualTo(acls);
             migrate.run("abort");
             slow.commitTransaction();

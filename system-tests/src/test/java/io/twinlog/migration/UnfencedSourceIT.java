@@ -199,14 +199,22 @@ class UnfencedSourceIT {
         source.kill(2);
         source.awaitBrokers(1);
         assertThat(migrate.refusal("cutover")).contains("brokers [2] are down or cut off", "--producers-stopped");
-        old.write(trimmed, "last=1");
     }
 
     @Test
     @Order(6)
-    void onThatWordItFencesWhatItCanAndReportsGrowth() throws IOException {
+    void onThatWordItFencesWhatItCanOutlivesALossOfPowerAndReportsGrowth() throws IOException {
+
+        old.write(trimmed, "last=1");
+        old.commit("reader", trimmed, new OffsetAndMetadata(12));
 
         JsonNode report = migrate.run("cutover", "--producers-stopped");
+        // Each replica loses all that it has not synced.
+        sandbox.powerLoss(WEST, () -> 0L);
+        sandbox.start(WEST);
+        eventually().until(() -> west.describe(trimmed).isr().size() == 2);
+        eventually().untilAsserted(() -> assertThat(west.end(trimmed)).isEqualTo(13));
+        assertThat(west.committed("reader").get(trimmed).offset()).isEqualTo(12);
 
         assertThat(Migrate.cuts(report)).containsEntry(trimmed, 13L);
         assertThat(west.read(trimmed)).containsExactly("10:k=v1", "11:k=v2", "12:last=1");

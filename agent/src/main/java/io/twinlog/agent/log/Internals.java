@@ -47,6 +47,8 @@ public final class Internals {
     private static final Method FIND_UNSTABLE = method(UnifiedLog.class, "maybeIncrementFirstUnstableOffset");
     private static final Method CHECKPOINT_STARTS = method(LOG_MANAGER.getReturnType(), "checkpointLogStartOffsets");
 
+    private static final Method CHECKPOINT_SYNCED = method(LOG_MANAGER.getReturnType(), "checkpointLogRecoveryOffsets");
+
     private Internals() {}
 
     public static ReadWriteLock lock(Partition partition) {
@@ -97,6 +99,12 @@ public final class Internals {
     /** Writes every log's start to its directory's file, as Kafka does once a minute. */
     static void checkpointLogStarts(Broker broker) {
         run(() -> CHECKPOINT_STARTS.invoke(LOG_MANAGER.invoke(broker.server())));
+    }
+
+    /** The same, and how far each is synced. */
+    public static void checkpointLogs(Broker broker) {
+        checkpointLogStarts(broker);
+        run(() -> CHECKPOINT_SYNCED.invoke(LOG_MANAGER.invoke(broker.server())));
     }
 
     /** See {@link UndoneCommits#abortedAcross}. It knows only the local segments. */

@@ -66,6 +66,7 @@ public final class Migrations implements Component {
                     ? now.inflows().report()
                     : new CopyReport(List.of(), Set.of(), List.of());
         });
+        SyncedCopies.serve(broker);
         new MigrationOrders(state, source -> connect(source, null), this::driverOf).register(broker.calls());
     }
 

@@ -86,6 +86,11 @@ record OwnDestination(
     }
 
     @Override
+    public void sync(Migration migration) {
+        SyncedCopies.everywhere(broker, migration);
+    }
+
+    @Override
     public void takeOffsets(Migration migration, boolean last) {
         Map<String, List<GroupOffset>> groups =
                 new SourceGroups(source).read(migration.spec().choice().groups(), migration::copies, last);

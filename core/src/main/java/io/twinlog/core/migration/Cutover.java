@@ -72,6 +72,9 @@ public final class Cutover {
 
         /** @param last whether they must be final, with no transaction about to change one */
         void takeOffsets(Migration migration, boolean last);
+
+        /** Puts the copies and the offsets on the replicas' disks. */
+        void sync(Migration migration);
     }
 
     /** A change of the source, made for a state that another driver may have left by then. */
@@ -142,6 +145,7 @@ public final class Cutover {
         destination.reach(now, ranges, false);
         FencePlan fence = source.plan(now);
         destination.takeOffsets(now, false);
+        destination.sync(now);
         return now.withLevel(new Migration.Level(askedMs, SourceRange.ends(ranges)))
                 .to(Step.FENCING, new Order(order.terms(), fence, wallMillis.getAsLong(), Set.of()));
     }
@@ -177,6 +181,7 @@ public final class Cutover {
         Map<PartitionId, SourceRange> ranges = source.ranges(now);
         destination.takeOffsets(now, true);
         destination.reach(now, ranges, true);
+        destination.sync(now);
         // A tool that manages the source's settings may have taken the fence away.
         source.prove(now);
         requireStill(now, ranges);

@@ -26,6 +26,7 @@ class CutoverTest {
         NO_PROOF,
         NO_DRAIN,
         NO_COMPARISON,
+        NO_SYNC,
         NO_MENDING
     }
 
@@ -67,6 +68,7 @@ class CutoverTest {
         private Level enforced = Level.NONE;
         private long end;
         private long copied;
+        private long synced;
         private boolean transactionOpen;
         private boolean torn;
         private boolean broken;
@@ -190,7 +192,7 @@ class CutoverTest {
                 throw new NoAnswer("moved on");
             }
             if (next.step() == Step.OPEN) {
-                assertThat(List.of(copied, enforced, transactionOpen))
+                assertThat(List.of(synced, enforced, transactionOpen))
                         .as("seed %d", seed)
                         .isEqualTo(List.of(end, Level.EVERYTHING, false));
             }
@@ -210,6 +212,12 @@ class CutoverTest {
             if (copied < ranges.get(LOG).end() && !(exactly && weakened.contains(Weakening.NO_COMPARISON))) {
                 throw new NoAnswer("behind");
             }
+        }
+
+        @Override
+        public void sync(Migration migration) {
+            meanwhile();
+            synced = weakened.contains(Weakening.NO_SYNC) ? synced : copied;
         }
 
         @Override

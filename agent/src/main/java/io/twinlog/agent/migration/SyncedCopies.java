@@ -1,0 +1,75 @@
+package io.twinlog.agent.migration;
+
+import io.twinlog.agent.call.Access;
+import io.twinlog.core.call.Address;
+import io.twinlog.agent.broker.Broker;
+import io.twinlog.core.Call;
+import java.util.concurrent.CompletableFuture;
+import io.twinlog.core.call.Done;
+import java.time.Duration;
+import io.twinlog.core.Futures;
+import java.util.stream.IntStream;
+import io.twinlog.agent.log.Internals;
+import io.twinlog.agent.broker.LinkView;
+import java.util.List;
+import io.twinlog.core.migration.Migration;
+import io.twinlog.core.NoAnswer;
+import java.util.stream.Stream;
+import org.apache.kafka.common.TopicPartition;
+import java.util.UUID;
+import org.apache.kafka.storage.internals.log.UnifiedLog;
+import io.twinlog.agent.log.Logs;
+import org.apache.kafka.common.internals.Topic;
+
+/**
+ * Puts the copies and their offsets on every replica's disk before they open. Kafka leaves that to the kernel, so a loss of
+ * power would take records that the source acknowledged, and nothing would fetch them again.
+ */
+final class SyncedCopies {
+    private static final Duration TIMEOUT = Duration.ofSeconds(30);
+
+    /** A file system commits the syncs that overlap together. */
+    private static final int AT_ONCE = 64;
+
+    /** To each broker. */
+    record SyncCopies(UUID migration) implements Call<Done> {}
+
+    private SyncedCopies() {}
+
+    static void serve(Broker broker) {
+        broker.calls().serve(SyncCopies.class, Access.NODE, (call, caller) -> here(broker, call));
+    }
+
+    /** Blocks, and fails unless every live broker has done it. */
+    static void everywhere(Broker broker, Migration migration) {
+        SyncCopies call = new SyncCopies(migration.spec().id());
+        Futures.await(Futures.all(broker.liveBrokers().stream()
+                .map(id -> broker.network().call(new Address.Broker(id), call, TIMEOUT))
+                .toList()));
+    }
+
+    private static Done here(Broker broker, SyncCopies call) {
+        LinkView view = broker.view();
+        Migration migration = view.migration();
+        if (migration == null || !migration.spec().id().equals(call.migration())) {
+            throw new NoAnswer("broker " + broker.brokerId() + " has another migration");
+        }
+        List<UnifiedLog> unsynced = Stream.concat(migration.topics().keySet().stream(), Stream.of(Topic.GROUP_METADATA_TOPIC_NAME))
+                .flatMap(topic -> view.partitions(topic).keySet().stream().map(index -> new TopicPartition(topic, index)))
+                .flatMap(name -> Logs.partition(broker, name).stream())
+                .map(partition -> partition.localLogOrException())
+                .filter(log -> log.recoveryPoint() < log.logEndOffset())
+                .toList();
+        Futures.await(Futures.all(IntStream.range(0, Math.min(AT_ONCE, unsynced.size()))
+                .mapToObj(first -> CompletableFuture.runAsync(
+                        () -> {
+                            for (int i = first; i < unsynced.size(); i += AT_ONCE) {
+                                unsynced.get(i).flush(false);
+                            }
+                        },
+                        broker.threads().workers()))
+                .toList()));
+        Internals.checkpointLogs(broker);
+        return Done.DONE;
+    }
+}
