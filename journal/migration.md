@@ -39,18 +39,27 @@ An earlier spike on 2.8, 3.9 and 4.4 found that `min.insync.replicas` stops noth
 - Three failures were the new tests' own: waiting for a lag of 0 under load, a third replica of a topic with two, and a first commit with too few brokers up.
   In a fourth the checker wanted the source to hold keys written after the cut-over.
 
+## Found after it was on main
+
+| By | What | Mend |
+|---|---|---|
+| The independent check | A loss of power 1 s after the opening took 166 records and 54 commits that the source had acknowledged, and tore 14 transactions. I had taken Kafka's own durability for enough | `SyncedCopies`, before the fence and again before the opening. The pause has not been timed since |
+| `UnfencedSourceIT`, in its fifth run | A topic made anew was free here for one round, a reader had Kafka create it, and the migration stopped at that topic | Its copy is replaced in one change |
+| A second model, by reading | An unforeseen failure skipped the timeout. One refused setting left all denials. `--source-gone` forgot the fence. A source that lost its metadata deleted every copy | Each mended, and all but the second tested. A migration of one topic still follows its deletion |
+| The same | The fence misses some groups | The manual says to stop them |
+
 ## What was run
 
 | Test | Source | Runs that passed |
 |---|---|---|
 | `MigrationDrillIT`: the drill's load and checker, an unclean election, a kill in each of the five steps | 2.8.2, ZooKeeper | 3 |
-| The same, by `system-tests/by-hand/migration drills` | 3.9.1 and 4.4.0, KRaft | 1 each, before the changes for speed and the check for hanging transactions |
+| The same, by `system-tests/by-hand/migration drills` | 3.9.1 and 4.4.0, KRaft | 2 each, before the mends above |
 | `SecuredMigrationIT`: TLS, SCRAM, least privileges, timeout, abort, a second migration, then a link | 3.9.1, KRaft | 4 |
 | `UnfencedSourceIT`: old formats, retention, a missed tombstone, a silent broker, growth | 2.8.2 | 2 |
 
 The checker judges the cut-over as a switchover. It is spared three rules (members keep their place, open transactions go on, the rate), and the clients' errors between the order and their restart.
 The unclean election is on a topic beside the drill's, which is compared byte for byte; the drill's topics have clean elections meanwhile. No system test was run against a weakened product.
-Not run: 3.9 with ZooKeeper, a destination on Kafka 4.3 (it links), a tiered source, a managed service, a kill while lifting or aborting (the simulation has those), `abort --source-gone`, and a restored source.
+Not run: 3.9 with ZooKeeper, a destination on Kafka 4.3 (it links), a tiered source, a managed service, a kill while lifting or aborting (the simulation has those),  and a restored source.
 
 ## Speed
 

@@ -227,7 +227,8 @@ class SecuredMigrationIT {
             cutover = migrate.inBackground("cutover", "--transaction-wait=10m");
             migrate.awaitState("draining");
             sandbox.cut(Sandbox.WEST, Sandbox.EAST);
-            assertThat(migrate.run("abort", "--source-gone").path("problems").toString()).contains("may still be fenced");
+            assertThat(migrate.run("abort", "--source-gone").path("problems").toString())
+                    .contains("may still be fenced");
             assertThat(cutover.join().exitCode()).isEqualTo(1);
             // The driver would go on trying for as long as it runs.
             sandbox.kill(Sandbox.WEST);

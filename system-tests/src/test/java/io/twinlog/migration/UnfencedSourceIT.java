@@ -1,6 +1,5 @@
 package io.twinlog.migration;
 
-import java.util.Collections;
 import static io.twinlog.lab.sandbox.Sandbox.EAST;
 import static io.twinlog.lab.sandbox.Sandbox.WEST;
 import static io.twinlog.migration.Stock.eventually;
@@ -14,6 +13,7 @@ import io.twinlog.lab.sandbox.Sandbox;
 import io.twinlog.lab.sandbox.SandboxOptions;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;

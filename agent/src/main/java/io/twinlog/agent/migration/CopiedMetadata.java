@@ -78,8 +78,9 @@ final class CopiedMetadata {
         Set<UUID> spoilt = CopyReport.gather(broker, migration).spoilt();
         topics.replaceAll((name, topic) -> spoilt.contains(topic.localId()) ? newCopy(topic.sourceId()) : topic);
         for (SourceLayout.Topic topic : layout.topics().values()) {
-            // A topic that was made anew waits for the next round, since its old copy is still here.
             if (migration.topics().containsKey(topic.name())) {
+                // One that was made anew keeps its name here throughout, or a reader would have Kafka create it.
+                topics.computeIfAbsent(topic.name(), name -> newCopy(LinkView.id(topic.id())));
                 continue;
             }
             Optional<String> obstacle = topics.size() < Migration.MOST_TOPICS

@@ -1,6 +1,5 @@
 package io.twinlog.agent.migration;
 
-import org.slf4j.LoggerFactory;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.sync.Intake;
 import io.twinlog.core.NoAnswer;
@@ -17,6 +16,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /** This cluster's part in a cut-over. */
 record OwnDestination(

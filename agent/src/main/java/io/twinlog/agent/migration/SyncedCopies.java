@@ -1,25 +1,25 @@
 package io.twinlog.agent.migration;
 
-import io.twinlog.agent.call.Access;
-import io.twinlog.core.call.Address;
 import io.twinlog.agent.broker.Broker;
-import io.twinlog.core.Call;
-import java.util.concurrent.CompletableFuture;
-import io.twinlog.core.call.Done;
-import java.time.Duration;
-import io.twinlog.core.Futures;
-import java.util.stream.IntStream;
-import io.twinlog.agent.log.Internals;
 import io.twinlog.agent.broker.LinkView;
-import java.util.List;
-import io.twinlog.core.migration.Migration;
+import io.twinlog.agent.call.Access;
+import io.twinlog.agent.log.Internals;
+import io.twinlog.agent.log.Logs;
+import io.twinlog.core.Call;
+import io.twinlog.core.Futures;
 import io.twinlog.core.NoAnswer;
+import io.twinlog.core.call.Address;
+import io.twinlog.core.call.Done;
+import io.twinlog.core.migration.Migration;
+import java.time.Duration;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
-import java.util.UUID;
-import org.apache.kafka.storage.internals.log.UnifiedLog;
-import io.twinlog.agent.log.Logs;
 import org.apache.kafka.common.internals.Topic;
+import org.apache.kafka.storage.internals.log.UnifiedLog;
 
 /**
  * Puts the copies and their offsets on every replica's disk before they open. Kafka leaves that to the kernel, so a loss of
@@ -54,8 +54,10 @@ final class SyncedCopies {
         if (migration == null || !migration.spec().id().equals(call.migration())) {
             throw new NoAnswer("broker " + broker.brokerId() + " has another migration");
         }
-        List<UnifiedLog> unsynced = Stream.concat(migration.topics().keySet().stream(), Stream.of(Topic.GROUP_METADATA_TOPIC_NAME))
-                .flatMap(topic -> view.partitions(topic).keySet().stream().map(index -> new TopicPartition(topic, index)))
+        List<UnifiedLog> unsynced = Stream.concat(
+                        migration.topics().keySet().stream(), Stream.of(Topic.GROUP_METADATA_TOPIC_NAME))
+                .flatMap(topic ->
+                        view.partitions(topic).keySet().stream().map(index -> new TopicPartition(topic, index)))
                 .flatMap(name -> Logs.partition(broker, name).stream())
                 .map(partition -> partition.localLogOrException())
                 .filter(log -> log.recoveryPoint() < log.logEndOffset())
