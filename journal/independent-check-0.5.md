@@ -162,7 +162,7 @@ Two things broke no rule:
 | 19 | The drill made no logins on a secured region that it had installed again | Mended in the drill |
 | 20 | Such a region refused applications' logins, which is fatal to a Java client, also one that lists the healthy writer | [Mended](bugs/login-at-a-rebuilt-region.md) in 4051047c |
 | 21 | All of a drill's or a Java test's nodes got the CPU of one node of a case, since Linux shares it among sessions. I first asked for `nice`, which does nothing between them | Mended in 1750d298 |
-| 22 | A librdkafka member on the consumer protocol stopped reading for good, with no error, when the new writer died 50 ms after a switchover | **Not traced.** It may be [a producer's bug](bugs/producer-forgets-the-standby.md) that was mended. Seen in 1 of 11 such deaths, and only one came after that mend |
+| 22 | A librdkafka member on the consumer protocol stopped reading for good, with no error, when the new writer died 50 ms after a switchover | [A deadlock in that client](bugs/librdkafka-locks-up-at-a-dead-leader.md), traced by the [third check](third-check-0.5.md) |
 | 23 | A take-back before the new writer's first lease loses nothing, but reported `lossless: false` and no doubt | Seen on e1536579, and not tried again |
 | 24 | A switchover whose new driver lost its disk dropped groups' members, which then read records twice | [Open](bugs/members-lost-at-a-switchover.md) |
 
