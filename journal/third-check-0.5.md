@@ -1,7 +1,7 @@
 # The third independent check of 0.5.0
 
 A model that wrote no product code took the promises from the brief and the manual, recorded what clients sent and got back while nodes failed, and checked the record against each.
-It follows [the first two](independent-check-0.5.md), and goes on with their numbering of finds. The code changed throughout, so each run names its commit. **None ran on the final code.**
+It follows [the first two](independent-check-0.5.md), and goes on with their numbering of finds. The code changed throughout, so each run names its commit. **No drill ran on the final code.**
 Other work shared the 32 cores, so no time here is a measurement.
 
 | Promise | Checked by |
@@ -60,8 +60,12 @@ The last failover needed the operator's word, since the witness had restarted. I
 | A rehearsal under transfers. The clone is written, trimmed and loses a topic, and production fails over meanwhile | ecf4d4e1 | The clone's transfers were whole, and production kept all 672. Find 27 |
 | A standby that has issued a producer ID crashes, loses power, and is linked under another name | 126b7ee6 | Refused each time without the operator's word |
 | Under transactions, two topics leave the link and return. A third is deleted, and the writer is killed | 126b7ee6 | All whole, and nothing acknowledged was gone. The deleted topic stayed so, and was restored whole |
+| Tiered topics under transfers. A lossy failover with the standby's store dead, and a rejoin whose suffix is remote, with 30% of its store's calls failing | 2ae0623f | **Failed**: find 28 |
+| The same, with the store well after 20 s. Then a wiped broker and a lossless failover back | 2ae0623f | Both copies equal, with nothing torn or aborted in view. `lost` named exactly the 968 records that the lossy failover took |
+| A migration under transfers and commits. The new cluster loses power while it copies, and again just after the cut-over, where I had aimed at its middle | 2ae0623f | **Failed**: find 29 |
+| The same, with the second loss while the source's transactions drain | 2ae0623f | All whole, the offset exact, and one writer |
 
-The last two took four starts, through errors of mine. In the first the writer had issued no ID, so nothing was refused. In the next two `link alter` rightly refused to drop topics that were in use.
+The migrations' source was an unlinked cluster that had the agent. The stories on producer IDs and on leaving topics took four starts, through errors of mine. In the first the writer had issued no ID, so nothing was refused. In the next two `link alter` rightly refused to drop topics that were in use.
 
 ## Finds
 
@@ -69,8 +73,10 @@ The last two took four starts, through errors of mine. In the first the writer h
 |---|---|---|
 | 22 | A librdkafka member stopped for good | [A deadlock in that client](bugs/librdkafka-locks-up-at-a-dead-leader.md). Consumers stop on stock Kafka too |
 | 25 | The new writer lost power during its promotion. The old one truncated its shadows of the transaction log with nobody's word, and then failed over "without loss" to stale commits. Three transactions stayed open, and the rejoin never ended | Mended in 3bc24967. The story passed in 7204 |
-| 26 | A writer that returns short or restored degrades its link over a change of topics, which the standby cannot confirm. The advised failover is then lossy, and takes back acknowledged records that the standby had | d91857a7 mended it for a broker that leads a log in doubt. In 7205 one that probably led none did it, 3.6 s after its start |
+| 26 | A writer that returns short or restored degrades its link over a change of topics, which the standby cannot confirm. The advised failover is then lossy, and takes back acknowledged records that the standby had | d91857a7 mended it only for a broker that leads a log in doubt, and 2ae0623f for the rest. `by-hand/change_on_a_restored_writer.py` fails on 126b7ee6, and passed twice on that |
 | 27 | `status` did not name a running rehearsal, and a disarmed link's refusal advised the operator's word while the writer lived. Seven smaller flaws of messages and pages | Their author changed them; not tried again |
+| 28 | One failed call of the store fails a whole attempt to quarantine a remote suffix. After 300 s and 56 attempts, one of three partitions had still not rejoined | Open on 2ae0623f, with no expected failure |
+| 29 | A loss of power 1 s after a migration's cut-over took 166 records and 54 commits that the source still had, and tore 14 transactions. `migrate status` saw nothing. Kafka does not sync its own writes either, but the manual promised more | Open on 2ae0623f, with no expected failure |
 
 Two older failures were traced, and neither was the product's:
 
@@ -91,10 +97,11 @@ Each was read, and none was run.
 | `LatenessTest` (14cb3fd1) | As strict for the new rule |
 | `SimStamps` (9ac58be1) | **Looser.** It excuses a restored writer that replaces a standby without a link, even if the witness still knows the later stamp |
 | `LinkRulesTest`; `LinkLifeIT` (3ea9a1a1) | As strict; that line now tests only Kafka's own refusal |
+| `CoordinatorGateTest` (29b65e2b) | As strict for the new rule. `UncrossedAddingIT` covers a write's adding, and not that of offsets |
 | kafka-python's application (82c90b7c) | Mine. Another model found it as strict |
 
 ## What is left
 
 1. Run seeds 7008 to 7014 on the final code and a quiet machine: `chaos-small` in both modes, secured too, and an asynchronous `power-loss`. No asynchronous drill has met the faster truncations or transactions.
-2. Stage find 26 with a restored writer of three brokers.
-3. Not tried: tiered topics, a migration, slowed producers, two witnesses, a witness that restarts behind a cut line, a standby that loses power as the writer dies, and two links.
+2. Finds 28 and 29.
+3. Not tried: slowed producers, two witnesses, a witness that restarts behind a cut line, a standby that loses power as the writer dies, and two links.
