@@ -75,8 +75,8 @@ The migrations' source was an unlinked cluster that had the agent. The stories o
 | 25 | The new writer lost power during its promotion. The old one truncated its shadows of the transaction log with nobody's word, and then failed over "without loss" to stale commits. Three transactions stayed open, and the rejoin never ended | Mended in 3bc24967. The story passed in 7204 |
 | 26 | A writer that returns short or restored degrades its link over a change of topics, which the standby cannot confirm. The advised failover is then lossy, and takes back acknowledged records that the standby had | d91857a7 mended it only for a broker that leads a log in doubt, and 2ae0623f for the rest. `by-hand/change_on_a_restored_writer.py` fails on 126b7ee6, and passed twice on that |
 | 27 | `status` did not name a running rehearsal, and a disarmed link's refusal advised the operator's word while the writer lived. Seven smaller flaws of messages and pages | Their author changed them; not tried again |
-| 28 | One failed call of the store fails a whole attempt to quarantine a remote suffix. After 300 s and 56 attempts, one of three partitions had still not rejoined | Open on 2ae0623f, with no expected failure |
-| 29 | A loss of power 1 s after a migration's cut-over took 166 records and 54 commits that the source still had, and tore 14 transactions. `migrate status` saw nothing. Kafka does not sync its own writes either, but the manual promised more | Open on 2ae0623f, with no expected failure |
+| 28 | One failed call of the store fails a whole attempt to quarantine a remote suffix. After 300 s and 56 attempts, one of three partitions had still not rejoined | Mended: each read is retried. The same story then passed once, and `lost` was exact |
+| 29 | A loss of power 1 s after a migration's cut-over took 166 records and 54 commits that the source still had, and tore 14 transactions. `migrate status` saw nothing. Kafka does not sync its own writes either, but the manual promised more | Mended: the copies are synced before they open. The same story then passed once |
 
 Two older failures were traced, and neither was the product's:
 
@@ -92,7 +92,7 @@ Each was read, and none was run.
 |---|---|
 | `SynchronousTest` and `failover_after_a_switchover.py` (c8cfc85b) | As strict. A refusal became an asserted lossless failover |
 | `SynchronousTest` and `SimNetwork` (88bf3686); `SimReceipts` (184b8ff7) | As strict; stricter |
-| `MonitoringFilesTest` (c50bede8) | As strict |
+| `MonitoringFilesTest` (c50bede8); `LinkLifeIT` (3d62dee0) | As strict |
 | `commit_without_its_marker.py` (a5ac0e60) | Stricter |
 | `LatenessTest` (14cb3fd1) | As strict for the new rule |
 | `SimStamps` (9ac58be1) | **Looser.** It excuses a restored writer that replaces a standby without a link, even if the witness still knows the later stamp |
@@ -103,5 +103,4 @@ Each was read, and none was run.
 ## What is left
 
 1. Run seeds 7008 to 7014 on the final code and a quiet machine: `chaos-small` in both modes, secured too, and an asynchronous `power-loss`. No asynchronous drill has met the faster truncations or transactions.
-2. Finds 28 and 29.
-3. Not tried: slowed producers, two witnesses, a witness that restarts behind a cut line, a standby that loses power as the writer dies, and two links.
+2. Not tried: slowed producers, two witnesses, a witness that restarts behind a cut line, a standby that loses power as the writer dies, and two links.
