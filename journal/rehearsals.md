@@ -30,6 +30,9 @@ Offsets are read before logs are cut, so a plain pipeline repeats work and skips
 | A second model, from the manual alone | It worked. It found that `status` did not name a running rehearsal, that deleted topics vanished from the report, and three faults of wording. All are mended |
 | `by-hand/large_rehearsal.py`: 12,000 partitions and 120 MB on three brokers, at a load average of 130 | `start` 6.2 s, `serve` 27.7 s, and 10.4 s more until librdkafka had every log's end |
 
+On a machine of its own, the whole start took 32 s with 120 MB and 50 s with 6 GB, once each, and a synchronous link under 50 records a second never degraded.
+So it did grow. The likely cause is a step: with 120 MB no segment is large enough to be rolled, and with 6 GB all 12,000 are. No third size was run, so **that it is flat beyond there is not shown.**
+
 ## Left, in order
 
 1. Never run: nodes on separate machines; a disk that fills during a rehearsal; SASL between brokers, which the clone's controller would then use; a tiered topic; a user other than root.
