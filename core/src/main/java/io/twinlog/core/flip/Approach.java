@@ -146,7 +146,7 @@ final class Approach {
 
     /** A standby that has copied nothing lately may only have stalled for a moment, so its lag decides. */
     private Optional<String> objection() {
-        boolean recent = last.isWithin(order.timeoutMs() / 2);
+        boolean recent = last.isWithin(Math.max(CLOSE.toMillis(), order.timeoutMs() / 2));
         boolean stalled = pace.copiedPerS() <= 0 || (!recent && last.isStuckSince(first) && fitsPause(pace.backlog()));
         if (stalled ? recent : fitsPause(pace.backlog())) {
             return Optional.empty();
