@@ -21,6 +21,24 @@ Times are in ms, and those of `reference-wide` are in brackets.
 
 The third row shows no gain with three brokers. With 48 it spares 48 copies of all the cuts. The last gains nothing where settling takes longer than the trip.
 
+## All together
+
+The same rig, 4f2aac8f against 2ae0623f, three runs each in turn. The second also has the faster turn-round and faster transactions. Every promise held in all six.
+
+| From the order, ms | Before | After |
+|---|---|---|
+| Switchover: every broker has its lease | 504, 534, 554 | 402, 412, 420 |
+| Last write | 810, 796, 828 | 586, 591, 616 |
+| Write gap | 573, 553, 593 | 445, 438, 471 |
+| Last transactional producer | 1,362, 1,353, 1,416 | 1,169, 1,170, **1,462** |
+| The first two flips: last write | 980, 1,019, 1,076 | 762, 804, 766 |
+| `switchover_s`, the worst of four | 1,859, 1,899, 1,934 | 1,607, 1,580, 1,468 |
+| Late failover: every broker has its lease | 324, 335, 336 | 273, 234, 250 |
+| Last write | 601, 432, 579 | 539, 337, 387 |
+| `failover_late_s` | 1,146, 1,417, 621 | 931, 565, 784 |
+
+The ranges of the last two rows overlap. A failover has also gained a round, of 28 to 45 ms, which judges each open transaction.
+
 ## Why they are safe
 
 - **The early proof** replaces waiting for the marks, and a dry run of the cuts, which mostly ran twice since brokers had yet to see the point. A leader lists a copy only if it is aligned and passes each of the rehearsal's
@@ -71,7 +89,7 @@ A drill with 2 x 8 brokers and 6,000 partitions filled the machine and did not e
 
 ## Left, in order
 
-1. After the open, clients take longer than the whole protocol did, and transactional producers twice as long again.
+1. Transactional producers are the flip time: on `reference` they need 750 ms after the open, and plain writes 190. That is not traced.
 2. The final point waits for markers. The new coordinators could finish decided commits instead, as after a lossless failover. Then the first option above pays, and the fence's round can join the hold's.
 3. A standby that dies in mid-flip pauses writes for the whole timeout, 30 s against a target of 10. Reopen, or take back, once none of its brokers has answered for a few seconds. The drill must first learn that a switchover may be taken back.
 4. A first flip's promotion takes three times as long as a later one's, in code that has never run.
