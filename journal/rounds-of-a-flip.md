@@ -93,6 +93,7 @@ A drill with 2 x 8 brokers and 6,000 partitions filled the machine and did not e
 2. The final point waits for markers. The new coordinators could finish decided commits instead, as after a lossless failover. Then the first option above pays, and the fence's round can join the hold's.
 3. A standby that dies in mid-flip pauses writes for the whole timeout, 30 s against a target of 10. Reopen, or take back, once none of its brokers has answered for a few seconds. The drill must first learn that a switchover may be taken back.
 4. A first flip's promotion takes three times as long as a later one's, in code that has never run.
+5. Not timed on the final code: `reference-wide`, release 0.3.1 beside it, and a dead region with no operator. The simulation opens within 450 ms of either lease.
 
 ## Tests that changed
 
