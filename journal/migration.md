@@ -4,7 +4,7 @@
 
 A user had to upgrade production to Kafka 4.3 and restart it with the agent before trying anything, and could not leave a managed service at all.
 The aim was a copy at the same offsets from Kafka 2.8 or later, and a cut-over that loses nothing acknowledged and leaves one writer.
-[The manual](../docs/migration.md) says what it does. It works; one of its two targets for speed is missed, and the other is met except once.
+[The manual](../docs/migration.md) says what it does. It works; one of its two targets for speed is missed, and the other is met from KRaft but only in some runs from ZooKeeper.
 
 ## A link, or a thing of its own
 
@@ -43,7 +43,7 @@ An earlier spike on 2.8, 3.9 and 4.4 found that `min.insync.replicas` stops noth
 
 | By | What | Mend |
 |---|---|---|
-| The independent check | A loss of power 1 s after the opening took 166 records and 54 commits that the source had acknowledged, and tore 14 transactions. I had taken Kafka's own durability for enough | `SyncedCopies`, before the fence and again before the opening. The pause has not been timed since |
+| The independent check | A loss of power 1 s after the opening took 166 records and 54 commits that the source had acknowledged, and tore 14 transactions. I had taken Kafka's own durability for enough | `SyncedCopies`, before the fence and again before the opening. Without it, `UnfencedSourceIT` finds a log that ends at 9 for 13 |
 | `UnfencedSourceIT`, in its fifth run | A topic made anew was free here for one round, a reader had Kafka create it, and the migration stopped at that topic | Its copy is replaced in one change |
 | A second model, by reading | An unforeseen failure skipped the timeout. One refused setting left all denials. `--source-gone` forgot the fence. A source that lost its metadata deleted every copy | Each mended, and all but the second tested. A migration of one topic still follows its deletion |
 | The same | The fence misses some groups | The manual says to stop them |
@@ -86,6 +86,8 @@ The pause, with 1,000 partitions in 50 topics, 100 groups and a transactional pr
 | 2.8 | 60 ms | 5.9 s | 4.0 s | 5.2 s |
 
 `write_pause_ms` begins before the fence takes hold. On 2.8, fencing and sealing took 3.8 and 6.8 s of it. The likely cause is ZooKeeper's writes, one resource after another.
+
+With the copies synced before they open, one run each: 1.5 and 3.1 s from 4.4 at 0 and 60 ms, 2.6 s from 3.9 at 60 ms, and 3.4 and 5.1 s from 2.8. The sync adds 0.15 to 0.35 s to `comparing`.
 
 ## What is left, in order
 
