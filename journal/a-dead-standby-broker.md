@@ -40,5 +40,5 @@ The sandbox's loss of power closes the port, which a real one does not. No sound
 ## Left
 
 1. A killed leader cannot say that it has handed over, so its successor has under a second for its first receipt. It could send `handedOver` itself as soon as it knows the route.
-2. Nobody watches while the link is degraded, and a link at full size often is. A kill in such a period took Kafka's 9 s.
+2. Nobody watches before the standby is `LEVELLING`, that is while the link is degraded, and a link at full size often is. A kill in such a period took Kafka's 9 s.
 3. The protocol's simulation does not run the watch. It relies on a fenced broker being allowed to live on, as Kafka does.

@@ -39,3 +39,18 @@ A producer keeps five requests in flight, and a record waits half a turn for a p
 
 Also reasoned. The floor is three: records, decision and markers. With [the full gate](holding-coordinators.md), each leader's adding of its partitions crosses before its records do,
 and a client that meets the last transaction's markers backs off. The faster form, which halved the time in a spike, is the next thing to build.
+
+## At 42 MB/s a broker
+
+The first command with `--steps steady --partitions 750 --rate-mb 126 --warm-up 30 --seconds 8` and the default size of records. Logs were in memory, and the commits ran in turn.
+
+| A write, p50/p99, ms | Runs |
+|---|---|
+| Stock | 74/294, 52/101, 48/89. The host disturbed the first run |
+| Synchronous, with receipts up to 7.5 ms apart (34d1a4c5) | 211/381, 153/299, 143/247 |
+| With receipts 2 ms apart (1e6134ce) | 137/254, 148/401, 144/368 |
+
+The target is missed: + 158 and + 198 ms in the undisturbed runs. Closer receipts gained nothing that shows, and they are now 4 ms apart.
+
+Each request here has up to 250 partitions, and Kafka looks at all of them whenever one wakes it, on the one thread that takes in receipts. `WideWrites` now spares most of those looks.
+That cause is reasoned, and **its gain was not measured**: time 7a1c48e4's parent against 5749adbc first.

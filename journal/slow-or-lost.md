@@ -58,3 +58,5 @@ On a line that carries four fifths of the load, `logs/slowed_until_level.py` ret
 1. An asynchronous link gets only `Express`. Nothing slows its producers outside a switchover, and `kestrel-local` was not run again.
 2. A broker brakes by its own logs, also when a dead broker elsewhere keeps the link degraded. That lasts 16 s beyond its own catching up.
 3. The protocol's simulation has lateness only as an event. `SlowOrLostTest` and `OverloadTest` simulate one broker, each with a weakened form that fails.
+
+One test was replaced, and a model that had not written the change found it as strict. In `LatenessTest`, a lag of 800 ms that never returns became one of 1,200 ms, and stalls of 800.

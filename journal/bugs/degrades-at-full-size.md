@@ -1,20 +1,21 @@
-# At full size a synchronous link is degraded after each switchover, and at times with no fault
+# At full size a synchronous link degrades with no fault
 
-State: open
+State: open, and partly mended
 Found by: a model running [a drill on separate machines](../synchronous-on-separate-machines.md)
 
 ## How it showed
 
-On 2 x 48 busy brokers, five of five switchovers left the link without its protection for 13 to over 40 s. A failover in such a time needs `--accept-loss`.
+On 2 x 48 busy brokers at 100 MB/s, five of five switchovers left the link without its protection for 13 to over 40 s. A failover in such a time needs `--accept-loss`.
 
 ## Cause
 
-Not traced. One late partition of 12,000 degrades the link.
+One receipt of 12,000 that stood still for a second degraded the link, and [several things made receipts late](../slow-or-lost.md#why-copies-were-late).
 
 ## Fix
 
-None yet. A longer `--degrade-after` should help, at the price of longer stalls, but was not tried.
+The link now degrades for [a broker that makes no progress](../slow-or-lost.md). [Since then](../rate-on-separate-machines.md), one switchover at 1,200 MB/s kept it level, and one at 2,000 did not.
+A load that starts at full rate on cold brokers still degraded it twice of two times, and steady running at 2 GB/s did after 251 s.
 
 ## Test
 
-None. It did not show on 2 x 3 brokers, and one machine cannot run this size.
+`SlowOrLostTest` and `logs/one_slow_copy.py` show the mended part. One machine cannot run the rest.

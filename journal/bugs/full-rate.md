@@ -1,12 +1,12 @@
 # The full rate of 2 GB/s was never held
 
 IDs: K36
-State: open
+State: superseded. The rate [has been held for 251 s](../rate-on-separate-machines.md), and that entry links what is still open
 Found by: a model testing release 0.2 on separate machines
 
 ## How it showed
 
-At 2 x 48 brokers, 1,564 MB/s arrived, the standby fell 61 s behind, and a switchover was refused. No later release has run at that rate.
+At 2 x 48 brokers, 1,564 MB/s arrived, the standby fell 61 s behind, and a switchover was refused.
 
 ## Cause
 
