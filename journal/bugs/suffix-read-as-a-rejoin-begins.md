@@ -10,8 +10,12 @@ got offsets 4314 to 4319 of one partition, which were exactly its suffix. No oth
 
 ## Cause
 
-Not traced. `BoundedWatermarks#bound` should keep the watermark still until the copy is aligned. The partition's followers could not reach its leader until 1.5 s before, and
-their watermarks fell to 4200 within 0.2 s of the read. So that broker had only just started. Look first at its view of the link between `DEPOSED` and the raise.
+Found by reading, and not reproduced. `BoundedWatermarks#bound` reads the link as `DEPOSED`. `LeasedProtections#holding` then reads the view again, finds `REJOINING`, and says that nothing is held.
+So the watermark rises to the local mark. It needs a follower's fetch just as the view changes, and this partition's followers had only just reached their leader.
+
+## Fix
+
+None yet. Have `bound` start again if the view has changed while it ran.
 
 ## Test
 
