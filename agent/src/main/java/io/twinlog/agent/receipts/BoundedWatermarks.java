@@ -2,6 +2,7 @@ package io.twinlog.agent.receipts;
 
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Leases;
+import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.broker.Protections;
 import io.twinlog.agent.broker.Protections.Holding;
 import io.twinlog.agent.log.Internals;
@@ -16,6 +17,7 @@ import java.util.concurrent.locks.Lock;
 import kafka.cluster.Partition;
 import org.apache.kafka.storage.internals.log.LogOffsetMetadata;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a linked partition's high watermark at the lower of its local mark and what its {@link Ledger} allows. Kafka then
@@ -66,7 +68,13 @@ final class BoundedWatermarks {
 
     /** The high watermark to take in place of Kafka's own. Runs under the partition's lock. */
     LogOffsetMetadata bound(UnifiedLog log, LogOffsetMetadata wanted) throws IOException {
-        Link link = broker.view().linkOfTopic(log.topicPartition().topic());
+        LinkView view = broker.view();
+        LogOffsetMetadata bound = bound(view.linkOfTopic(log.topicPartition().topic()), log, wanted);
+        // What is held goes by the latest view, in which a writer that was deposed may be a standby that holds nothing.
+        return view == broker.view() ? bound : bound(log, wanted);
+    }
+
+    private LogOffsetMetadata bound(@Nullable Link link, UnifiedLog log, LogOffsetMetadata wanted) throws IOException {
         if (link != null && !link.phase().writerSide()) {
             // Nobody was told of a synchronous writer's suffix, and nobody is until it has gone.
             return link.spec().synchronous() && mirror.awaitsRejoin(link, log) ? UNCHANGED : wanted;
