@@ -296,7 +296,7 @@ public final class Feed {
 
     private void send(KafkaConnection connection, short version, int requests) {
         // All nodes of a synchronous link know how to overlap.
-        boolean overlaps = owner.isAwaited();
+        boolean overlaps = !"overlap".equals(System.getenv("OFF")) && owner.isAwaited();
         boolean waitsLong = parked == 0 && (overlaps || !expectsTaps());
         FetchRequestData request = stream.request(overlaps)
                 .setMaxBytes(window.bytes(requests, size.next(owner.feeds().maxAnswerBytes(lane))))
