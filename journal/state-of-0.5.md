@@ -11,9 +11,10 @@ Each linked entry ends with its own longer list.
 5. [Faster transactions](faster-transactions.md) are in the product although a fatal `InvalidTxnStateException` of their first form was never traced. Nor were 34 `OutOfOrderSequenceException`s in brokers' logs at 2 x 48.
 6. A commit whose marker an unclean election took [can still be torn](bugs/hanging-at-a-lossless-failover.md) in two narrower cases.
 7. `SimStamps`, a check of the protocol's simulation, [was made looser](third-check-0.5.md#replaced-tests) than its failing seed needed.
-8. A standby that dies in mid-switchover pauses writes for the whole timeout.
+8. [Slowing the producers can fail to level the link](bugs/slowed-in-vain.md). Its case failed a whole run, and is now an expected failure.
+9. A standby that dies in mid-switchover pauses writes for the whole timeout.
 
-Only one case of 6 has an expected failure. No drill of the [independent check](third-check-0.5.md) ran on the final code: its eight passed on seven earlier commits. It has yet to attack the witness's pin, and a standby that loses power as the writer dies.
+Only 8 and one case of 6 have an expected failure. No drill of the [independent check](third-check-0.5.md) ran on the final code: its eight passed on seven earlier commits. It has yet to attack the witness's pin, and a standby that loses power as the writer dies.
 
 ## Losses
 
@@ -101,3 +102,4 @@ They were merged with `-s ours`, so take them with `git cherry-pick`.
 | | `LinkLifeIT`; `ReplicaCheckTest` and `ReplicaLogTest` | A test that did not know the metrics by topic; a change of the checker whose unit tests had not been run |
 
 Most tests that failed only at times [had found a race in the product](finding-races.md).
+| 057312be | `logs/slowed_until_level.py`; the run was then stopped | A real fault, [still open](bugs/slowed-in-vain.md) |
