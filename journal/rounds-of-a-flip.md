@@ -62,7 +62,8 @@ One run at 600 MB/s, with those changes, on machines whose hosts took 40 to 65% 
 | The median partition's first write, from the order; the last | 4,700, 3,860; 9,250, 8,730 | 1,580; 11,450 |
 
 A wrong guess: that the short check would be the usual one. It was not taken either time. Any change of an ISR voids the topics' digest, and the worst partition was seconds late; the log did not say which it was.
-Now a missing digest costs only the trip to the writer, and a level standby is not asked to be close. That has not been timed at this size.
+Now a missing digest costs only the trip to the writer, and a level standby is not asked to be close. In one later switchover at this size, on other hosts, the check took 168 ms and the final point **1,218**; every broker had its lease after 2,476.
+That run's failover took 1,444, of which 572 passed between settling and the stored open.
 
 ## What still grows with partitions
 
