@@ -104,8 +104,20 @@ One run of `twinlog bench --contenders twinlog --steps steady` on an idle machin
 Of one broker's 336 Java samples, 114 were its followers' and 94 served followers. Building a follower's request took 67, since Kafka looks up every partition's log for each, and narrowing it on the leader 25.
 All three replicas' appends together took 28. So the cost is Kafka's work for each partition of a session in each fetch, and not the bytes.
 
-**Nothing was changed, and the target of 0.2 of MirrorMaker's CPU is not met.** Even free feeds and checks would save a quarter. It takes fewer fetches, by a longer `mirror.interval.ms` and so more lag,
+**Nothing was changed, and the target of 0.2 of MirrorMaker's CPU is not met.** Even free feeds and checks would save a quarter. It takes fewer fetches, by a slower `Pace` and so more lag,
 or a follower that builds its request from what changed, which means replacing that part of Kafka's fetcher.
+
+The targets' own command, with logs in memory and 25 s of warm-up, one run each. The host took time from the first two runs, most from the second.
+
+| Build | Steady cores, writer + standby | Catch-up, MB/s | Its CPU s/GB, writer + standby |
+|---|---|---|---|
+| badc8761 | 6.41 + 4.53 | 938 | 1.65 + 10.23 |
+| 8497bc91, beside stock Kafka and MirrorMaker | 6.68 + 4.78 | 917 | 1.37 + 8.38 |
+| The same alone, with `mirror.interval.ms=60` | 6.36 + 4.39 | 1,348 | 1.21 + 3.78 |
+| The same alone | 6.23 + 4.33 | 1,375 | 1.20 + 3.80 |
+
+The second run gave `catch_up_ratio` 1.77, `catch_up_cpu_ratio` 0.44, `steady_cpu_ratio` 0.66 and `produce_p99_ratio` 1.19. **All four miss** their targets of 4, 0.25, 0.2 and 1.1.
+One build shows both speeds of catching up, [as before](backlogs.md), so neither is a gain. I had expected the longer interval to save CPU. It changed nothing, nor the lag, so at this rate the pace stays below the default anyway.
 
 ## Not done
 

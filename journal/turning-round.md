@@ -70,6 +70,15 @@ An idle machine of 32 cores, ms from the open, four switchovers a run. The broke
 Together they gain about 0.2 s. **No single one stands out of the noise in later flips;** in the first, each is worth 70 to 220 ms. Every copy was aligned 60 to 180 ms after the open of a later flip,
 so most of what is left comes after that.
 
+With 8 s of writing before each flip, one run each, and all other work between the two commits. The host took much time from the first run.
+
+| Build | Writes, first flip | Writes, later flips | One write to every partition, with no flip |
+|---|---|---|---|
+| badc8761 | 1,421 | 847, 1,315, 698 | 183 to 235 |
+| 8497bc91 | 819 | 569, 465, 506 | 156 to 200 |
+
+So a later flip costs 0.3 to 0.4 s more than the write itself, and **the target of 0.2 s is still missed.**
+
 ## At 2 x 48
 
 Two switchovers at 600 MB/s, on machines of eight cores, some of which lost over half their time to their hosts. The times are ms from the handover until a broker's last copy, from its `Mirror times` line.
