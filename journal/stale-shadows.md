@@ -71,7 +71,6 @@ Those three producers had asked the old writer for its brokers alone. That answe
 ## Left
 
 1. A switchover's report lists a transaction as aborted whose commit the old writer decided after its shadow's last fetch. A failover before that shadow is renewed commits it. No client was told otherwise.
-2. A take-back of a handover that never had a lease loses nothing, but its report says `lossless: false`, with no doubt.
-3. A lossless failover may leave open the linked offsets of a transaction that began before the link. Found by reading.
-4. On a link of some topics, a producer's start is answered after 1 s without a receipt, and a failover then fences that instance.
-5. Not staged: a coordinator that settles late on either side, and share groups. The log simulation stores no `StaleShadows`.
+2. A lossless failover may leave open the linked offsets of a transaction that began before the link. Found by reading.
+3. On a link of some topics, a producer's start is answered after 1 s without a receipt, and a failover then fences that instance.
+4. Not staged: a coordinator that settles late on either side, and share groups. The log simulation stores no `StaleShadows`.

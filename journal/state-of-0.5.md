@@ -12,7 +12,8 @@ Each linked entry ends with its own longer list.
 6. A commit whose marker an unclean election took [can still be torn](bugs/hanging-at-a-lossless-failover.md) in two narrower cases.
 7. `SimStamps`, a check of the protocol's simulation, [was made looser](third-check-0.5.md#replaced-tests) than its failing seed needed.
 8. [Slowing the producers can fail to level the link](bugs/slowed-in-vain.md). Its case failed a whole run, and is now an expected failure.
-9. A standby that dies in mid-switchover pauses writes for the whole timeout.
+9. [Three wrong answers that were found by reading](stale-shadows.md#left), and not staged.
+10. A standby that dies in mid-switchover pauses writes for the whole timeout.
 
 Only 8 and one case of 6 have an expected failure. No drill of the [independent check](third-check-0.5.md) ran on the final code: its eight passed on seven earlier commits. It has yet to attack the witness's pin, and a standby that loses power as the writer dies.
 
