@@ -1,0 +1,21 @@
+# A switchover leaves a new share group behind
+
+State: open
+Found by: a whole run of the suite, at 99cadfd2
+
+## How it showed
+
+A share group first read two seconds before a switchover of an asynchronous link. The new writer did not list it within a minute. Such a group starts anew by its reset policy, so with `latest` it might skip records; that was not run.
+
+## Cause
+
+A switchover gives share groups one second to have their start offsets noted (`Groups#flush`), and otherwise takes the last note. That step took 1,005 ms, and the old writer's log had no note of this group at all.
+Why noting it took so long was not traced. The limit is older than the work on flips, which may have changed the timing.
+
+## Fix
+
+None yet. A group that has no note should hold the final point, up to the switchover's own timeout.
+
+## Test
+
+`cases/groups/own_groups.py` may now fail in this one way, and only if that step took a second or more. Its other checks still run. No second reader has checked that change.
