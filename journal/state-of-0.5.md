@@ -11,7 +11,7 @@ Each linked entry ends with its own longer list.
 5. [Faster transactions](faster-transactions.md) are in the product although a fatal `InvalidTxnStateException` of their first form was never traced. Nor were 34 `OutOfOrderSequenceException`s in brokers' logs at 2 x 48.
 6. A commit whose marker an unclean election took [can still be torn](bugs/hanging-at-a-lossless-failover.md) in two narrower cases.
 7. `SimStamps`, a check of the protocol's simulation, [was made looser](third-check-0.5.md#replaced-tests) than its failing seed needed.
-8. [Slowing the producers can fail to level the link](bugs/slowed-in-vain.md). Also, [a switchover can leave a new share group behind](bugs/new-share-group-left-behind.md). Each failed a whole run, and is now an expected failure.
+8. [Slowing the producers can fail to level the link](bugs/slowed-in-vain.md). Also, [a switchover can leave a new share group behind](bugs/new-share-group-left-behind.md), and [a write can slip into a topic that is being deleted](bugs/write-slips-into-a-leaving-topic.md). Each failed a whole run, and is now an expected failure.
 9. [Three wrong answers that were found by reading](stale-shadows.md#left), and not staged.
 10. A standby that dies in mid-switchover pauses writes for the whole timeout.
 
@@ -105,3 +105,4 @@ They were merged with `-s ours`, so take them with `git cherry-pick`.
 Most tests that failed only at times [had found a race in the product](finding-races.md).
 | 057312be | `logs/slowed_until_level.py`; the run was then stopped | A real fault, [still open](bugs/slowed-in-vain.md) |
 | 99cadfd2 | `groups/own_groups.py` | A real race, [still open](bugs/new-share-group-left-behind.md) |
+| | `links/deleted_at_a_point.py` | A real race, [still open](bugs/write-slips-into-a-leaving-topic.md) |
