@@ -106,3 +106,4 @@ Most tests that failed only at times [had found a race in the product](finding-r
 | 057312be | `logs/slowed_until_level.py`; the run was then stopped | A real fault, [still open](bugs/slowed-in-vain.md) |
 | 99cadfd2 | `groups/own_groups.py` | A real race, [still open](bugs/new-share-group-left-behind.md) |
 | | `links/deleted_at_a_point.py` | A real race, [still open](bugs/write-slips-into-a-leaving-topic.md) |
+| | `groups/share_acknowledgements.py` | Not traced. A second member did not finish reading in 120 s, before any flip. The case is unchanged, and ended as expected when run again |

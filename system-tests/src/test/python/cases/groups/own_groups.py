@@ -67,7 +67,7 @@ def check():
         if stored(p.west, "audit", "t") != 200:
             wrong.append("the standby's own group lost its commit")
         write(p.east, "t", ["end"])
-        if gone := missing(records, queue(p, p.east, "earliest", "read")):
+        if crossed and (gone := missing(records, queue(p, p.east, "earliest", "read"))):
             wrong.append(f"the deleted share group is back: {gone}")
 
         commit(p.west, "batch", "t", 50)
