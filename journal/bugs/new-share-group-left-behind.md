@@ -10,7 +10,7 @@ A share group first read two seconds before a switchover of an asynchronous link
 ## Cause
 
 A switchover gives share groups one second to have their start offsets noted (`Groups#flush`), and otherwise takes the last note. That step took 1,005 ms, and the old writer's log had no note of this group at all.
-It is no rare race: the step ran out in two of the next six runs, and took 843 ms in one that passed. It waits in Kafka's `describeShareGroupAllOffsets`, for a reason that was not traced. The limit is older than the work on flips, which may have changed the timing.
+It is no rare race: the step ran out in two of the next six runs, and took 843 ms in one that passed. It waits in Kafka's `describeShareGroupAllOffsets`, for a reason that was not traced. It is older than the work on flips: a build of ad4f8bd1 left the group behind too, in its one run.
 
 ## Fix
 
