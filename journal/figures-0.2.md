@@ -4,7 +4,7 @@ The targets here are that release's, and its flip times leave out transactional 
 
 ## Flips at full size
 
-Each column is one run of a [drill](../docs/drill.md) on 2 x 48 brokers with a 60 ms round trip, 20,000 producers, 3,000 groups and 500 open
+Each column is one run of a [drill](../docs/contributing/drill.md) on 2 x 48 brokers with a 60 ms round trip, 20,000 producers, 3,000 groups and 500 open
 transactions. Times are from the clients' own records. The machines are virtual, with four AMD EPYC cores a broker and 16 x 8 for the
 clients. Their cores differ in speed by up to two times, and their network runs through tunnels.
 
@@ -42,7 +42,7 @@ clients. Their cores differ in speed by up to two times, and their network runs 
 | Failover | Command's start and checks 344, seal 64, lease wait 3,416 (cut 669 and settle 76 within it), open 120 |
 | Rejoin | Epochs 283, transactions 1,362, topics 308, partitions 26,548, catching up 61,414 |
 
-To repeat a run, start each node with `bench/node` and follow [the steps for separate machines](../docs/drill.md#on-separate-machines). The first
+To repeat a run, start each node with `bench/node` and follow [the steps for separate machines](../docs/contributing/drill.md#on-separate-machines). The first
 column's profile is:
 
 ```

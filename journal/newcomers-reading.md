@@ -2,7 +2,7 @@
 
 ## The question
 
-[The page](../docs/architecture.md) should lead a newcomer through a synchronous write and a failover. Its test checks that each name exists, but not that the code does what the page says.
+[The page](../docs/contributing/architecture.md) should lead a newcomer through a synchronous write and a failover. Its test checks that each name exists, but not that the code does what the page says.
 
 So a model that wrote none of the code read that page, and no other page or journal entry. At each numbered step it opened the code, compared it with the page, and looked for the next step.
 It ran nothing.

@@ -7,7 +7,7 @@ Each package had about 60 classes, and neither split by moving files: `Shard`, `
 ## What was done
 
 The compiler's list of every use of a member showed that most edges in the wrong direction were constants, records and short static methods. Those moved down. Three needed a
-seam: `LinkMirror.Aligning`, `Sources.UnseenFollowers`, and the collaborators of `SourceLogs`. docs/architecture.md lists the rooms.
+seam: `LinkMirror.Aligning`, `Sources.UnseenFollowers`, and the collaborators of `SourceLogs`. docs/contributing/architecture.md lists the rooms.
 
 | Choice | Why, and its cost |
 |---|---|

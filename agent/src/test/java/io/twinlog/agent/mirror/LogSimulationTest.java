@@ -21,7 +21,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** The real mirroring code over real logs, under seeded faults. docs/simulation.md has the options. */
+/** The real mirroring code over real logs, under seeded faults. docs/contributing/simulation.md has the options. */
 class LogSimulationTest {
     private static final long FIRST_SEED = Long.getLong("simulation.first", 0);
     private static final long SEEDS = Long.getLong("simulation.seeds", 1000);
