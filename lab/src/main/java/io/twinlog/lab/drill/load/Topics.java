@@ -75,7 +75,9 @@ public final class Topics {
                             String.valueOf(Layout.EXPIRING_MS))));
         }
         if (layout.profile().tiered()) {
-            topics.stream().filter(topic -> !topic.configs().equals(COMPACTED)).forEach(Topics::tier);
+            topics.stream()
+                    .filter(topic -> !topic.configs().equals(COMPACTED))
+                    .forEach(topic -> tier(topic, layout.profile().tieredSegmentMs()));
         }
         try (Admin admin = Admin.create(addresses.settingsFor(addresses.east()))) {
             int step = Math.max(1, PARTITIONS_A_REQUEST / layout.width());
@@ -93,9 +95,15 @@ public final class Topics {
         Arrays.stream(Site.values()).forEach(site -> awaitInSync(layout, addresses, site));
     }
 
-    private static void tier(NewTopic topic) {
+    private static void tier(NewTopic topic, int segmentMs) {
         Map<String, String> settings = new HashMap<>(topic.configs());
-        settings.putAll(Map.of("remote.storage.enable", "true", "segment.ms", "4000", "local.retention.ms", "1000"));
+        settings.putAll(Map.of(
+                "remote.storage.enable",
+                "true",
+                "segment.ms",
+                String.valueOf(segmentMs),
+                "local.retention.ms",
+                "1000"));
         topic.configs(settings);
     }
 

@@ -55,6 +55,7 @@ public record Profile(
         boolean replay,
         boolean compacted,
         boolean tiered,
+        int tieredSegmentMs,
         boolean watchGrowth,
         boolean shortTimeouts,
         boolean sync,

@@ -39,6 +39,7 @@ deletions = false
 replay = true
 compacted = false
 tiered = false
+tiered_segment_ms = 4,000
 watch_growth = false
 mode = async
 assume_lossless = false
