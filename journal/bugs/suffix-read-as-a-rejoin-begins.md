@@ -1,6 +1,6 @@
 # An old writer showed its unacknowledged suffix as its rejoin began
 
-State: open
+State: the likely cause is fixed
 Found by: a model running [a drill at 2 GB/s](../rate-on-separate-machines.md#3-on-2-x-48-at-2-gbs-at-2ae0623f)
 
 ## How it showed
@@ -15,8 +15,8 @@ So the watermark rises to the local mark. It needs a follower's fetch just as th
 
 ## Fix
 
-None yet. Have `bound` start again if the view has changed while it ran.
+`holding` says that everything is held to a caller that still sees a synchronous writer. c7a9d1f8 had `bound` start again instead, which would have left the same race to `Confirmations`.
 
 ## Test
 
-None. `logs/unacknowledged_suffix.py` passes.
+`LeasedProtectionsTest`, which fails without the fix. The race has not been staged on real processes.
