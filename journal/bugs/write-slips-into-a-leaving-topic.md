@@ -1,6 +1,6 @@
 # A transaction's first write slips into a topic that is being deleted
 
-State: open
+State: fixed
 Found by: a whole run of the suite, at 99cadfd2
 
 ## How it showed
@@ -9,12 +9,15 @@ Found by: a whole run of the suite, at 99cadfd2
 
 ## Cause
 
-The writer kept no copy of its own, so it had seen no open transaction. Probably the write had passed the fence before the topic closed, and was appended after `LeavingCalls#hold` had read the ends, which it does without the log's lock. Not staged.
+The fence looked up a closed topic's ID by its name, in the metadata. A broker applies the deletion there a moment before it stops the partition. In between the topic had no ID and so no hold,
+and a producer's retry was appended and copied.
+
+A wrong guess: that the ends were read before an admitted write had been appended. Closing a topic already waits for those.
 
 ## Fix
 
-None yet. Wait out the appends that are under way before reading the ends, as a cut does.
+The hold goes by the partition's own topic ID.
 
 ## Test
 
-`cases/links/deleted_at_a_point.py` may now fail in this one way. It then restores with the flag, and still fails the build unless every commit is whole. That path has not run, and no second reader has checked the change.
+`FenceTest.aDeletedTopicStaysClosedWhileItsLogOutlivesItsMetadata`, which fails without the fix. `cases/links/deleted_at_a_point.py` is as strict again as it was written.

@@ -49,9 +49,7 @@ def check():
         east = admin(p.east)
         east.delete_topics(["pay"])["pay"].result(60)
         until(lambda: p.command("link deleted-topics", p.west)["topics"], "the kept copy")
-        restore = ("link", "restore-topic", "--bootstrap-server", p.west, "--topic", "pay", "--as", "saved")
-        first = attempt(*restore)
-        restored = attempt(*restore, "--accept-partial") if "--accept-partial" in first.stderr else first
+        restored = attempt("link", "restore-topic", "--bootstrap-server", p.west, "--topic", "pay", "--as", "saved")
         need(restored.returncode == 0, f"the copy is not whole: {restored.stderr}")
         until(lambda: "saved" in admin(p.west).list_topics(timeout=30).topics, "the restored topic")
         parts = Counter(values(p.west, "saved", 2))
@@ -61,8 +59,7 @@ def check():
         need(not p.command("link deleted-topics", p.east)["topics"], "the writer keeps a copy too")
         create(p, "pay", 2)
         write(p.east, "pay", ["new"])
-        need(first.returncode == 0, f"every commit is whole, but the restore needed its flag: {first.stderr}")
         return f"{len(committed)} commits, all whole"
 
 
-main(check, known="the restore needed its flag", race=True)
+main(check)

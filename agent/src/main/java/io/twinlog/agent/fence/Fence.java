@@ -25,6 +25,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
+import kafka.cluster.Partition;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.NotLeaderOrFollowerException;
 import org.apache.kafka.network.Request;
@@ -90,7 +91,7 @@ public final class Fence implements Component {
                     ? !broker.view().isMigrating(partition.topic())
                     : takesWrites(link)
                             && EpochBands.bandOf(leaderEpoch) == link.generation()
-                            && !leaving.isClosed(partition.topic())
+                            
                             && isOpen(link, partition);
         } finally {
             if (!admitted) {
@@ -128,10 +129,9 @@ public final class Fence implements Component {
                 && broker.service(Leases.class).holds(link);
     }
 
-    private boolean isOpen(Link link, TopicPartition partition) {
-        return broker.service(Openings.class)
-                .isOpen(link, broker.server().replicaManager().getPartitionOrException(partition));
-    }
+    private boolean isOpen(Link link, TopicPartition name) {
+Partition partition = broker.server().replicaManager().getPartitionOrException(name);
+return !leaving.isClosed(partition) && broker.service(Openings.class).isOpen(link, partition); }
 
     private Done confirm(Steps.ConfirmFence call) throws InterruptedException {
         if (broker.awaitLink(call.link()).phase().takesWrites()) {

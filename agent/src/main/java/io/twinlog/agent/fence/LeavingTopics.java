@@ -10,6 +10,7 @@ import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import kafka.cluster.Partition;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.image.TopicImage;
 
@@ -43,10 +44,9 @@ public final class LeavingTopics {
         }
     }
 
-    boolean isClosed(String topic) {
-        return !byDeletion.isEmpty()
-                && holds().stream().anyMatch(hold -> hold.stage() == Stage.CLOSED && has(hold, topic));
-    }
+    /** By the log's own topic ID, since the log takes writes for a moment after its topic has left the metadata. */
+boolean isClosed(Partition partition) {
+return !byDeletion.isEmpty() && holds().stream().anyMatch(hold -> hold.stage() == Stage.CLOSED && partition.topicId().exists(id -> hold.topics().contains(LinkView.id(id)))); }
 
     /** Whether a transaction would begin to write a held topic. */
     public boolean keepsOut(Collection<TopicPartition> present, Collection<TopicPartition> added) {
