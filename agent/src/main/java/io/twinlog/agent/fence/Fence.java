@@ -91,7 +91,6 @@ public final class Fence implements Component {
                     ? !broker.view().isMigrating(partition.topic())
                     : takesWrites(link)
                             && EpochBands.bandOf(leaderEpoch) == link.generation()
-                            
                             && isOpen(link, partition);
         } finally {
             if (!admitted) {
@@ -130,8 +129,9 @@ public final class Fence implements Component {
     }
 
     private boolean isOpen(Link link, TopicPartition name) {
-Partition partition = broker.server().replicaManager().getPartitionOrException(name);
-return !leaving.isClosed(partition) && broker.service(Openings.class).isOpen(link, partition); }
+        Partition partition = broker.server().replicaManager().getPartitionOrException(name);
+        return !leaving.isClosed(partition) && broker.service(Openings.class).isOpen(link, partition);
+    }
 
     private Done confirm(Steps.ConfirmFence call) throws InterruptedException {
         if (broker.awaitLink(call.link()).phase().takesWrites()) {

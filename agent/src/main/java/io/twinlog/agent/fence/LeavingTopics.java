@@ -45,8 +45,14 @@ public final class LeavingTopics {
     }
 
     /** By the log's own topic ID, since the log takes writes for a moment after its topic has left the metadata. */
-boolean isClosed(Partition partition) {
-return !byDeletion.isEmpty() && holds().stream().anyMatch(hold -> hold.stage() == Stage.CLOSED && partition.topicId().exists(id -> hold.topics().contains(LinkView.id(id)))); }
+    boolean isClosed(Partition partition) {
+        return !byDeletion.isEmpty()
+                && holds().stream()
+                        .anyMatch(hold -> hold.stage() == Stage.CLOSED
+                                && partition
+                                        .topicId()
+                                        .exists(id -> hold.topics().contains(LinkView.id(id))));
+    }
 
     /** Whether a transaction would begin to write a held topic. */
     public boolean keepsOut(Collection<TopicPartition> present, Collection<TopicPartition> added) {

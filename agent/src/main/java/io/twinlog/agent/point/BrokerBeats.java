@@ -31,6 +31,7 @@ final class BrokerBeats {
     private final ReplicaCoverage coverage;
     private final SafeEffects effects;
     private final EarlyAcks acks;
+    private final LogDisks disks;
     private final Map<Source, LedExtents> extents = new ConcurrentHashMap<>();
 
     BrokerBeats(
@@ -39,7 +40,9 @@ final class BrokerBeats {
             DecidedCommits decided,
             ReplicaCoverage coverage,
             SafeEffects effects,
-            EarlyAcks acks) {
+            EarlyAcks acks,
+            LogDisks disks) {
+        this.disks = disks;
         this.acks = acks;
         this.broker = broker;
         this.coordinator = coordinator;
@@ -82,7 +85,7 @@ final class BrokerBeats {
         Link link = writing(view, call.source());
         // Before the logs are read, so that a commit that completes in between is in one or the other.
         long commitMs = decided.oldestMs(view, link.spec().id());
-        return extents(call.source()).report(view, link, call.after(), commitMs);
+        return extents(call.source()).report(view, link, call.after(), commitMs, false);
     }
 
     private Report copied(ReportCopied call) {
@@ -93,7 +96,7 @@ final class BrokerBeats {
                     + call.source().generation());
         }
         effects.hear(link, call.safe(), extents(call.source()).reportedNanos(call.after()));
-        return extents(call.source()).report(view, link, call.after(), 0);
+        return extents(call.source()).report(view, link, call.after(), 0, disks.isOneNearlyFull());
     }
 
     private LedExtents extents(Source source) {

@@ -62,7 +62,7 @@ final class LedExtents {
         this.coverage = coverage;
     }
 
-    synchronized Report report(LinkView view, Link link, @Nullable Long after, long commitMs) {
+    synchronized Report report(LinkView view, Link link, @Nullable Long after, long commitMs, boolean nearlyFull) {
         ImageLayout layout = new ImageLayout(view, link);
         boolean changed = !isListed(layout);
         if (changed) {
@@ -81,7 +81,7 @@ final class LedExtents {
                 }
             }
         }
-        Report report = new Report(sent.next(after, extents), leaders, commitMs);
+        Report report = new Report(sent.next(after, extents), leaders, commitMs, nearlyFull);
         lastNumber = report.changes().number();
         lastNanos = System.nanoTime();
         return report;

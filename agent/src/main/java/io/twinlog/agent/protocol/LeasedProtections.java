@@ -35,10 +35,13 @@ final class LeasedProtections implements Protections, Levels {
     @Override
     public Holding holding(Link seen) {
         Link link = view.get().link(seen.name());
-        if (link == null) { return Holding.NOTHING; }
-if (!link.phase().writerSide()) {
-// A caller that has yet to see the rejoin would otherwise release the suffix that nobody was told of.
-return seen.phase().writerSide() && seen.spec().synchronous() ? Holding.EVERYTHING : Holding.NOTHING; }
+        if (link == null) {
+            return Holding.NOTHING;
+        }
+        if (!link.phase().writerSide()) {
+            // A caller that has yet to see the rejoin would otherwise release the suffix that nobody was told of.
+            return seen.phase().writerSide() && seen.spec().synchronous() ? Holding.EVERYTHING : Holding.NOTHING;
+        }
         if (!leases.mayPass(link)) {
             return Holding.EVERYTHING;
         }

@@ -22,13 +22,19 @@ class LeasedProtectionsTest {
     void aCallerThatStillSeesTheDeposedWriterReleasesNothing(@TempDir Path folder) throws Exception {
         TestBroker node = new TestBroker(folder, Map.of());
         try {
-            LinkSpec spec = TestBroker.mirrored("link").spec().with(new FailoverPolicy(FailoverPolicy.Mode.OFF, null, 4000, LinkMode.SYNC, 1000));
+            LinkSpec spec = TestBroker.mirrored("link")
+                    .spec()
+                    .with(new FailoverPolicy(FailoverPolicy.Mode.OFF, null, 4000, LinkMode.SYNC, 1000));
             Link standby = new Link(spec, new LinkState(2, Phase.FOLLOWING, 1));
             node.see(standby, Map.of());
             LeasedProtections protections = new LeasedProtections(
-                    node.broker::view, TestBroker.blank(LeaseKeeper.class), TestBroker.blank(Driver.class), TestBroker.blank(LedLogs.class));
+                    node.broker::view,
+                    TestBroker.blank(LeaseKeeper.class),
+                    TestBroker.blank(Driver.class),
+                    TestBroker.blank(LedLogs.class));
 
-            assertThat(protections.holding(new Link(spec, new LinkState(1, Phase.DEPOSED, 0)))).isEqualTo(Holding.EVERYTHING);
+            assertThat(protections.holding(new Link(spec, new LinkState(1, Phase.DEPOSED, 0))))
+                    .isEqualTo(Holding.EVERYTHING);
             assertThat(protections.holding(standby)).isEqualTo(Holding.NOTHING);
         } finally {
             node.stop();

@@ -42,8 +42,9 @@ public interface BeatCalls {
     /**
      * @param leaders a digest of who leads each partition, in the view that the broker reported by
      * @param commitMs for how long the oldest commit that these transaction logs do not complete has been decided
+     * @param nearlyFull whether a standby's disk is about to fill; see {@link FillingDisk}
      */
-    record Report(Changes changes, long leaders, long commitMs) {}
+    record Report(Changes changes, long leaders, long commitMs, boolean nearlyFull) {}
 
     /**
      * @param whole whether it replaces all that the broker reported before

@@ -97,6 +97,7 @@ public final class BeatFollower {
     private final Map<PartitionId, Integer> lastEpochs = new HashMap<>();
     private final Map<Integer, Long> numbers = new HashMap<>();
     private final Set<Integer> asking = new HashSet<>();
+    private final Set<Integer> nearlyFull = new HashSet<>();
     private final CompletableFuture<Done> established = new CompletableFuture<>();
 
     private long copiedRows;
@@ -249,7 +250,7 @@ public final class BeatFollower {
         storeMarked(link, until);
         // A deletion waits for the offset commits before it too, as Streams purges what it has committed.
         long committedUntil = Math.min(storedUntilNanos, marked == null ? Track.UNDATED : marked.untilNanos);
-        Set<PartitionId> early = causes.releaseStarts(Math.min(until, committedUntil), now());
+        Set<PartitionId> early = causes.releaseStarts(Math.min(until, committedUntil), !nearlyFull.isEmpty(), now());
         if (!early.isEmpty()) {
             around.deletedEarly(early);
         }
@@ -280,6 +281,7 @@ public final class BeatFollower {
         long kept = causes.keptUntil(commitsUntil());
         Long keptAgeMs = kept < 0 ? null : millisSince(kept, now());
         Marks offsets = new Marks(causes.offsets.safe());
+        nearlyFull.retainAll(around.liveBrokers());
         for (int broker : around.liveBrokers()) {
             if (asking.add(broker)) {
                 ask(
@@ -301,8 +303,12 @@ public final class BeatFollower {
                 .whenCompleteAsync(
                         (report, failure) -> {
                             asking.remove(broker);
+                            nearlyFull.remove(broker);
                             if (failure == null) {
                                 takeCopies(broker, report.changes());
+                                if (report.nearlyFull()) {
+                                    nearlyFull.add(broker);
+                                }
                             }
                             if (asking.isEmpty()) {
                                 advance();

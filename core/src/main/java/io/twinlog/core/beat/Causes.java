@@ -69,11 +69,12 @@ final class Causes {
     }
 
     /** Returns the partitions whose starts could wait no longer. */
-    Set<PartitionId> releaseStarts(long keptUntilNanos, long nowNanos) {
+    Set<PartitionId> releaseStarts(long keptUntilNanos, boolean nearlyFull, long nowNanos) {
         return starts.release(
                 keptUntilNanos,
                 () -> tracks.until(
                         Stage.REPLICATED, (partition, track) -> !track.isOvertaken() && holdsUp(partition, track)),
+                nearlyFull,
                 nowNanos);
     }
 

@@ -13,6 +13,9 @@ final class WaitingStarts {
     /** Then a start is taken all the same, or the standby's disks would fill. It may first wait as long for its turn. */
     static final Duration LIMIT = Duration.ofMinutes(5);
 
+    /** Still longer than a healthy link needs. A full disk would stop the broker, and cost far more. */
+    private static final Duration LIMIT_WHEN_NEARLY_FULL = Duration.ofSeconds(10);
+
     private record Start(long offset, long seenNanos) {}
 
     private final Tracks tracks;
@@ -42,13 +45,15 @@ final class WaitingStarts {
      * @param replicatedUntilNanos for an overtaken copy. Commits that read it are kept only once it has gone on, so it can
      *     wait only for the rest to be replicated.
      */
-    Set<PartitionId> release(long keptUntilNanos, LongSupplier replicatedUntilNanos, long nowNanos) {
+    Set<PartitionId> release(
+            long keptUntilNanos, LongSupplier replicatedUntilNanos, boolean nearlyFull, long nowNanos) {
+        Duration limit = nearlyFull ? LIMIT_WHEN_NEARLY_FULL : LIMIT;
         Set<PartitionId> early = new HashSet<>();
         long replicated = waiting.isEmpty() ? Track.UNDATED : replicatedUntilNanos.getAsLong();
         Map.copyOf(waiting).forEach((partition, start) -> {
             Track track = tracks.get(partition);
             boolean due = start.seenNanos() <= (track != null && track.isOvertaken() ? replicated : keptUntilNanos);
-            if (due || nowNanos - start.seenNanos() > LIMIT.toNanos()) {
+            if (due || nowNanos - start.seenNanos() > limit.toNanos()) {
                 waiting.remove(partition);
                 safe.put(partition, start.offset());
                 consider(partition, nowNanos);

@@ -122,15 +122,28 @@ class CausesTest {
         beat(1, RESULTS, at(0, 10, 1));
         beat(2, OFFSETS, at(0, 1, 1));
         beat(3, INPUT, at(10, 10, 1));
-        assertThat(causes.releaseStarts(causes.protectedUntil(NO_COMMITS), 60 * SECOND))
+        assertThat(causes.releaseStarts(causes.protectedUntil(NO_COMMITS), false, 60 * SECOND))
                 .isEmpty();
         assertThat(causes.starts.safe()).isEmpty();
 
         beat(3600, RESULTS, at(0, 10, 1));
-        assertThat(causes.releaseStarts(causes.protectedUntil(NO_COMMITS), 3600 * SECOND))
+        assertThat(causes.releaseStarts(causes.protectedUntil(NO_COMMITS), false, 3600 * SECOND))
                 .containsExactly(INPUT);
         assertThat(causes.starts.safe()).isEqualTo(Map.of(INPUT, 10L));
         assertThat(causes.offsets.release(causes.protectedUntil(NO_COMMITS))).isFalse();
+    }
+
+    @Test
+    void deletionsGiveUpSoonerWhenADiskIsAboutToFill() {
+        causes.copied(INPUT, at(0, 10, 1), 0);
+        beat(1, RESULTS, at(0, 10, 1));
+        beat(3, INPUT, at(10, 10, 1));
+        long until = causes.protectedUntil(NO_COMMITS);
+
+        assertThat(causes.releaseStarts(until, true, 8 * SECOND)).isEmpty();
+        assertThat(causes.releaseStarts(until, false, 20 * SECOND)).isEmpty();
+        assertThat(causes.releaseStarts(until, true, 20 * SECOND)).containsExactly(INPUT);
+        assertThat(causes.starts.safe()).isEqualTo(Map.of(INPUT, 10L));
     }
 
     @Test
@@ -226,7 +239,7 @@ class CausesTest {
             causes.copied(partition, at(0, Math.min(end, end(partition)), 1), now);
             long until = causes.keptUntil(NO_COMMITS);
             causes.offsets.release(until);
-            causes.releaseStarts(until, now);
+            causes.releaseStarts(until, false, now);
 
             long safe = causes.offsets.safe().getOrDefault(OFFSETS, Mark.START).offset();
             long effect = Math.max(
