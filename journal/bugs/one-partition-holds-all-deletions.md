@@ -14,7 +14,7 @@ A log's start takes effect only once the standby holds all that was written befo
 
 ## Fix
 
-The wait also ends, after 10 s, while some disk of the standby is about to fill. That is one with under a third of its room left, which at the rate of the last 10 s would be full before Kafka could have removed a segment, plus a minute.
+The wait also ends, after 10 s, while some disk of the standby is about to fill. That is one with under a fifth of its room left, which at the rate of the last 10 s would be full before Kafka could have removed a segment, plus a minute.
 It is the choice that the time limit already made, and `history` shows the same `early-deletion`: only records that the writer has deleted go, and a standby with a full disk protects nothing.
 
 | Option | Why not |

@@ -19,13 +19,13 @@ public final class FillingDisk {
         horizon = freeing.plus(MARGIN);
     }
 
-    /** A burst on a disk with a third of its room left is no reason to give anything up. */
+    /** A burst on a disk with a fifth of its room left is no reason to give anything up. */
     public synchronized boolean isNearlyFull(long usedBytes, long usableBytes, long nowNanos) {
         if (sampledBytes < 0 || nowNanos - sampledNanos >= PERIOD.toNanos()) {
             bytesPerNano = sampledBytes < 0 ? 0 : (double) (sampledBytes - usableBytes) / (nowNanos - sampledNanos);
             sampledBytes = usableBytes;
             sampledNanos = nowNanos;
         }
-        return usableBytes < usedBytes / 2 && usableBytes < bytesPerNano * 1e9 * horizon.toSeconds();
+        return usableBytes < usedBytes / 4 && usableBytes < bytesPerNano * 1e9 * horizon.toSeconds();
     }
 }
