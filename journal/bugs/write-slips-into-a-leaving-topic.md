@@ -16,7 +16,7 @@ A wrong guess: that the ends were read before an admitted write had been appende
 
 ## Fix
 
-The hold goes by the partition's own topic ID.
+The hold goes by the partition's own topic ID. A second reader found the same gap where one topic of the request had an error, since that lifted every hold. They are now lifted only if nothing was deleted.
 
 ## Test
 

@@ -164,7 +164,11 @@ final class Deletions {
         }
     }
 
-    /** Topics that Kafka did not delete take writes again before the client hears so. */
+    static boolean mayHaveDeleted(AbstractResponse response) {
+        return !Collections.disjoint(response.errorCounts().keySet(), Set.of(Errors.NONE, Errors.REQUEST_TIMED_OUT));
+    }
+
+    /** If Kafka deleted none of the topics, they take writes again before the client hears so. */
     private CompletableFuture<?> answered(Request request, AbstractResponse response) {
         List<Left> all = forwarded.remove(request);
         if (all == null) {
@@ -181,7 +185,7 @@ final class Deletions {
             }
         }
         // A broker may hear this before it hears of the deletion, so the holds of deleted topics are left to run out.
-        return Set.of(Errors.NONE).equals(response.errorCounts().keySet())
+        return mayHaveDeleted(response)
                 ? CompletableFuture.completedFuture(response)
                 : CompletableFuture.runAsync(
                         () -> all.forEach(left -> left.pair().hold(Leaving.Stage.OPEN)),
