@@ -10,8 +10,21 @@ public final class Detour {
     private static final long FIRST_STAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
     private static final long LONGEST_STAY_NANOS = TimeUnit.MINUTES.toNanos(1);
 
+    /** As in {@link Width}, a busy broker takes up to half of this to send. */
+    private static final long QUEUED_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
     private long stayNanos;
     private long laggedNanos;
+
+    /**
+     * An answer tells only where the source ended when it was sent, so a copy seems level while its backlog is on the line.
+     * Leaving then would have all of that sent again.
+     *
+     * @param delayNanos of the last answer on its connection for backlogs, by {@link Transit}
+     */
+    public void answered(long delayNanos, long nowNanos) {
+        laggedNanos = delayNanos > QUEUED_NANOS ? nowNanos : laggedNanos;
+    }
 
     public boolean isAway(boolean lags, long nowNanos) {
         boolean away = stayNanos > 0 && nowNanos - laggedNanos < stayNanos;

@@ -64,4 +64,16 @@ class LanesTest {
         assertThat(detour.isAway(true, now)).isTrue();
         assertThat(detour.isAway(false, now + SECONDS.toNanos(1))).isFalse();
     }
+
+    @Test
+    void aCopyThatSeemsLevelStaysAwayUntilItsAnswersNoLongerQueue() {
+        Detour detour = new Detour();
+        detour.isAway(true, 0);
+
+        detour.answered(SECONDS.toNanos(2), SECONDS.toNanos(1));
+        assertThat(detour.isAway(false, SECONDS.toNanos(1))).isTrue();
+
+        detour.answered(0, SECONDS.toNanos(2));
+        assertThat(detour.isAway(false, SECONDS.toNanos(2))).isFalse();
+    }
 }

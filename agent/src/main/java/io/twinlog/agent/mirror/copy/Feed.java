@@ -88,6 +88,7 @@ public final class Feed {
     private volatile boolean receiving;
     private volatile int parked;
     private volatile long lackedBufferBytes;
+    private volatile long delayNanos;
     private long reviewedNanos = System.nanoTime();
     private long roundTripNanos;
     private Window window = new Window(0, System.nanoTime());
@@ -169,6 +170,11 @@ public final class Feed {
         return congested;
     }
 
+    /** How long its last answer queued on the line. */
+    long delayNanos() {
+        return delayNanos;
+    }
+
     /** The socket buffers that its rate needs, if either side's are smaller; otherwise 0. */
     long lackedBufferBytes() {
         return lackedBufferBytes;
@@ -216,6 +222,7 @@ public final class Feed {
         receiving = false;
         parked = 0;
         lackedBufferBytes = 0;
+        delayNanos = 0;
         backlog = false;
         for (Tap tap : stream.taps()) {
             tap.release(trouble);
@@ -335,7 +342,7 @@ public final class Feed {
         long askedNanos = inFlight.remove().nanos();
         OptionalLong stamp = StreamField.CLOCK.get(answer);
         paced = stamp.isPresent();
-        long delayNanos = paced
+        delayNanos = paced
                 ? transit.delayNanos(askedNanos, stamp.getAsLong(), heardNanos)
                 : heardNanos - askedNanos - roundTripNanos;
         answerBytes = 0;

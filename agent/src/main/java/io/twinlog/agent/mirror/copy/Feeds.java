@@ -133,6 +133,9 @@ public final class Feeds {
     /** After a pause every copy is a little behind, and one connection then catches up sooner than many. */
     private static boolean isAway(Tap tap, long nowNanos) {
         Copy copy = tap.copy();
+        if (tap.feed().lane().forBacklog()) {
+            copy.detour.answered(tap.feed().delayNanos(), nowNanos);
+        }
         boolean suspect = tap.feed().lane().forBacklog() || tap.feed().hasBacklog();
         boolean lags = suspect
                 && copy.lagNanos(nowNanos)
