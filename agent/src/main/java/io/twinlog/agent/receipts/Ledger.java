@@ -40,7 +40,6 @@ final class Ledger {
         this.partition = partition;
         this.leaderEpoch = leaderEpoch;
         lateness = new Lateness(partition.leaderEpochStartOffsetOpt().contains(0L), nowNanos);
-        lateness.startsCold(nowNanos);
     }
 
     String linkName() {
@@ -144,7 +143,7 @@ final class Ledger {
     }
 
     /** For the same thread, once it has found the log overdue. */
-    String whyOverdue() {
+    String whyOverdue(long nowNanos) {
         Lateness.Overdue overdue = lateness.overdue().orElseThrow();
         Progress.Sender last = sender;
         String owed = last == null ? "its first receipt from the standby" : "the standby's broker at " + last.address();
@@ -153,13 +152,15 @@ final class Ledger {
                     case NO_PROGRESS -> "which made no progress for";
                     case LONGEST_WAIT -> "and no record may wait over";
                 };
-        return "%s waited %d ms for %s, %s %d ms"
+        String heard = last == null ? "" : " (last heard %d ms ago)".formatted(last.silentMillis(nowNanos));
+        return "%s waited %d ms for %s, %s %d ms%s"
                 .formatted(
                         partition.topicPartition(),
                         overdue.waited().toMillis(),
                         owed,
                         limit,
-                        overdue.allowed().toMillis());
+                        overdue.allowed().toMillis(),
+                        heard);
     }
 
     /** For the same thread, before it observes. */

@@ -231,7 +231,7 @@ public final class ReceiptKeeper implements Component, Receipts {
                 close(link, ledger);
             }
         }
-        overdue.forEach((link, ledger) -> protections.late(link, ledger.whyOverdue()));
+        overdue.forEach((link, ledger) -> protections.late(link, ledger.whyOverdue(awakeNanos)));
         return waits;
     }
 

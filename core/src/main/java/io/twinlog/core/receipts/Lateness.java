@@ -27,13 +27,11 @@ public final class Lateness {
     /** While the link is degraded, the records of a log that is not late wait for two of these at most. */
     private static final long STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-    /** However the receipt moves, no record waits longer than so many times the patience. */
+    /** However the receipt moves, no record waits longer than so many times the patience, or the time below. */
     private static final int LONGEST_WAIT = 4;
 
-    /** After a flip both clusters are cold, and get at once all the writes that it held up. */
-    private static final int LONGEST_WAIT_WHILE_COLD = 10;
-
-    private static final long COLD_NANOS = TimeUnit.SECONDS.toNanos(30);
+    /** Among thousands of busy logs one waits 3 to 5 s now and then, most of all after a flip. */
+    private static final long LEAST_LONGEST_WAIT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
     private static final int SAMPLES_A_PATIENCE = 8;
 
@@ -59,7 +57,6 @@ public final class Lateness {
     private long excusedReceipt = NO_RECEIPT;
     private long movedNanos;
     private long handoverEndNanos;
-    private long coldEndNanos;
     private long laggedNanos;
     private long steppedNanos;
     private long stepEnd;
@@ -74,12 +71,6 @@ public final class Lateness {
         graceEndNanos = nowNanos + (newPartition ? NEW_PARTITION_NANOS : NEW_LEADER_NANOS);
         steppedNanos = nowNanos;
         handoverEndNanos = nowNanos;
-        coldEndNanos = nowNanos;
-    }
-
-    /** This broker has just begun to lead the log. A standby that makes no progress gets no more time for that. */
-    public void startsCold(long nowNanos) {
-        coldEndNanos = nowNanos + COLD_NANOS;
     }
 
     /** The standby cannot fetch the log now, so its time for a first receipt has yet to begin. */
@@ -128,23 +119,29 @@ public final class Lateness {
         boolean excused = receipt <= excusedReceipt && graceEndNanos - nowNanos > 0;
         long still = Math.min(waited, nowNanos - movedNanos);
         boolean stalled = still > limit && nowNanos - handoverEndNanos >= 0;
-        overdue = excused ? null : judge(stalled, waited, patience, nowNanos);
+        overdue = excused ? null : judge(stalled, waited, patience);
         // Its first receipt may be far behind, and holding it again would then only stall it.
         boolean unknown = degraded && receipt == NO_RECEIPT && !waiting.isEmpty() && !newPartition;
-        lags = unknown || (!excused && (still > limit / 2 || waited > limit));
+        // At any moment some log of a large cluster is slow, so only one that has been late must do better than that.
+        long bearable = late ? limit : longestWait(limit) / LONGEST_WAIT;
+        lags = unknown || (!excused && (still > limit / 2 || waited > bearable));
         laggedNanos = lags ? nowNanos : laggedNanos;
         late = overdue != null || unknown || (late && (takenOver ? lags : nowNanos - laggedNanos < RECOVERY_NANOS));
         takenOver &= late;
     }
 
-    private @Nullable Overdue judge(boolean stalled, long waitedNanos, Duration patience, long nowNanos) {
+    private @Nullable Overdue judge(boolean stalled, long waitedNanos, Duration patience) {
         if (stalled) {
             return new Overdue(Limit.NO_PROGRESS, patience, Duration.ofNanos(waitedNanos));
         }
-        int times = coldEndNanos - nowNanos > 0 ? LONGEST_WAIT_WHILE_COLD : LONGEST_WAIT;
-        return waitedNanos > times * patience.toNanos()
-                ? new Overdue(Limit.LONGEST_WAIT, patience.multipliedBy(times), Duration.ofNanos(waitedNanos))
+        long longest = longestWait(patience.toNanos());
+        return waitedNanos > longest
+                ? new Overdue(Limit.LONGEST_WAIT, Duration.ofNanos(longest), Duration.ofNanos(waitedNanos))
                 : null;
+    }
+
+    private static long longestWait(long limit) {
+        return Math.max(LONGEST_WAIT * limit, LEAST_LONGEST_WAIT_NANOS);
     }
 
     private void sample(long awaited, long received, long limit, long nowNanos) {
@@ -163,7 +160,7 @@ public final class Lateness {
         boolean joins = last != null && nowNanos - last.nanos() < limit / SAMPLES_A_PATIENCE;
         waiting.add(new Sample(awaited, joins ? waiting.removeLast().nanos() : nowNanos));
         // With so many, the next oldest is overdue too.
-        if (waiting.size() > (LONGEST_WAIT_WHILE_COLD + 1) * SAMPLES_A_PATIENCE) {
+        if (waiting.size() > (longestWait(limit) / limit + 2) * SAMPLES_A_PATIENCE) {
             waiting.removeFirst();
         }
     }

@@ -31,6 +31,10 @@ public final class Progress {
         public String address() {
             return address;
         }
+
+        public long silentMillis(long nowNanos) {
+            return TimeUnit.NANOSECONDS.toMillis(nowNanos - heardNanos);
+        }
     }
 
     public Progress(long nowNanos) {

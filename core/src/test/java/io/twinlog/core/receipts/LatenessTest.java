@@ -46,9 +46,15 @@ class LatenessTest {
     }
 
     @Test
-    void aReceiptThatCrawlsIsOverdueOnceARecordHasWaitedFourTimesAsLong() {
+    void aReceiptThatCrawlsIsOverdueOnceARecordHasWaitedTenSeconds() {
         // At half the pace, the oldest record has waited half of the time.
-        assertThat(until(lateness::isOverdue, time -> time / 2)).isBetween(7700L, 8100L);
+        assertThat(until(lateness::isOverdue, time -> time / 2)).isBetween(19_700L, 20_100L);
+    }
+
+    @Test
+    void orFourTimesALongPatience() {
+        patience = Duration.ofSeconds(5);
+        assertThat(until(lateness::isOverdue, time -> time / 2)).isBetween(38_500L, 40_100L);
     }
 
     @Test
@@ -101,11 +107,15 @@ class LatenessTest {
     }
 
     @Test
-    void aNewLeaderOfTheCopyHasThreeSecondsButOneAfterAnotherHaveFour() {
+    void aNewLeaderOfTheCopyHasThreeSecondsButOneAfterAnotherHaveTen() {
         look(0, 0);
         lateness.copyHandedOver(0);
         assertThat(until(lateness::isOverdue, time -> 0)).isEqualTo(3000);
-        lateness.copyHandedOver(TimeUnit.SECONDS.toNanos(3));
+        for (int more = 0; more < 2; more++) {
+            lateness.copyHandedOver(TimeUnit.MILLISECONDS.toNanos(now));
+            assertThat(until(lateness::isOverdue, time -> 0)).isEqualTo(3000);
+        }
+        lateness.copyHandedOver(TimeUnit.MILLISECONDS.toNanos(now));
         assertThat(until(lateness::isOverdue, time -> 0)).isBetween(1000L, 1100L);
     }
 

@@ -94,16 +94,15 @@ class SlowOrLostTest {
     }
 
     @Test
-    void oneCopyThatNeverMovesAgainCostsFour() {
+    void oneCopyThatNeverMovesAgainCostsTen() {
         assertThat(run(5000)).isEmpty();
         logs.get(0).stillUntil = Long.MAX_VALUE;
         assertThat(run(60_000)).contains(Limit.LONGEST_WAIT);
-        assertThat(now).isBetween(8750L, 9050L);
+        assertThat(now).isBetween(14_750L, 15_050L);
     }
 
     @Test
-    void justAfterAFlipThatCostsTenAndALostBrokerStillOne() {
-        logs.forEach(log -> log.lateness.startsCold(0));
+    void afterThatALostBrokerStillCostsOne() {
         assertThat(run(5000)).isEmpty();
         logs.get(0).stillUntil = 15_100;
         assertThat(run(60_000)).contains(Limit.LONGEST_WAIT);
