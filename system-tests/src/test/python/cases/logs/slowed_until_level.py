@@ -9,7 +9,7 @@ from pathlib import Path
 
 from confluent_kafka import Producer
 
-from lib import QUIET, Short, main, need, pair, until
+from lib import QUIET, main, need, pair, until
 from nodes import nodes
 from synchronous import make_synchronous
 
@@ -40,12 +40,9 @@ class Load(threading.Thread):
             self.errors.append(error)
 
 
-def log(p):
-    return Path(nodes(p, "east")[0]["dir"], "node.log").read_text()
-
-
 def stage(p):
-    return log(p).rsplit("protection=", 1)[1].split()[0]
+    log = Path(nodes(p, "east")[0]["dir"], "node.log").read_text()
+    return log.rsplit("protection=", 1)[1].split()[0]
 
 
 def check():
@@ -58,17 +55,12 @@ def check():
         try:
             until(lambda: stage(p) == "DEGRADED", "the link degrades")
             p.act("resume", "west/201")
-            returned = False
-            with suppress(Short):
-                until(lambda: stage(p) == "HOLDING", "the writer waits for the standby again", 180)
-                returned = True
+            until(lambda: stage(p) == "HOLDING", "the writer waits for the standby again", 180)
         finally:
             load.stopped = True
             load.join()
         need(load.producer.flush(60) == 0 and not load.errors, f"writes failed: {load.errors[:3]}")
-        need(returned or "slows its producers" in log(p), "the writer never slowed its producer")
-        need(returned, "the link stayed degraded although its producer was slowed")
         return "the link returned under a load that its line cannot carry"
 
 
-main(check, known="although its producer was slowed", race=True)
+main(check)

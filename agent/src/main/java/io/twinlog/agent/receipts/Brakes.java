@@ -13,6 +13,7 @@ import io.twinlog.core.link.Phase;
 import io.twinlog.core.receipts.Brake;
 import io.twinlog.core.receipts.CatchUp;
 import io.twinlog.core.receipts.Overload;
+import io.twinlog.core.receipts.Overload.Verdict;
 import io.twinlog.core.receipts.SlowProducers;
 import java.time.Duration;
 import java.util.HashMap;
@@ -44,11 +45,11 @@ final class Brakes {
         final Overload<Ledger> overload = new Overload<>(loop.nanos());
         final Set<Request> muted = ConcurrentHashMap.newKeySet();
         long orderEndNanos = loop.nanos();
-        boolean overloaded;
+        Verdict verdict = Verdict.KEEPS_UP;
 
         void apply() {
             long now = loop.nanos();
-            long ownNanos = overloaded ? 2 * Overload.PERIOD.toNanos() : 0;
+            long ownNanos = verdict == Verdict.SLOWS ? 2 * Overload.PERIOD.toNanos() : 0;
             brake.applyFor(Duration.ofNanos(Math.max(ownNanos, orderEndNanos - now)), now);
             if (!brake.isOn(now)) {
                 muted.forEach(this::unmute);
@@ -116,21 +117,41 @@ final class Brakes {
 
     private void look(Link link) {
         OfLink known = of(link.spec().id());
-        boolean before = known.overloaded;
+        Verdict before = known.verdict;
         if (mayReturn(link)) {
-            known.overloaded = known.overload.look(positions(link), loop.nanos());
+            Overload.Decision decision = known.overload.look(positions(link), loop.nanos());
+            known.verdict = decision.verdict();
+            if (known.verdict != before) {
+                log(link, decision);
+            }
         } else {
             known.overload.reset();
-            known.overloaded = false;
+            known.verdict = Verdict.KEEPS_UP;
         }
-        if (known.overloaded && !before) {
-            LOG.warn(
-                    "Link {} slows its producers on this broker, since the standby cannot catch up otherwise",
-                    link.name());
-        } else if (before && !known.overloaded) {
+        if (before == Verdict.SLOWS && known.verdict != Verdict.SLOWS) {
             LOG.info("Link {} no longer slows its producers on this broker", link.name());
         }
         known.apply();
+    }
+
+    private static void log(Link link, Overload.Decision decision) {
+        String what =
+                switch (decision.verdict()) {
+                    case KEEPS_UP -> "is degraded, but the standby keeps up with this broker";
+                    case STANDS_STILL -> "stays degraded, since the copy of a log of this broker stands still";
+                    case CATCHES_UP -> "is degraded, and the standby is catching up with this broker";
+                    case TOO_FAR_BEHIND -> "stays degraded, since slowing this broker's producers would take too long";
+                    case RESTS -> "stays degraded, although this broker's producers were slowed";
+                    case SLOWS -> "slows its producers on this broker, since the standby cannot catch up otherwise";
+                };
+        CatchUp pace = decision.pace();
+        String line = "Link %s %s: lackedRecords=%.0f writtenPerS=%.0f copiedPerS=%.0f"
+                .formatted(link.name(), what, pace.backlog(), pace.writtenPerS(), pace.copiedPerS());
+        if (decision.verdict() == Verdict.SLOWS) {
+            LOG.warn(line);
+        } else {
+            LOG.info(line);
+        }
     }
 
     /** A standby is armed only after its first copy. */

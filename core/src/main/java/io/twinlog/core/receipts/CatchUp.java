@@ -22,8 +22,12 @@ public record CatchUp(double backlog, double writtenPerS, double copiedPerS) {
         return gaining(copiedPerS - writtenPerS / 2);
     }
 
-    public boolean worthSlowing() {
-        return isSoon(halved()) && !isSoon(unaided());
+    public boolean isSoonUnaided() {
+        return isSoon(unaided());
+    }
+
+    public boolean isSoonHalved() {
+        return isSoon(halved());
     }
 
     private static boolean isSoon(Optional<Duration> needed) {

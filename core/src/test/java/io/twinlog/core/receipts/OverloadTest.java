@@ -6,6 +6,8 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Simulates a broker of a degraded link. Each of its producers writes a unit as soon as it has its last answer, which takes
@@ -24,6 +26,11 @@ class OverloadTest {
     private long end;
     private double receipt;
     private long slowedMs;
+    private int lumpMs = 1;
+
+    private boolean slows(Map<String, Overload.Position> logs) {
+        return overload.look(logs, nanos()).verdict() == Overload.Verdict.SLOWS;
+    }
 
     private long nanos() {
         return TimeUnit.MILLISECONDS.toNanos(now);
@@ -54,14 +61,14 @@ class OverloadTest {
         end += backlog;
         for (long began = now; now < began + 300_000; ) {
             produce();
-            receipt = Math.min(end, receipt + copiedPerS / 1000);
+            receipt = Math.min(end, receipt + (now % lumpMs == 0 ? lumpMs * copiedPerS / 1000 : 0));
             slowedMs += brake.isOn(nanos()) ? 1 : 0;
             if (end - receipt < 100) {
                 return now - began;
             }
             if (now % Overload.PERIOD.toMillis() == 0) {
                 var logs = Map.of("busy", new Overload.Position(end, (long) receipt, true), "other", otherLog);
-                boolean slows = overload.look(logs, nanos()) && mayBrake;
+                boolean slows = slows(logs) && mayBrake;
                 brake.applyFor(slows ? Overload.PERIOD.multipliedBy(2) : Duration.ZERO, nanos());
             }
         }
@@ -71,6 +78,13 @@ class OverloadTest {
     @Test
     void aStandbyThatCarriesFourFifthsIsLevelWithinAMinute() {
         assertThat(catchUp(4000, 800)).isBetween(10_000L, 60_000L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1500, 3000, 4500, 6000, 7500})
+    void alsoIfItsLineDeliversInLumps(int everyMs) {
+        lumpMs = everyMs;
+        assertThat(catchUp(8000, 800)).isBetween(10_000L, 70_000L);
     }
 
     @Test
@@ -107,12 +121,22 @@ class OverloadTest {
     @Test
     void aTryThatFailsEndsAfterAMinuteAndIsNotRepeatedAtOnce() {
         StringBuilder looks = new StringBuilder();
-        for (int i = 0; i < 32; i++) {
+        for (int i = 0; i < 33; i++) {
             now += Overload.PERIOD.toMillis();
-            looks.append(
-                    overload.look(Map.of("busy", new Overload.Position(now + 2000, now, true)), nanos()) ? 'x' : '.');
+            looks.append(slows(Map.of("busy", new Overload.Position(now + 2000, now, true))) ? 'x' : '.');
         }
-        assertThat(looks).hasToString("." + "x".repeat(15) + ".".repeat(15) + "x");
+        assertThat(looks).hasToString(".." + "x".repeat(15) + ".".repeat(15) + "x");
+    }
+
+    @Test
+    void aTryThatIsOverHalfwayAfterItsMinuteGoesOnForASecondAtMost() {
+        StringBuilder looks = new StringBuilder();
+        for (int i = 0; i < 35; i++) {
+            now += Overload.PERIOD.toMillis();
+            long backlog = Math.max(2000, 20_000 - 800 * Math.max(0, i - 2));
+            looks.append(slows(Map.of("busy", new Overload.Position(now + backlog, now, true))) ? 'x' : '.');
+        }
+        assertThat(looks).hasToString(".." + "x".repeat(30) + "...");
     }
 
     @Test
