@@ -58,7 +58,7 @@ steady_s = 25
 | Figure | Where the time goes | Designs tried |
 |---|---|---|
 | `switchover_write_gap_s` | The phases from the fence to the open take 1.2 s, and up to 0.5 s is the wait for the next probe. The rest is clients' metadata and new connections | [Redirecting at the open or at the handover](moving-clients.md#crossing-before-the-link-opens); [the epoch jump at once or later](switchover-time.md#against-the-baseline-and-a-head-start-for-clients) |
-| `failover_s` | The link opens at 3.9 s, of which 3.4 s is the lease. The rest is a few producers that [keep dialling 48 dead brokers](../docs/clients.md#many-brokers). That is reproduced without Twinlog, and inferred for these runs | [Three client settings](many-dead-brokers.md#options); [running or repeating a write that waited](moving-clients.md#a-write-whose-client-had-left) |
+| `failover_s` | The link opens at 3.9 s, of which 3.4 s is the lease. The rest is a few producers that [keep dialling 48 dead brokers](../docs/clients.md#settings-for-a-silent-region). That is reproduced without Twinlog, and inferred for these runs | [Three client settings](many-dead-brokers.md#options); [running or repeating a write that waited](moving-clients.md#a-write-whose-client-had-left) |
 | `rejoin_s` | The backlog crosses at 1.3 GB/s or more. The target [takes 1.6 GB/s](scale.md#the-rejoin-at-full-size), which is more than this network ever carried for the pair | [Leaders that stay or go home](twin-leaders.md#wrong-guesses); [saving suffixes singly or together](flip-disk-work.md#saving-suffixes) |
 | `lag_ms` | A stock cluster's own consumer is 1.3 s behind on these machines, and the figure includes the rejoin's end. Machines with time to spare [meet the target](#over-a-long-line) | [One fetch in flight or a stream](streamed-fetch.md); [any leader or the twin](twin-leaders.md) |
 | `recovery_point_age_ms` | A point needs a commit's last marker, and the writer's own commit p99 was 869 ms. At 2 x 10 the age is 458 to 504 ms | [Rounds with a hold, or finding the cut on the standby](points-without-a-hold.md) |

@@ -16,7 +16,7 @@ The Java client learns of the standby by a Metadata request, and two of its rule
 So it has one chance a second, and loses it if any dial is then waiting for its refusal. With n dead brokers and a round trip of d seconds it wins
 with about e^(-nd): 95% at 1 ms, 24% at 30 ms and 6% at 60 ms. Most producers slip through in the first second, before their dials have spread out.
 
-`DeadBrokerTimes` shows it with 50 stock producers and stand-ins for the brokers, so with no Twinlog at all. The manual has [its figures](../docs/clients.md#many-brokers).
+`DeadBrokerTimes` shows it with 50 stock producers and stand-ins for the brokers, so with no Twinlog at all. The manual has [its figures](../docs/clients.md#settings-for-a-silent-region).
 Even at 1 ms the last producer took 2.5 to 5.0 s, and at the full rate those machines had round trips of 4 to 750 ms inside a site. That fits all three tails, but
 we have no client's log from those runs, so there it is an inference.
 

@@ -13,7 +13,7 @@ earlier rounds, in which up to one run in four failed. Thirty `chaos` seeds in a
 | `chaos`, seeds 141271 to 141276 | Agent of 99a9d41 | 6 | Five passed. The sixth failed when the machine's disk filled |
 | `chaos-small`, seeds 246904 to 246907, two of them secured | 99a9d41 | 4 | Three passed. One had a refused login |
 | `chaos-small`, seeds 9417 to 9449, three of them secured, with a less strict checker | ad8d3d9 | 33 | All passed |
-| `chaos-small` with only unclean elections, failovers and rejoins | Just before 84a43b1 | 10 | Six passed. Two had the checker's false alarms, one of them also a fatal producer error on a full disk. Two had [a stall of Kafka's client](../docs/clients.md#limits) |
+| `chaos-small` with only unclean elections, failovers and rejoins | Just before 84a43b1 | 10 | Six passed. Two had the checker's false alarms, one of them also a fatal producer error on a full disk. Two had [a stall of Kafka's client](../docs/contributing/moving-clients.md#limits) |
 | `kestrel-local`, and its three profiles with faults | See [performance](figures-0.2.md#full-size-on-one-machine) | 4 | P1 to P6 held; two failed for transactions that timed out |
 | `kestrel`, 2 x 48 machines | See [performance](figures-0.2.md#flips-at-full-size) | 3 | P1 to P6 held; other rules failed |
 | 2 x 10 machines, with losses of power, partitions and clocks 20 s apart | c45907e | 1 | [Failed](scale.md#the-run-with-losses-of-power): a false duplicate, since mended, and the limit of P6 on losses of power. Not run again |

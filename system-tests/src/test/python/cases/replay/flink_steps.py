@@ -9,7 +9,7 @@ from confluent_kafka import Producer
 from books import answer, come_back, create, fail_over, settle, stop_mirroring, transact, values
 from lib import QUIET, main, need, pair
 
-MANUAL = os.path.abspath(f"{__file__}/../../../../../../../docs/clients.md")
+MANUAL = os.path.abspath(f"{__file__}/../../../../../../../docs/applications.md")
 
 
 def precommit(servers, checkpoint):

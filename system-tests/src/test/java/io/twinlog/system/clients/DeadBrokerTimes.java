@@ -26,7 +26,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * Measures how long a Java producer takes to ask the standby for metadata once all of its brokers refuse connections.
- * No part of the test suite: docs/clients.md gives the command.
+ * No part of the test suite: docs/contributing/moving-clients.md gives the command.
  */
 class DeadBrokerTimes {
     private static final String TOPIC = "orders";

@@ -18,7 +18,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Measures how long each client library takes to move. No part of the test suite: docs/clients.md gives the command. */
+/**
+ * Measures how long each client library takes to move.
+ * No part of the test suite: docs/contributing/moving-clients.md gives the command.
+ */
 class FlipTimes {
     private static final int BROKERS = Integer.getInteger("brokers", 3);
     /** What becomes of the region that is failed over: kill, isolate or silence. */

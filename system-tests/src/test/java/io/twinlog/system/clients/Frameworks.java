@@ -120,7 +120,7 @@ final class Frameworks implements AutoCloseable {
                 .mapToObj(index -> new TopicPartition(one.application(), index));
     }
 
-    /** Follows docs/clients.md, and gives the transactional IDs that it has replayed. */
+    /** Follows docs/applications.md, and gives the transactional IDs that it has replayed. */
     Set<String> recoverFlink(String oldWriter, int generation, long failedOverMs) throws IOException {
         long checkpoint = applications.get(Framework.FLINK).lines("restarted").stream()
                 .filter(line -> line.timeMs() > failedOverMs)
