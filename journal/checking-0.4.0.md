@@ -1,4 +1,6 @@
-# Checking 0.4.0: changed tests, the drill's allowances, promises without a check, and fresh drills
+# Checking 0.4.0: changed tests, the drill's allowances, promises without a check, and fresh drills (not in the product)
+
+This is about the shelved 0.4.0, whose code is in commit be8603d1.
 
 **Problem.** A test that is edited beside its fix can be edited until it passes. So, [as for 0.3.0](checking-0.3.0.md), a model that wrote none of the code read every change to an
 existing test, simulation, checker rule or drill workload from a6969e9 to 4302e84b, and two just after it. It then listed the promises afresh, and ran drills with seeds fixed beforehand.

@@ -1,4 +1,6 @@
-# The client matrix, and a drill with librdkafka
+# The client matrix, and a drill with librdkafka (partly not in the product)
+
+This is about the shelved 0.4.0, whose code is in commit be8603d1. Its fixes were carried over one by one, as [bugs/](bugs) records, and its frameworks [got a test of their own](frameworks-through-a-lossless-failover.md). `StockControl` and the Go applications were not carried over.
 
 ## What runs
 

@@ -1,4 +1,6 @@
-# Degraded periods, and when a failover is lossless
+# Degraded periods, and when a failover is lossless (not in the product)
+
+This is about the shelved 0.4.0, whose code is in commit be8603d1. [The states of a synchronous link](protection-states.md) says what 0.5.0 kept of it.
 
 A writer that may go on without its standby makes "lossless" a claim about the past: that it never did since the
 standby was last level. At a failover the writer is dead, so others must know.

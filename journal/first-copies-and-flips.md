@@ -1,4 +1,6 @@
-# Flipping while a first copy runs
+# Flipping while a first copy runs (not in the product)
+
+This is about the shelved 0.4.0, whose code is in commit be8603d1. Release 0.5.0 [leaves added topics behind](topics-enter-and-leave.md) instead.
 
 ## The problem
 

@@ -1,4 +1,6 @@
-# Shortening a flip for 0.4.0
+# Shortening a flip for 0.4.0 (not in the product)
+
+This is about the shelved 0.4.0, whose code is in commit be8603d1. [The rounds of a flip](rounds-of-a-flip.md) has the flips of 0.5.0.
 
 **No target on `reference` is met.** A switchover is a sixth to a third shorter. A failover and becoming promotable are no faster, within the noise.
 

@@ -1,4 +1,6 @@
-# Holding commits
+# Holding commits (not in the product)
+
+This is about the shelved 0.4.0, whose code is in commit be8603d1. Release 0.5.0 [holds what coordinators say](holding-coordinators.md) instead.
 
 **Problem.** Kafka answers a commit once it is decided, before any marker is written. A failover keeps a commit only when a stored recovery point covers it.
 

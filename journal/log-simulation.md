@@ -1,4 +1,6 @@
-# Simulating mirroring over real logs
+# Simulating mirroring over real logs (partly not in the product)
+
+What is headed 0.4.0 is about that shelved release (be8603d1). The product has only the parts of it that an entry in [bugs/](bugs) says were carried over.
 
 ## Problem
 

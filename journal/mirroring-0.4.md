@@ -1,4 +1,6 @@
-# Mirroring against its floors, in 0.4
+# Mirroring against its floors, in 0.4 (not in the product)
+
+This is about the shelved 0.4.0, whose code is in commit be8603d1. Its [stream](the-writer-paces.md) was ported to 0.5.0.
 
 [The cause and the design](the-writer-paces.md) are on their own page. Unless a table says otherwise, these are 2 x 48 virtual machines of four cores, 60 ms apart, with the `kestrel`
 profile at 100 MB/s and its probes. **Each column is one run, on another set of machines,** which differ by more than some of the gains. Profilers ran on four brokers, the drivers among them.

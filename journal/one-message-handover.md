@@ -1,4 +1,6 @@
-# The one-message handover
+# The one-message handover (not in the product)
+
+This is about the shelved 0.4.0, whose code is in commit be8603d1. [The rounds of a flip](rounds-of-a-flip.md) has the switchover of 0.5.0.
 
 ## The problem
 

@@ -1,4 +1,6 @@
-# Reading a connection while its answers wait
+# Reading a connection while its answers wait (partly not in the product)
+
+The network code is in the product. The holding of single answers, and most figures, are of the shelved 0.4.0 (be8603d1).
 
 **Problem.** Kafka mutes a connection from a request until its answer is sent. A zero-loss answer waits a round trip, so a default producer's five requests
 would wait one after another. A model with stand-in brokers gave one producer 365 ms and 241 records a second that way, and 76 ms at 1,000 with overlap.

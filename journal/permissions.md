@@ -1,4 +1,6 @@
-# Permissions are merged by their stamps
+# Permissions are merged by their stamps (partly not in the product)
+
+What is headed 0.4.0 is about that shelved release (be8603d1). The product has only the parts of it that an entry in [bugs/](bugs) says were carried over.
 
 ## The problem
 

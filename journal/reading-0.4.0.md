@@ -1,4 +1,6 @@
-# Reading the new code of 0.4.0, and upgrading to it
+# Reading the new code of 0.4.0, and upgrading to it (not in the product)
+
+This is about the shelved 0.4.0, whose code is in commit be8603d1.
 
 Receipts, overlapping requests, degraded periods, the one-message handover and the served stream were written at the same time. Each was read afterwards at 07e9d5fe
 against Kafka 4.4.0's source and against the older code that it meets.

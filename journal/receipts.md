@@ -1,4 +1,4 @@
-# Receipts
+# Receipts (partly not in the product)
 
 This is the shelved 0.4.0's design. Release 0.5.0 keeps its way back, and [bounds the high watermark](bounded-watermark.md) in place of the rest.
 

@@ -1,4 +1,6 @@
-# Pipelining the mirror's fetches
+# Pipelining the mirror's fetches (partly not in the product)
+
+The standby's beat of requests is gone: [the writer paces the stream](the-writer-paces.md) now.
 
 ## Problem
 

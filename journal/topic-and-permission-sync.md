@@ -1,4 +1,6 @@
-# The standby polls a catalog
+# The standby polls a catalog (partly not in the product)
+
+Its rule for permissions was [replaced](permissions.md), and what is headed 0.4.0 is about that shelved release (be8603d1).
 
 ## The problem
 

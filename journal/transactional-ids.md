@@ -1,4 +1,4 @@
-# Carrying transactional IDs across flips
+# Carrying transactional IDs across flips (partly not in the product)
 
 Release 0.3.0 replaced parts of this: see [crossing-transactions.md](crossing-transactions.md) and
 [aborting-after-a-failover.md](aborting-after-a-failover.md).

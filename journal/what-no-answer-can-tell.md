@@ -1,4 +1,6 @@
-# Four wrong answers that 0.3.0 left in the manual
+# Four wrong answers that 0.3.0 left in the manual (partly not in the product)
+
+This is about the shelved 0.4.0, whose code is in commit be8603d1. Its fixes were made again for 0.3.1, some differently; [bugs/](bugs) has each as it stands.
 
 Each was staged on real processes. Two are gone, one is gone for transactions, and one cannot be prevented by any answer.
 

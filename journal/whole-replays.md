@@ -1,4 +1,6 @@
-# Replaying a lost transaction whole
+# Replaying a lost transaction whole (partly not in the product)
+
+What is headed 0.4.0 is about that shelved release (be8603d1). The product has only the parts of it that an entry in [bugs/](bugs) says were carried over.
 
 ## The problem
 

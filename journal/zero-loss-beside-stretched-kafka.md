@@ -1,4 +1,6 @@
-# Zero loss beside stretched Kafka, and on separate machines
+# Zero loss beside stretched Kafka, and on separate machines (not in the product)
+
+This is about the shelved 0.4.0, whose code is in commit be8603d1. [What a synchronous link costs](cost-of-a-synchronous-link.md) has the figures of 0.5.0.
 
 Commit 07e9d5f. That commit still spread held answers, which 24b20dc removed.
 Virtual machines with four cores a broker and two a controller or witness, no TLS, 60 ms between three sites, and clients about 2 ms from east.
