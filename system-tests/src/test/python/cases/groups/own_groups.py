@@ -3,15 +3,11 @@ made again, until the other cluster commits in it. A share group that the new wr
 back. And when the link is deleted during a topic's first copy, no offset may lie past the end of that copy."""
 
 import os
-import re
-import time
-from pathlib import Path
 
 from confluent_kafka import KafkaException
 
 from lib import Java, main, missing, named, need, pair, read, until, write
 from linking import await_ready, commit, create_topics, link
-from nodes import nodes
 from polling import stored
 
 SHARE = [
@@ -24,14 +20,6 @@ def queue(p, servers, *steps):
     program = Java(p, "queue", "Queue", servers, *steps)
     until(lambda: "done" in program.lines, f"the share group's {steps}", 120)
     return program.lines
-
-
-def has_share_group(p):
-    end = time.monotonic() + 60
-    while time.monotonic() < end:
-        if "queue" in queue(p, p.west, "list")[0]:
-            return True
-    return False
 
 
 def check():
@@ -49,12 +37,8 @@ def check():
 
         p.command("switchover", p.west)
         until(lambda: stored(p.east, "audit", "t") == 100, "the standby's own group crosses")
-        crossed = has_share_group(p)
-        if crossed:
-            queue(p, p.west, "delete")
-        else:
-            log = Path(nodes(p, "east")[0]["dir"], "node.log").read_text()
-            need(re.search(r"Flip times.* flush=\d{4}", log), "the share group was noted in time, and did not cross")
+        until(lambda: "queue" in queue(p, p.west, "list")[0], "the share group on the new writer")
+        queue(p, p.west, "delete")
         await_ready(p.east, "main")
         p.command("switchover", p.east)
         await_ready(p.west, "main")
@@ -67,7 +51,7 @@ def check():
         if stored(p.west, "audit", "t") != 200:
             wrong.append("the standby's own group lost its commit")
         write(p.east, "t", ["end"])
-        if crossed and (gone := missing(records, queue(p, p.east, "earliest", "read"))):
+        if gone := missing(records, queue(p, p.east, "earliest", "read")):
             wrong.append(f"the deleted share group is back: {gone}")
 
         commit(p.west, "batch", "t", 50)
@@ -85,8 +69,7 @@ def check():
         if (offset := stored(p.west, "batch", "t")) != 50:
             wrong.append(f"under a new link, the standby's own group is at {offset}")
         need(not wrong, wrong)
-        need(crossed, "the switchover did not wait until a new share group was noted")
         return "each group kept what is its own"
 
 
-main(check, known="until a new share group was noted", race=True)
+main(check)

@@ -31,6 +31,7 @@ import org.apache.kafka.coordinator.group.GroupCoordinatorShard;
 import org.apache.kafka.coordinator.group.GroupMetadataManager;
 import org.apache.kafka.coordinator.group.OffsetAndMetadata;
 import org.apache.kafka.coordinator.group.OffsetMetadataManager;
+import org.apache.kafka.server.share.persister.Persister;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
 import org.apache.kafka.storage.internals.log.VerificationGuard;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +39,7 @@ import org.jspecify.annotations.Nullable;
 /** The private members of Kafka's group coordinator that Twinlog reads. One that is missing stops the node at start. */
 public final class CoordinatorInternals {
     private static final Field RUNTIME = field(GroupCoordinatorService.class, "runtime");
+    private static final Field PERSISTER = field(GroupCoordinatorService.class, "persister");
     private static final Field GROUPS = field(GroupCoordinatorShard.class, "groupMetadataManager");
     private static final Field OFFSETS = field(GroupCoordinatorShard.class, "offsetMetadataManager");
     private static final Field TIMER = field(GroupCoordinatorShard.class, "timer");
@@ -84,6 +86,10 @@ public final class CoordinatorInternals {
             Broker broker) {
         return (CoordinatorRuntime<GroupCoordinatorShard, CoordinatorRecord>)
                 run(() -> RUNTIME.get(broker.server().groupCoordinator()));
+    }
+
+    public static Persister persister(Broker broker) {
+        return (Persister) run(() -> PERSISTER.get(broker.server().groupCoordinator()));
     }
 
     public static GroupMetadataManager groups(GroupCoordinatorShard shard) {

@@ -163,6 +163,19 @@ public final class Shard {
         return group != null && (!group.isEmpty() || isShareGroup(name));
     }
 
+    /** The partitions that a share group has been given, if their topics still exist. */
+    public Map<PartitionId, Slot> sharePartitions(String name) {
+        Map<PartitionId, Slot> slots = new HashMap<>();
+        shard.initializedShareGroupPartitions(name).forEach((topicId, indexes) -> {
+            TopicImage topic = view.image().topics().getTopic(topicId);
+            if (topic != null) {
+                indexes.forEach(index ->
+                        slots.put(new PartitionId(LinkView.id(topicId), index), new Slot(topic.name(), index)));
+            }
+        });
+        return slots;
+    }
+
     public boolean isShareGroup(String name) {
         Group group = group(name);
         return group != null && group.type() == Group.GroupType.SHARE;

@@ -1,7 +1,6 @@
 package io.twinlog.agent.groups.share;
 
 import io.twinlog.agent.broker.Broker;
-import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.fence.CoordinatorLogs;
 import io.twinlog.agent.groups.coordinator.Coordinator;
 import io.twinlog.agent.groups.coordinator.CoordinatorInternals;
@@ -16,9 +15,12 @@ import io.twinlog.core.groups.GroupAccess;
 import io.twinlog.core.groups.Note;
 import io.twinlog.core.groups.ShareOffsets;
 import io.twinlog.core.groups.Slot;
+import io.twinlog.core.link.LinkVersion;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Position;
 import io.twinlog.core.link.Positions;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -26,6 +28,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
+import java.util.WeakHashMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.TopicIdPartition;
@@ -33,8 +36,6 @@ import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.message.AlterShareGroupOffsetsRequestData;
 import org.apache.kafka.common.message.AlterShareGroupOffsetsRequestData.AlterShareGroupOffsetsRequestPartition;
 import org.apache.kafka.common.message.AlterShareGroupOffsetsRequestData.AlterShareGroupOffsetsRequestTopic;
-import org.apache.kafka.common.message.DescribeShareGroupOffsetsRequestData.DescribeShareGroupOffsetsRequestGroup;
-import org.apache.kafka.common.message.DescribeShareGroupOffsetsResponseData.DescribeShareGroupOffsetsResponseTopic;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 import org.apache.kafka.coordinator.group.GroupCoordinatorRecordHelpers;
@@ -58,15 +59,23 @@ public final class ShareGroups {
     private final ShareLeaders leaders;
     private final ShareStarts starts;
     private final ShareBeginnings beginnings;
+    private final Map<Coordinator, Flush> flushes = Collections.synchronizedMap(new WeakHashMap<>());
 
     /** @param held the offsets of its holder */
-    private record Known(int generation, boolean exists, Map<Slot, Commit> held) {}
+    private record Known(int generation, boolean exists, Map<PartitionId, Slot> partitions, Map<Slot, Commit> held) {}
 
     /**
      * @param began where the group began, in the partitions that had no start offset so far
      * @param unfetched the topic ID of each partition where it has yet to begin
+     * @param complete false if a leader that may know a beginning was silent
      */
-    private record Described(Map<Slot, Commit> starts, Map<Slot, Long> began, Map<Slot, UUID> unfetched) {}
+    private record Described(Map<Slot, Commit> starts, Map<Slot, Long> began, Map<Slot, UUID> unfetched, boolean complete) {}
+
+    private record Flush(LinkVersion fence, CompletableFuture<Void> done) {
+        boolean serves(LinkVersion asked) {
+            return fence.equals(asked) && !done.isCompletedExceptionally();
+        }
+    }
 
     /** @param uncut the offsets in partitions that are still closed */
     private record Crossed(Map<Slot, Commit> cut, Map<Slot, Commit> uncut) {}
@@ -140,7 +149,7 @@ public final class ShareGroups {
         return Done.DONE;
     }
 
-    /** A group that fails is tried again the next time, and holds up no other. */
+    /** A group that fails is tried again the next time, and holds up no other. For one thread. */
     public void sync(Coordinator coordinator) {
         attempt(() -> coordinator
                 .read(ShareGroups::list)
@@ -151,6 +160,37 @@ public final class ShareGroups {
                         install(coordinator, name, group.generation());
                     }
                 })));
+    }
+
+    /**
+     * For a fenced writer. Fails unless each of the coordinator's share groups has been noted since the fence: without a
+     * note a group would begin anew, and with an old one it would get acknowledged records again. Many groups can take
+     * longer than the driver waits, so its next call joins the same work.
+     */
+    public CompletableFuture<Void> flush(Coordinator coordinator, LinkVersion fence) {
+        return flushes.compute(
+                        coordinator,
+                        (same, last) -> last != null && last.serves(fence)
+                                ? last
+                                : new Flush(
+                                        fence,
+                                        CompletableFuture.runAsync(
+                                                () -> noteAll(coordinator), broker.threads().workers())))
+                .done();
+    }
+
+    /** Offsets that are not in force yet have not moved, and cross as they came. */
+    private void noteAll(Coordinator coordinator) {
+        for (String name : coordinator.read(ShareGroups::list).keySet()) {
+            try {
+                Known group;
+                do {
+                    group = coordinator.read(shard -> known(shard, name));
+                } while (isInForce(group.held(), group.generation()) && !note(coordinator, name, group));
+            } catch (NoAnswer | ApiException e) {
+                throw new NoAnswer("group " + name + ": " + e.getMessage());
+            }
+        }
     }
 
     private static void attempt(Runnable work) {
@@ -166,23 +206,27 @@ public final class ShareGroups {
         for (String name : isWriters(shard) ? shard.names() : List.<String>of()) {
             String owner = ShareOffsets.owner(name);
             if ((ShareOffsets.isHolder(name) || shard.isShareGroup(name)) && !isOutlived(shard, owner)) {
-                found.put(
-                        owner,
-                        new Known(
-                                shard.link().generation(),
-                                shard.isShareGroup(owner),
-                                shard.offsets(ShareOffsets.holder(owner))));
+                found.put(owner, known(shard, owner));
             }
         }
         return found;
+    }
+
+    private static Known known(Shard shard, String name) {
+        return new Known(
+                shard.link().generation(),
+                shard.isShareGroup(name),
+                shard.sharePartitions(name),
+                shard.offsets(ShareOffsets.holder(name)));
     }
 
     private static boolean isWriters(Shard shard) {
         return shard.access() == GroupAccess.OPEN || shard.access() == GroupAccess.FROZEN;
     }
 
-    private void note(Coordinator coordinator, String name, Known group) {
-        Described described = group.exists() ? describe(name, group) : new Described(Map.of(), Map.of(), Map.of());
+    /** Returns false, and notes nothing, if the holder's offsets have changed meanwhile. */
+    private boolean note(Coordinator coordinator, String name, Known group) {
+        Described described = group.exists() ? describe(name, group) : new Described(Map.of(), Map.of(), Map.of(), true);
         Map<Slot, Commit> now = described.starts();
         Set<Slot> gone = new HashSet<>(group.held().keySet());
         group.held().forEach((slot, held) -> {
@@ -191,11 +235,11 @@ public final class ShareGroups {
                 gone.remove(slot);
             }
         });
-        write(coordinator, group.generation(), (shard, records) -> {
+        boolean noted = write(coordinator, group.generation(), (shard, records) -> {
             String holder = ShareOffsets.holder(name);
             // An operator's change may have come since Kafka described it.
             if (!shard.offsets(holder).equals(group.held())) {
-                return Done.DONE;
+                return false;
             }
             now.forEach((slot, start) -> {
                 Commit held = shard.offset(holder, slot);
@@ -213,33 +257,39 @@ public final class ShareGroups {
             if (!group.exists() && gone.size() == group.held().size()) {
                 shard.remove(holder, records);
             }
-            return Done.DONE;
+            return true;
         });
+        if (!described.complete()) {
+            throw new NoAnswer("a leader has not said where the group began");
+        }
+        return noted;
     }
 
     private Described describe(String name, Known group) {
         Map<Slot, Commit> starts = new HashMap<>();
         Map<PartitionId, Slot> unnoted = new HashMap<>();
+        Map<PartitionId, Slot> linked = new HashMap<>(group.partitions());
+        linked.values()
+                .removeIf(slot -> !group.held().containsKey(slot) && broker.view().linkOfTopic(slot.topic()) == null);
+        Map<PartitionId, Long> stored = stored(name, linked.keySet());
         long now = System.currentTimeMillis();
-        for (var topic : stored(name)) {
-            UUID id = LinkView.id(topic.topicId());
-            for (var partition : topic.partitions()) {
-                Slot slot = new Slot(topic.topicName(), partition.partitionIndex());
-                if (partition.errorCode() == Errors.NONE.code() && partition.startOffset() >= 0) {
-                    starts.put(slot, ShareOffsets.noted(partition.startOffset(), id, group.generation(), now));
-                } else if (group.held().get(slot) != null) {
-                    starts.put(slot, group.held().get(slot));
-                }
-                if (group.held().get(slot) == null && broker.view().linkOfTopic(slot.topic()) != null) {
-                    unnoted.put(new PartitionId(id, slot.partition()), slot);
-                }
+        linked.forEach((id, slot) -> {
+            Long start = stored.get(id);
+            Commit held = group.held().get(slot);
+            if (start != null) {
+                starts.put(slot, ShareOffsets.noted(start, id.topic(), group.generation(), now));
+            } else if (held != null) {
+                starts.put(slot, held);
             }
-        }
-        Map<PartitionId, Long> found = leaders.ask(name, List.copyOf(unnoted.keySet()));
+            if (held == null) {
+                unnoted.put(id, slot);
+            }
+        });
+        ShareLeaders.Heard heard = leaders.ask(name, List.copyOf(unnoted.keySet()));
         Map<Slot, Long> began = new HashMap<>();
         Map<Slot, UUID> unfetched = new HashMap<>();
         unnoted.forEach((id, slot) -> {
-            Long offset = found.get(id);
+            Long offset = heard.starts().get(id);
             if (offset != null) {
                 began.put(slot, offset);
                 starts.putIfAbsent(slot, ShareOffsets.noted(offset, id.topic(), group.generation(), now));
@@ -247,7 +297,7 @@ public final class ShareGroups {
                 unfetched.put(slot, id.topic());
             }
         });
-        return new Described(starts, began, unfetched);
+        return new Described(starts, began, unfetched, heard.fromAll());
     }
 
     private void install(Coordinator coordinator, String name, int generation) {
@@ -280,12 +330,8 @@ public final class ShareGroups {
         });
     }
 
-    private List<DescribeShareGroupOffsetsResponseTopic> stored(String name) {
-        var described = await(broker.server()
-                .groupCoordinator()
-                .describeShareGroupAllOffsets(null, new DescribeShareGroupOffsetsRequestGroup().setGroupId(name)));
-        Errors.forCode(described.errorCode()).maybeThrow();
-        return described.topics();
+    private Map<PartitionId, Long> stored(String name, Collection<PartitionId> partitions) {
+        return await(StoredStarts.read(CoordinatorInternals.persister(broker), name, partitions));
     }
 
     private void alter(String name, Map<Slot, Long> offsets) {
@@ -314,7 +360,7 @@ public final class ShareGroups {
     public void lower(Coordinator coordinator, Positions ends) {
         for (String name : coordinator.read(
                 shard -> shard.allNames().stream().filter(shard::isShareGroup).toList())) {
-            Map<Slot, Long> offsets = lowered(name, ends);
+            Map<Slot, Long> offsets = lowered(name, coordinator.read(shard -> shard.sharePartitions(name)), ends);
             if (!offsets.isEmpty()) {
                 coordinator.run((shard, records) -> {
                     if (shard.group(name) instanceof ShareGroup group) {
@@ -328,22 +374,14 @@ public final class ShareGroups {
     }
 
     /** A start offset below the cut is set anew too, since records past the cut may count as acknowledged. */
-    private Map<Slot, Long> lowered(String name, Positions ends) {
+    private Map<Slot, Long> lowered(String name, Map<PartitionId, Slot> partitions, Positions ends) {
+        List<PartitionId> cut =
+                partitions.keySet().stream().filter(id -> ends.get(id) != null).toList();
         Map<Slot, Long> offsets = new HashMap<>();
-        for (var topic : stored(name)) {
-            for (var partition : topic.partitions()) {
-                Position end = ends.get(new PartitionId(LinkView.id(topic.topicId()), partition.partitionIndex()));
-                if (end == null) {
-                    continue;
-                }
-                Errors.forCode(partition.errorCode()).maybeThrow();
-                if (partition.startOffset() >= 0) {
-                    offsets.put(
-                            new Slot(topic.topicName(), partition.partitionIndex()),
-                            Math.min(partition.startOffset(), end.offset()));
-                }
-            }
-        }
+        stored(name, cut).forEach((id, start) -> {
+            Position end = Objects.requireNonNull(ends.get(id));
+            offsets.put(partitions.get(id), Math.min(start, end.offset()));
+        });
         return offsets;
     }
 

@@ -49,6 +49,9 @@ final class ShareLeaders {
 
     record Start(PartitionId partition, long offset) {}
 
+    /** @param fromAll whether every leader answered */
+    record Heard(Map<PartitionId, Long> starts, boolean fromAll) {}
+
     /** @param generation null if the group was in no link */
     private record Beginning(@Nullable Integer generation, long offset) {}
 
@@ -58,7 +61,7 @@ final class ShareLeaders {
     }
 
     /** Leaves out the partitions that the group has not fetched, and those whose leader does not answer. */
-    Map<PartitionId, Long> ask(String group, List<PartitionId> partitions) {
+    Heard ask(String group, List<PartitionId> partitions) {
         var topics = broker.view().image().topics();
         Map<Integer, List<PartitionId>> byLeader = new HashMap<>();
         for (PartitionId id : partitions) {
@@ -70,11 +73,11 @@ final class ShareLeaders {
         }
         List<CompletableFuture<Found>> answers = new ArrayList<>();
         byLeader.forEach((leader, its) -> answers.add(broker.network()
-                .call(new Address.Broker(leader), new FindShareStarts(group, its), TIMEOUT)
-                .exceptionally(silent -> new Found(List.of()))));
-        return answers.stream()
-                .flatMap(answer -> answer.join().starts().stream())
+                .call(new Address.Broker(leader), new FindShareStarts(group, its), TIMEOUT)));
+        Map<PartitionId, Long> starts = answers.stream()
+                .flatMap(answer -> answer.exceptionally(silent -> new Found(List.of())).join().starts().stream())
                 .collect(Collectors.toMap(Start::partition, Start::offset));
+        return new Heard(starts, answers.stream().noneMatch(CompletableFuture::isCompletedExceptionally));
     }
 
     void began(Object partition, String group, long offset) {
