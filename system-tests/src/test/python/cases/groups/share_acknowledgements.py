@@ -1,4 +1,4 @@
-"""One member of a share group holds the first record while another acknowledges the next. After a switchover, that one
+"""A member of a share group holds the first record, and acknowledges the next. After a switchover, that one
 should not come again. It is expected to, since only the start offset crosses."""
 
 from lib import Java, main, need, pair, until, write
@@ -9,19 +9,14 @@ SETTINGS = (
 )
 
 
-def run(p, name, *args):
-    tool = Java(p, name, "Queue", *args)
-    until(lambda: {"done", "holding"} & set(tool.lines), name, 120)
-    return tool
-
-
 def check():
     with pair("--combined", *SETTINGS) as p:
         p.topics(t=1)
-        write(p.east, "t", ["held"])
-        run(p, "holder", p.east, "earliest", "hold")
-        write(p.east, "t", ["acknowledged", "end"])
-        need("acknowledged" in run(p, "worker", p.east, "read").lines, "inconclusive: the record was not delivered")
+        # One member takes both, since a member that holds a record may still have a fetch under way.
+        write(p.east, "t", ["held", "acknowledged"])
+        holder = Java(p, "holder", "Queue", p.east, "earliest", "hold")
+        until(lambda: "holding" in holder.lines, "the first record is held", 120)
+        need("acknowledged" in holder.lines, "inconclusive: the second record was not acknowledged")
         p.settle()
         p.command("switchover", p.west)
         reader = Java(p, "reader", "ShareReader", p.west, "t")
