@@ -13,7 +13,7 @@ def check():
     with pair("--combined", *SETTINGS) as p:
         p.topics(t=1)
         # One member takes both, since a member that holds a record may still have a fetch under way.
-        write(p.east, "t", ["held", "acknowledged"])
+        write(p.east, "t", ["held", "acknowledged"], **{"linger.ms": 1000})
         holder = Java(p, "holder", "Queue", p.east, "earliest", "hold")
         until(lambda: "holding" in holder.lines, "the first record is held", 120)
         need("acknowledged" in holder.lines, "inconclusive: the second record was not acknowledged")

@@ -24,7 +24,11 @@ def check():
         create_topic(admin(p.east), NewTopic(STATE, 1, replica_assignment=[[leaves["id"]]]))
         p.topics(t=1)
         write(p.east, "t", [*named("r", 0, 20), "end"])
-        start = queue(p, p.east, "earliest", "read", "start")[-2]
+        queue(p, p.east, "earliest", "read")
+        # Kafka stores a start offset only with the next acknowledgement.
+        write(p.east, "t", ["end"])
+        start = queue(p, p.east, "read", "start")[-2]
+        need(start != "start 0", "inconclusive: the group has not moved")
         p.act("stop", f"east/{leaves['id']}")
         p.settle()
 
