@@ -12,12 +12,17 @@ import java.util.stream.Collectors;
 import kafka.cluster.Partition;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.errors.NotLeaderOrFollowerException;
+import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.RequestContext;
 import org.apache.kafka.common.resource.ResourceType;
+import org.apache.kafka.coordinator.transaction.TransactionState;
+import org.apache.kafka.coordinator.transaction.TxnTransitMetadata;
 import org.apache.kafka.server.authorizer.AuthorizableRequestContext;
 import org.apache.kafka.storage.internals.log.AppendOrigin;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
 import org.jspecify.annotations.Nullable;
+import scala.Function1;
+import scala.runtime.BoxedUnit;
 
 /** What the fence's advice calls. Anything thrown here refuses the request. */
 public final class FenceHooks {
@@ -46,6 +51,18 @@ public final class FenceHooks {
         return Objects.requireNonNull(Broker.running())
                 .service(Fence.class)
                 .admit(partition.topicPartition(), partition.getLeaderEpoch());
+    }
+
+    /** True if the coordinator must not store this state, and has been told so. */
+    public static boolean decide(String transactionalId, TxnTransitMetadata next, Function1<Errors, BoxedUnit> respond) {
+        Broker broker = Broker.running();
+        boolean refused = broker != null
+                && next.txnState() == TransactionState.PREPARE_COMMIT
+                && broker.service(TransactionFence.class).takesBack(transactionalId);
+        if (refused) {
+            respond.apply(Errors.COORDINATOR_LOAD_IN_PROGRESS);
+        }
+        return refused;
     }
 
     public static void written(@Nullable Lock admitted) {

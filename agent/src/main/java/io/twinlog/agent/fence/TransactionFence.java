@@ -19,8 +19,10 @@ import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.EndTxnRequest;
 import org.apache.kafka.common.requests.ProduceRequest;
 import org.apache.kafka.coordinator.transaction.TransactionMetadata;
+import org.apache.kafka.coordinator.transaction.TransactionState;
 import org.apache.kafka.network.Request;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +35,9 @@ final class TransactionFence {
     private final Fence fence;
     private final Listeners listeners;
 
+    /** Kafka decides a transaction on the thread that took its request. */
+    private final ThreadLocal<Request> ending = new ThreadLocal<>();
+
     TransactionFence(Broker broker, Fence fence, Listeners listeners) {
         this.broker = broker;
         this.fence = fence;
@@ -40,6 +45,7 @@ final class TransactionFence {
     }
 
     void register() {
+        broker.provide(TransactionFence.class, this);
         TransactionRequest.APIS.forEach(api -> broker.requests().before(api, this::refuse));
         broker.requests().before(ApiKeys.PRODUCE, this::refuseWrite);
         TransactionRequest.APIS.forEach(api -> broker.requests().after(api, this::answered));
@@ -48,6 +54,9 @@ final class TransactionFence {
     private boolean refuse(Request request) {
         Link closed = closedLink(request);
         if (closed == null) {
+            if (request.header().apiKey() == ApiKeys.END_TXN) {
+                ending.set(request);
+            }
             return false;
         }
         // A final error for a transaction's end would hide its outcome.
@@ -56,6 +65,25 @@ final class TransactionFence {
                 && request.header().apiKey() != ApiKeys.END_TXN;
         broker.requests()
                 .fail(request, (isFinal ? Errors.POLICY_VIOLATION : Errors.COORDINATOR_LOAD_IN_PROGRESS).exception());
+        return true;
+    }
+
+    /**
+     * Judges a commit again once Kafka shows it as pending. So either the final point waits for it, or it is taken back
+     * here. Decided later, it would stand on this cluster while the other aborts it.
+     */
+    boolean takesBack(String transactionalId) {
+        Request request = ending.get();
+        ending.remove();
+        if (request == null
+                || !request.body(EndTxnRequest.class).data().transactionalId().equals(transactionalId)
+                || closedLink(request) == null) {
+            return false;
+        }
+        entry(broker, transactionalId).ifPresent(kafkas -> kafkas.inLock(() -> {
+            kafkas.pendingState(kafkas.pendingState().filter(state -> state != TransactionState.PREPARE_COMMIT));
+            return kafkas;
+        }));
         return true;
     }
 
