@@ -66,10 +66,20 @@ public final class HangingTransactions {
     record Claims(Set<Integer> settled, Set<Long> known, Set<AbortedTransaction> ending) {
         /** A producer that nobody knows may be a silent coordinator's, and its transaction decided. */
         static boolean leaveHanging(Collection<Claims> all, int coordinators, AbortedTransaction open) {
-            long heard =
-                    all.stream().flatMap(one -> one.settled.stream()).distinct().count();
             return all.stream().noneMatch(one -> one.ending.contains(open))
-                    && (heard == coordinators || all.stream().anyMatch(one -> one.known.contains(open.producerId())));
+                    && (areAll(all, coordinators) || know(all, open));
+        }
+
+        static boolean disown(Collection<Claims> all, int coordinators, AbortedTransaction open) {
+            return areAll(all, coordinators) && !know(all, open);
+        }
+
+        private static boolean areAll(Collection<Claims> all, int coordinators) {
+            return all.stream().flatMap(one -> one.settled.stream()).distinct().count() == coordinators;
+        }
+
+        private static boolean know(Collection<Claims> all, AbortedTransaction open) {
+            return all.stream().anyMatch(one -> one.known.contains(open.producerId()));
         }
     }
 
@@ -189,14 +199,27 @@ public final class HangingTransactions {
                         .map(one -> leader.aborted(one.producerId(), one.producerEpoch(), one.currentTxnStartOffset()));
     }
 
-    private CompletableFuture<Void> sweep(Link link, Map<AbortedTransaction, Leader> open) {
-        var call = new ClaimTransactions(link.at(), List.copyOf(open.keySet()));
+    /** Those of these producer IDs that no coordinator has. None while a coordinator is silent. */
+    public CompletableFuture<Set<Long>> strangers(Link link, List<AbortedTransaction> open) {
         int coordinators = Shard.partitions(broker).size();
+        return claims(link, open).thenApply(claims -> open.stream()
+                .filter(one -> Claims.disown(claims, coordinators, one))
+                .map(AbortedTransaction::producerId)
+                .collect(Collectors.toSet()));
+    }
+
+    private CompletableFuture<List<Claims>> claims(Link link, Collection<AbortedTransaction> open) {
+        var call = new ClaimTransactions(link.at(), List.copyOf(open));
         return Futures.all(broker.liveBrokers().stream()
-                        .map(id -> broker.network()
-                                .call(new Address.Broker(id), call, TIMEOUT)
-                                .exceptionally(silence -> new Claims(Set.of(), Set.of(), Set.of())))
-                        .toList())
+                .map(id -> broker.network()
+                        .call(new Address.Broker(id), call, TIMEOUT)
+                        .exceptionally(silence -> new Claims(Set.of(), Set.of(), Set.of())))
+                .toList());
+    }
+
+    private CompletableFuture<Void> sweep(Link link, Map<AbortedTransaction, Leader> open) {
+        int coordinators = Shard.partitions(broker).size();
+        return claims(link, open.keySet())
                 .thenAcceptAsync(
                         claims -> {
                             open.keySet().removeIf(one -> !Claims.leaveHanging(claims, coordinators, one));

@@ -46,6 +46,12 @@ final class StoredRenewals {
         return store(asked, judged, () -> CompletableFuture.completedFuture(restored));
     }
 
+    /** The same, but it only notes that this producer is the latest instance. */
+    CompletableFuture<Long> noteStart(TransactionRequest asked, Entry judged) {
+        Entry started = judged.with(judged.id().startedBy(asked.producerId(), asked.producerEpoch()));
+        return store(asked, judged, () -> CompletableFuture.completedFuture(started));
+    }
+
     private CompletableFuture<Long> store(
             TransactionRequest asked, @Nullable Entry judged, Supplier<CompletableFuture<Entry>> next) {
         if (!room.tryAcquire()) {

@@ -31,6 +31,15 @@ class HangingTransactionsTest {
     }
 
     @Test
+    void offsetsAreOwnerlessOnlyIfEveryCoordinatorLacksTheirProducer() {
+        Claims idle = new Claims(Set.of(1), Set.of(7L), Set.of());
+
+        assertThat(Claims.disown(List.of(STRANGER), 1, OPEN)).isTrue();
+        assertThat(Claims.disown(List.of(STRANGER), 2, OPEN)).isFalse();
+        assertThat(Claims.disown(List.of(STRANGER, idle), 2, OPEN)).isFalse();
+    }
+
+    @Test
     void onlyVersion2TellsACommitByItsEpoch() {
         assertThat(entry(State.COMMITTED, TransactionVersion.TV_2).committed(4)).isTrue();
         assertThat(entry(State.COMMITTED, TransactionVersion.TV_2).committed(3)).isFalse();

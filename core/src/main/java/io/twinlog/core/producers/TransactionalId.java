@@ -1,5 +1,6 @@
 package io.twinlog.core.producers;
 
+import io.twinlog.core.sync.ProducerIdRanges;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -184,6 +185,26 @@ public record TransactionalId(
     /** This interrupted entry, given back to a producer that has aborted and goes on as it was. */
     public TransactionalId restored(short clientEpoch) {
         return new TransactionalId(producerId, previousProducerId, clientEpoch, State.ABORTED, false, null);
+    }
+
+    /**
+     * Whether the other cluster must have started this client after all that was carried over. A start raises the epoch, or
+     * replaces a producer ID from before the link.
+     */
+    public boolean missesStartOf(long clientId, short clientEpoch, String otherClusterId) {
+        if (!isCarried() || interruption() != null) {
+            return false;
+        }
+        return clientId == producerId
+                ? clientEpoch > producerEpoch && clientEpoch <= LAST_CLIENT_EPOCH
+                : ProducerIdRanges.isShared(producerId)
+                        && ProducerIdRanges.rangeOf(clientId) == ProducerIdRanges.rangeOf(ProducerIdRanges.first(otherClusterId));
+    }
+
+    /** This entry once such a client has come: it must abort, and every earlier instance is fenced. */
+    public TransactionalId startedBy(long clientId, short clientEpoch) {
+        boolean renumbered = clientId != producerId;
+        return closed(new Interruption(renumbered ? CLOSED_EPOCH : clientEpoch, false, renumbered));
     }
 
     boolean isCarried() {

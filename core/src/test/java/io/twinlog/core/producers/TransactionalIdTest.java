@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.core.producers.TransactionalId.Standing;
 import io.twinlog.core.producers.TransactionalId.State;
+import io.twinlog.core.sync.ProducerIdRanges;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.LongRange;
@@ -17,6 +18,30 @@ class TransactionalIdTest {
 
     private static TransactionalId entry(int epoch, State state, boolean epochPerTransaction) {
         return new TransactionalId(ID, PREVIOUS_ID, (short) epoch, state, epochPerTransaction, null);
+    }
+
+    @Test
+    void aStartThatDidNotCrossShowsInALaterEpochOrRange() {
+        TransactionalId carried = entry(5, State.COMMITTED, true).carried(true, true);
+        long renumbered = ProducerIdRanges.first("east");
+
+        assertThat(carried.missesStartOf(ID, (short) 6, "east")).isTrue();
+        assertThat(carried.missesStartOf(renumbered, (short) 0, "east")).isTrue();
+        assertThat(carried.missesStartOf(ID, (short) 5, "east")).isFalse();
+        assertThat(carried.missesStartOf(PREVIOUS_ID, (short) 6, "east")).isFalse();
+        assertThat(carried.missesStartOf(renumbered, (short) 0, "west")).isFalse();
+        for (long successor : new long[] {ID, renumbered}) {
+            TransactionalId started = carried.startedBy(successor, (short) 6);
+            assertThat(started.standing(successor, (short) 6)).isEqualTo(Standing.MUST_ABORT);
+            assertThat(started.standing(ID, (short) 5)).isEqualTo(Standing.FENCED);
+        }
+    }
+
+    /** A known issue: the instance that it fenced came to the new writer first. */
+    @Test
+    void aStartThatDidNotCrossIsNotSeenOnceTheIdIsInUse() {
+        assertThat(entry(5, State.COMMITTED, false).missesStartOf(ID, (short) 6, "east"))
+                .isFalse();
     }
 
     @Test
