@@ -67,6 +67,17 @@ The two runs that failed ended in their warm-up, where a producer got `InvalidTx
 Kafka gives that text in two places: for a write whose verification a marker has cleared, and for the commit of an empty transaction. No order of our changes that leads to either was found by reading.
 Both are logged by the broker, so keep the logs if it shows again.
 
+A second reading, by another model, went through the gate, the lanes, the adding and Kafka's verification. Under version 2 a marker clears a verification only if its epoch is lower than the write's. That takes a repeated marker which arrives
+after its producer has ended one more transaction. A lane sends a marker again only after its answer or a lost connection, and a coordinator does so after a load. Neither of the last two is known of those runs.
+Java's client then fails the write as abortable, with this exception as the cause, and the benchmark ends at any failure. So it need not have been fatal. In either place Kafka refuses the request, and stores nothing.
+A later run at 2 x 48, with flips, logged none.
+
+## Sequences out of order
+
+Three runs on separate machines logged 147 `OutOfOrderSequenceException`s, 34 of them in one at 2 x 48. All say "Expected sequence 0 for transactions v2". That is what a transaction's second batch gets if its first was refused,
+as when the last transaction takes longer to end than the leader repeats an adding. The client sends both again. Kafka does not log the first refusal, so that part is inferred.
+Without the agent and with `add.partitions.to.txn.retry.backoff.max.ms=0`, 200 transactions back to back logged 21 such lines, and all 800 records were stored once and in order.
+
 ## What grows with the brokers
 
 In a run at 2 x 48 and 600 MB/s, before these changes, commits took 4.5 s at the 99th percentile. The standby's log shows one large part: every 5 to 10 s the recovery point asked for a round, mostly as `barred`.

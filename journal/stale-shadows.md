@@ -68,9 +68,19 @@ On processes, one broker a side and 60 ms apart, librdkafka producers ran transa
 
 Those three producers had asked the old writer for its brokers alone. That answer listed no spares, so they forgot the only cluster that survived. Such a producer now gets them.
 
+## Three wrong answers that reading found
+
+| Fault | Mend | Not chosen |
+|---|---|---|
+| A commit's thread passed the fence, and stalled through a switchover that aborted it. The old writer then decided it, and a failover before the renewal would commit it | The fence judges it again once Kafka shows it as pending (`TransactionFence#takesBack`). The final point waits for what is pending, so one of the two sees the other | Counting the requests under way: one that is never answered would hold every switchover |
+| On a link of some topics, a transaction from before the link is not stored as the link's. Its offsets crossed a lossless failover, and stayed open for good | Offsets that are open in two sweeps, 15 s apart, are aborted if no coordinator knows their producer (`OwnerlessOffsets`) | Storing it as the link's before the link is level: a change of the link degrades nothing. Taking over every transaction with offsets: most are bystanders' |
+| On a direct listener of such a link, a start that may be a bystander's is answered after 1 s without a receipt. A failover fenced that instance, and let its predecessor go on | A carried entry yields to a later epoch, or to the other cluster's range if its own producer ID is from before the link (`TransactionalId#missesStartOf`). That instance aborts once, and the earlier ones are fenced | Holding every start: an isolated writer's unlinked applications could not start |
+
+My first form of the third knew only the epoch. The case showed that the first start after a link is made changes the producer ID.
+
+`LateCommitIT` holds the commit's thread, and `cases/producers/lossless_on_a_link_of_some_topics.py` has the other two.
+
 ## Left
 
-1. A switchover's report lists a transaction as aborted whose commit the old writer decided after its shadow's last fetch. A failover before that shadow is renewed commits it. No client was told otherwise.
-2. A lossless failover may leave open the linked offsets of a transaction that began before the link. Found by reading.
-3. On a link of some topics, a producer's start is answered after 1 s without a receipt, and a failover then fences that instance.
-4. Not staged: a coordinator that settles late on either side, and share groups. The log simulation stores no `StaleShadows`.
+1. If the instance that such a start had fenced comes to the new writer first, it goes on, and its successor can be fenced. The new writer has the same bytes as without that start. `TransactionalIdTest` shows it.
+2. Not staged: a coordinator that settles late on either side, and share groups. The log simulation stores no `StaleShadows`.

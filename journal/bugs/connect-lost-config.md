@@ -1,7 +1,7 @@
 # A Connect worker loops after a failover that lost a config change
 
 IDs: apps-5
-State: open
+State: open after a lossy failover
 Found by: a model testing applications and frameworks
 
 ## How it showed

@@ -1,7 +1,7 @@
 # Three races inside consumers, and a skip at an unclean election
 
 IDs: K39, K70, K85
-State: open
+State: open after a lossy failover or an unclean election
 Found by: a model testing consumers and groups
 
 ## How it showed

@@ -1,7 +1,7 @@
 # A Flink job that reads a linked topic writes its input again after a failover
 
 IDs: cli3-5 (b)
-State: open
+State: open after a lossy failover
 Found by: a model testing clients and connectors
 
 ## How it showed

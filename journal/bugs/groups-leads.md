@@ -1,7 +1,7 @@
 # Leads on groups
 
 IDs: none; leads from reading, and from the refused 0.4.0
-State: open
+State: open after a lossy failover, for the second and third leads
 Found by: a model reading the code of groups
 
 ## How it showed

@@ -1,6 +1,6 @@
 # A lossless failover leaves a hanging transaction open, and may report it as aborted
 
-State: fixed
+State: fixed; open for two kinds of commit whose marker the writer itself had lost
 Found by: a model's independent check of 238cfea3
 
 ## How it showed
@@ -30,11 +30,21 @@ If a coordinator is silent, the link opens and the judgement follows.
 | Coordinators name the partitions and epoch of each abort, with no further round | It cannot name [a transaction whose adding did not cross](../faster-transactions.md), and a late coordinator's note would hold all those partitions |
 | Under version 1, take the producer's last decision that lists the partition | If the election also took the next transaction's adding, that commits records which nobody committed |
 
-Left, with an expected failure: under version 1, a marker that never crossed. No node then has it, and one epoch has many transactions. That part is aborted, and named in the history.
-So is a part in a partition that the producer's next transaction has added, since Kafka then takes the two for one. Offsets that hang stay open, as they were on the old writer.
+## What can still be torn
+
+Both take a writer that has lost an acknowledged marker: by an unclean election, by `accept-restore`, or by losing every replica's tail while degraded. The transaction then hangs on the writer already.
+
+| Case | Why no rule mends it |
+|---|---|
+| Under version 1, the marker never crossed. That part is aborted, and named in the history | No node has it. Take a second history: that transaction aborted, the next added the partition and committed, and the same loss took its record. After compaction both leave the same bytes in every log |
+| The producer's next transaction has written to the partition | Kafka takes the two for one, and one marker ends both. A commit would show records that nobody committed. With no failover, the producer's own abort tears it in the same way |
+| The next transaction has only added the partition | This one could be mended, if every abort marker waited for the judgement. That would let one silent coordinator hold them all. Not built |
+
+Writing the marker again on the writer, as soon as the loss is known, would prevent the last two unless the producer is quicker. That needs its writes held from the election on, and was not built.
+Offsets that hang stay open, as they were on the old writer.
 
 ## Test
 
 `cases/producers/hanging_at_a_lossless_failover.py`, and `HangingTransactionsTest` for a silent coordinator. `commit_without_its_marker.py` has an idle producer, one with its next transaction open, and
-one whose marker never crossed. `version_1_marker_that_never_crossed.py` is the expected failure.
+one whose marker never crossed. `version_1_marker_that_never_crossed.py` and `commit_joined_to_the_next.py` are the expected failures.
 A write that meets its own abort marker gets a retriable error; no test stages that race.

@@ -1,7 +1,7 @@
 # A fenced instance goes on when its successor's start is lost
 
 IDs: K17
-State: open
+State: open after a lossy failover
 Found by: a model testing producers, transactions and Streams
 
 ## How it showed
@@ -16,6 +16,8 @@ The new writer holds the same bytes, and gets the same requests, whether or not 
 
 None is possible there: without the start the instance must go on. The old writer could hold each start until the standby has it, but then no
 producer could start while the standby is away. The witness stores nothing. The successor fences the other as soon as it arrives.
+
+A synchronous link does hold each start, with [one exception](../stale-shadows.md#left) on a link of some topics.
 
 ## Test
 

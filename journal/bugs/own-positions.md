@@ -1,7 +1,7 @@
 # Consumers that are not dismissed skip records, or results
 
 IDs: K3, history-5, bgrp3-2, bgrp6-2
-State: open for librdkafka, for pipelines, and for a Java consumer that has had no record of a partition and stays paused for five minutes
+State: open after a lossy failover, for librdkafka, for pipelines, and for a Java consumer that has had no record of a partition and stays paused for five minutes
 Found by: a model testing consumers and groups
 
 ## How it showed

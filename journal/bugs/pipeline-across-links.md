@@ -1,7 +1,7 @@
 # A plain pipeline from one link to another loses results at a failover
 
 IDs: cli-6
-State: open
+State: open after a lossy failover
 Found by: a model testing clients
 
 ## How it showed

@@ -1,7 +1,7 @@
 # A live producer is fenced when two links fail over in opposite directions
 
 IDs: none
-State: open
+State: open after a lossy failover
 Found by: a model extending the model of settling with lost renewals
 
 ## How it showed

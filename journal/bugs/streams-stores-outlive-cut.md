@@ -1,7 +1,7 @@
 # Kafka Streams' local stores keep what a failover lost
 
 IDs: connectors-3, connectors-5, connectors-6, apps-2, cli3-3
-State: open
+State: open after a lossy failover
 Found by: a model testing applications and frameworks
 
 ## How it showed

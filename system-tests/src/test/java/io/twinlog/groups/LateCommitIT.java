@@ -57,7 +57,8 @@ class LateCommitIT {
             producer.send(new ProducerRecord<>(PAY, "aborted")).get();
             sandbox.awaitPromotable(WEST);
 
-            try (Breakpoint held = new Breakpoint(sandbox, coordinator, "kafka.server.KafkaApis", "handleEndTxnRequest");
+            try (Breakpoint held =
+                            new Breakpoint(sandbox, coordinator, "kafka.server.KafkaApis", "handleEndTxnRequest");
                     KafkaConnection connection = KafkaConnection.open(
                             Endpoint.parse(coordinator.address(Node.DIRECT)), Dialer.of(Map::of), LIMIT)) {
                 connection.send(commit(describe(east)), LIMIT);

@@ -54,7 +54,8 @@ public final class FenceHooks {
     }
 
     /** True if the coordinator must not store this state, and has been told so. */
-    public static boolean decide(String transactionalId, TxnTransitMetadata next, Function1<Errors, BoxedUnit> respond) {
+    public static boolean decide(
+            String transactionalId, TxnTransitMetadata next, Function1<Errors, BoxedUnit> respond) {
         Broker broker = Broker.running();
         boolean refused = broker != null
                 && next.txnState() == TransactionState.PREPARE_COMMIT

@@ -80,10 +80,12 @@ final class TransactionFence {
                 || closedLink(request) == null) {
             return false;
         }
-        entry(broker, transactionalId).ifPresent(kafkas -> kafkas.inLock(() -> {
-            kafkas.pendingState(kafkas.pendingState().filter(state -> state != TransactionState.PREPARE_COMMIT));
-            return kafkas;
-        }));
+        entry(broker, transactionalId)
+                .ifPresent(kafkas -> kafkas.inLock(() -> {
+                    kafkas.pendingState(
+                            kafkas.pendingState().filter(state -> state != TransactionState.PREPARE_COMMIT));
+                    return kafkas;
+                }));
         return true;
     }
 

@@ -202,10 +202,11 @@ public final class HangingTransactions {
     /** Those of these producer IDs that no coordinator has. None while a coordinator is silent. */
     public CompletableFuture<Set<Long>> strangers(Link link, List<AbortedTransaction> open) {
         int coordinators = Shard.partitions(broker).size();
-        return claims(link, open).thenApply(claims -> open.stream()
-                .filter(one -> Claims.disown(claims, coordinators, one))
-                .map(AbortedTransaction::producerId)
-                .collect(Collectors.toSet()));
+        return claims(link, open)
+                .thenApply(claims -> open.stream()
+                        .filter(one -> Claims.disown(claims, coordinators, one))
+                        .map(AbortedTransaction::producerId)
+                        .collect(Collectors.toSet()));
     }
 
     private CompletableFuture<List<Claims>> claims(Link link, Collection<AbortedTransaction> open) {

@@ -198,7 +198,8 @@ public record TransactionalId(
         return clientId == producerId
                 ? clientEpoch > producerEpoch && clientEpoch <= LAST_CLIENT_EPOCH
                 : ProducerIdRanges.isShared(producerId)
-                        && ProducerIdRanges.rangeOf(clientId) == ProducerIdRanges.rangeOf(ProducerIdRanges.first(otherClusterId));
+                        && ProducerIdRanges.rangeOf(clientId)
+                                == ProducerIdRanges.rangeOf(ProducerIdRanges.first(otherClusterId));
     }
 
     /** This entry once such a client has come: it must abort, and every earlier instance is fenced. */

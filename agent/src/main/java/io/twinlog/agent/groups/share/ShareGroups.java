@@ -69,7 +69,8 @@ public final class ShareGroups {
      * @param unfetched the topic ID of each partition where it has yet to begin
      * @param complete false if a leader that may know a beginning was silent
      */
-    private record Described(Map<Slot, Commit> starts, Map<Slot, Long> began, Map<Slot, UUID> unfetched, boolean complete) {}
+    private record Described(
+            Map<Slot, Commit> starts, Map<Slot, Long> began, Map<Slot, UUID> unfetched, boolean complete) {}
 
     private record Flush(LinkVersion fence, CompletableFuture<Void> done) {
         boolean serves(LinkVersion asked) {
@@ -175,7 +176,8 @@ public final class ShareGroups {
                                 : new Flush(
                                         fence,
                                         CompletableFuture.runAsync(
-                                                () -> noteAll(coordinator), broker.threads().workers())))
+                                                () -> noteAll(coordinator),
+                                                broker.threads().workers())))
                 .done();
     }
 
@@ -226,7 +228,8 @@ public final class ShareGroups {
 
     /** Returns false, and notes nothing, if the holder's offsets have changed meanwhile. */
     private boolean note(Coordinator coordinator, String name, Known group) {
-        Described described = group.exists() ? describe(name, group) : new Described(Map.of(), Map.of(), Map.of(), true);
+        Described described =
+                group.exists() ? describe(name, group) : new Described(Map.of(), Map.of(), Map.of(), true);
         Map<Slot, Commit> now = described.starts();
         Set<Slot> gone = new HashSet<>(group.held().keySet());
         group.held().forEach((slot, held) -> {
@@ -270,7 +273,8 @@ public final class ShareGroups {
         Map<PartitionId, Slot> unnoted = new HashMap<>();
         Map<PartitionId, Slot> linked = new HashMap<>(group.partitions());
         linked.values()
-                .removeIf(slot -> !group.held().containsKey(slot) && broker.view().linkOfTopic(slot.topic()) == null);
+                .removeIf(
+                        slot -> !group.held().containsKey(slot) && broker.view().linkOfTopic(slot.topic()) == null);
         Map<PartitionId, Long> stored = stored(name, linked.keySet());
         long now = System.currentTimeMillis();
         linked.forEach((id, slot) -> {

@@ -72,8 +72,8 @@ final class ShareLeaders {
             }
         }
         List<CompletableFuture<Found>> answers = new ArrayList<>();
-        byLeader.forEach((leader, its) -> answers.add(broker.network()
-                .call(new Address.Broker(leader), new FindShareStarts(group, its), TIMEOUT)));
+        byLeader.forEach((leader, its) -> answers.add(
+                broker.network().call(new Address.Broker(leader), new FindShareStarts(group, its), TIMEOUT)));
         Map<PartitionId, Long> starts = answers.stream()
                 .flatMap(answer -> answer.exceptionally(silent -> new Found(List.of())).join().starts().stream())
                 .collect(Collectors.toMap(Start::partition, Start::offset));
