@@ -125,6 +125,9 @@ final class QuarantineStore implements Quarantine {
         if (start >= end && (parts == null || parts.isEmpty() || hasSaved(link, source))) {
             return range;
         }
+        if (parts != null && start < end) {
+            verdicts.noteIfBelowCut(link, LinkView.id(log), start);
+        }
         UUID topicId = LinkView.id(log.topicId().orElseThrow());
         String id = id(topicId, range, start < end ? last.fingerprint(log) : String.valueOf(last.epoch()));
         if (parts == null && ranges.get(id).isEmpty() && held.hold(link, id, log, range)) {
@@ -237,7 +240,8 @@ final class QuarantineStore implements Quarantine {
         if (undone.isEmpty() || !(generation > link.generation() || isOldWriters(link, log))) {
             return undone;
         }
-        if (verdicts.of(link, generation).lossless()) {
+        if (verdicts.of(link, generation).lossless()
+                && !verdicts.isBelowCut(link, generation, LinkView.id(log), offset)) {
             return List.of();
         }
         Set<Long> ended = survivors.ended(link, generation, log, offset);

@@ -18,8 +18,8 @@ final class Trimmer {
     static final Duration EVERY = Duration.ofMinutes(10);
 
     /** The kinds of event without which a testimony would prove too much, or nothing. */
-    private static final Set<String> TESTIFIED =
-            Set.of("rejoin", "unsynced", "expired", "missing", "tail", Event.LATE, Event.UNACKNOWLEDGED);
+    private static final Set<String> TESTIFIED = Set.of(
+            "rejoin", "unsynced", "expired", "missing", "tail", Event.LATE, Event.UNACKNOWLEDGED, Event.BELOW_CUT);
 
     private final Broker broker;
     private final Journal journal;

@@ -99,17 +99,41 @@ final class Verdicts {
     /** Blocks. */
     void note(Link link) {
         if (of(link).lossless()) {
-            Event event = new Event(
-                    Event.UNACKNOWLEDGED + "-" + link.spec().id() + "-" + link.generation(),
-                    System.currentTimeMillis(),
-                    link.name(),
-                    link.generation(),
+            record(
+                    link,
                     Event.UNACKNOWLEDGED,
-                    "The failover was lossless, so no client was told of what this rejoin moves to quarantine.",
-                    List.of(),
-                    null);
-            journal.put(RecordKeeper.key(event), event);
+                    "The failover was lossless, so no client was told of what this rejoin moves to quarantine.");
         }
+    }
+
+    /** Blocks. Call it before an old writer's range is saved. */
+    void noteIfBelowCut(Link link, PartitionId id, long start) {
+        if (of(link).lossless() && isBelowCut(link, link.generation(), id, start)) {
+            record(
+                    link,
+                    Event.BELOW_CUT,
+                    "The new writer has lost acknowledged records that the failover had kept. This rejoin moves them"
+                            + " to quarantine; run 'twinlog lost'.");
+        }
+    }
+
+    /** Blocks. A new writer's log is that short only if all of its replicas have since lost their ends. */
+    boolean isBelowCut(Link link, int generation, PartitionId id, long offset) {
+        Position cut = cut(link, generation, id);
+        return cut != null && offset < cut.offset();
+    }
+
+    private void record(Link link, String kind, String summary) {
+        Event event = new Event(
+                kind + "-" + link.spec().id() + "-" + link.generation(),
+                System.currentTimeMillis(),
+                link.name(),
+                link.generation(),
+                kind,
+                summary,
+                List.of(),
+                null);
+        journal.put(RecordKeeper.key(event), event);
     }
 
     /** Blocks, the first time for each rejoin. */

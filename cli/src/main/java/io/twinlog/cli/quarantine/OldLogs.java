@@ -41,7 +41,8 @@ final class OldLogs {
 
     /** Whether the failover was lossless, so that no client was told of a write or a commit that these logs alone have. */
     boolean unacknowledged() {
-        return events.stream().anyMatch(event -> event.kind().equals(Event.UNACKNOWLEDGED));
+        return events.stream().anyMatch(event -> event.kind().equals(Event.UNACKNOWLEDGED))
+                && events.stream().noneMatch(event -> event.kind().equals(Event.BELOW_CUT));
     }
 
     /** Whether it came back with less than it had written, or may have, as after a power failure. */

@@ -137,6 +137,13 @@ final class Rejoin {
                         .toList());
     }
 
+    private CompletableFuture<Boolean> wasUnacknowledged() {
+        return events(Event.UNACKNOWLEDGED)
+                .thenCompose(verdicts -> verdicts.isEmpty()
+                        ? CompletableFuture.completedFuture(false)
+                        : events(Event.BELOW_CUT).thenApply(List::isEmpty));
+    }
+
     /** The history also has what was dropped under an earlier driver or leader. */
     private CompletableFuture<Link> follow() {
         Order order = link.state().order();
@@ -147,9 +154,9 @@ final class Rejoin {
         }
         return events("truncation")
                 .thenAccept(events -> events.forEach(event -> found.suffixes.addAll(event.ranges())))
-                .thenCompose(added -> events(Event.UNACKNOWLEDGED))
+                .thenCompose(added -> wasUnacknowledged())
                 .thenCompose(lossless -> {
-                    Order judged = lossless.isEmpty() ? order : order.judged(null);
+                    Order judged = lossless ? order.judged(null) : order;
                     if (judged.lossless()) {
                         // A marker follows its decision's receipt, so the new writer has finished each of these.
                         found.aborted.clear();

@@ -28,6 +28,9 @@ public record Event(
     /** The kind that says that an old writer's suffixes were never acknowledged, since the failover was lossless. */
     public static final String UNACKNOWLEDGED = "unacknowledged";
 
+    /** Overrules {@link #UNACKNOWLEDGED}: the new writer has since lost records that the failover had kept. */
+    public static final String BELOW_CUT = "below-cut";
+
     /** Its ranges were on a replica that came back during a rejoin. Their leaders should have saved them. */
     public static final String LATE = "late";
 
