@@ -24,7 +24,7 @@ import org.apache.kafka.storage.internals.log.UnifiedLog;
 import org.jspecify.annotations.Nullable;
 
 /** On the writer: how far a stream has got in one partition, and what it was last told of it. */
-final class StreamedLog implements PartitionListener {
+final class StreamedLog implements PartitionListener, RemoteReads.Reader {
     /** Time enough for the standby to move the partition. If it does not, the batch goes after all. */
     private static final long WITHHOLD_NANOS = TimeUnit.SECONDS.toNanos(3);
 
@@ -34,6 +34,7 @@ final class StreamedLog implements PartitionListener {
     private final int mostBytes;
     private final Consumer<StreamedLog> onStir;
     private final RemoteReads remoteReads;
+    private final Object stream;
     private final AtomicBoolean stirred = new AtomicBoolean();
     private final Runnable onLocalMark = this::stir;
 
@@ -54,7 +55,9 @@ final class StreamedLog implements PartitionListener {
             TopicIdPartition name,
             FetchRequestData.FetchPartition wanted,
             Consumer<StreamedLog> onStir,
-            RemoteReads remoteReads) {
+            RemoteReads remoteReads,
+            Object stream) {
+        this.stream = stream;
         this.remoteReads = remoteReads;
         this.replicas = replicas;
         this.name = name;
@@ -65,8 +68,14 @@ final class StreamedLog implements PartitionListener {
         lastEpoch = wanted.lastFetchedEpoch();
     }
 
-    TopicIdPartition name() {
+    @Override
+    public TopicIdPartition name() {
         return name;
+    }
+
+    @Override
+    public Object stream() {
+        return stream;
     }
 
     @Override
@@ -79,7 +88,8 @@ final class StreamedLog implements PartitionListener {
         stir();
     }
 
-    void stir() {
+    @Override
+    public void stir() {
         if (!stirred.getAndSet(true)) {
             onStir.accept(this);
         }

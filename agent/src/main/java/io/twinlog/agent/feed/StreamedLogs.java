@@ -66,7 +66,8 @@ final class StreamedLogs {
                         new TopicIdPartition(topic.topicId(), wanted.partition(), name),
                         wanted,
                         this::stir,
-                        remoteReads);
+                        remoteReads,
+                        this);
                 all.put(id(topic.topicId(), wanted.partition()), log);
                 fresh.add(log);
             }
