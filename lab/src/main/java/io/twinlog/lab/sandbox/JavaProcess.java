@@ -48,10 +48,16 @@ record JavaProcess(String name, Path dir, int port) {
                 .redirectErrorStream(true)
                 .redirectOutput(Redirect.appendTo(output().toFile()));
         builder.environment().putAll(environment);
-        long pid = Disk.io(builder::start).pid();
-        Disk.write(dir.resolve("pid"), pid + "\n");
-        Await.within(EXEC_GRACE, this::isRunning);
-        return pid;
+        Process process = Disk.io(builder::start);
+        Disk.write(dir.resolve("pid"), process.pid() + "\n");
+        Await.within(START_LIMIT, () -> !process.isAlive() || hasBecomeJava(process));
+        return process.pid();
+    }
+
+    /** It has the mark as setsid too, but would then seem to have stopped for a moment, and be launched twice. */
+    private boolean hasBecomeJava(Process process) {
+        String line = process.info().commandLine().orElse("");
+        return line.contains(mark() + " ") && !line.contains(" " + Installation.java() + " " + mark());
     }
 
     void awaitServing() {
