@@ -29,8 +29,9 @@ public final class FaultyStore implements RemoteStorageManager {
     }
 
     /** A delay ends early once the store is healed. */
-    private RemoteStorageManager reach() throws RemoteStorageException {
-        RemoteStore.Condition now = Objects.requireNonNull(store).condition();
+    private RemoteStorageManager reach(String kind) throws RemoteStorageException {
+        Objects.requireNonNull(store).noteCall(kind);
+        RemoteStore.Condition now = store.condition();
         try {
             for (long waited = 0; waited < now.delayMs(); waited += LOOK_MS) {
                 Thread.sleep(Math.min(LOOK_MS, now.delayMs() - waited));
@@ -56,28 +57,28 @@ public final class FaultyStore implements RemoteStorageManager {
     @Override
     public Optional<CustomMetadata> copyLogSegmentData(RemoteLogSegmentMetadata segment, LogSegmentData data)
             throws RemoteStorageException {
-        return reach().copyLogSegmentData(segment, data);
+        return reach("upload").copyLogSegmentData(segment, data);
     }
 
     @Override
     public InputStream fetchLogSegment(RemoteLogSegmentMetadata segment, int start) throws RemoteStorageException {
-        return reach().fetchLogSegment(segment, start);
+        return reach("read").fetchLogSegment(segment, start);
     }
 
     @Override
     public InputStream fetchLogSegment(RemoteLogSegmentMetadata segment, int start, int end)
             throws RemoteStorageException {
-        return reach().fetchLogSegment(segment, start, end);
+        return reach("read").fetchLogSegment(segment, start, end);
     }
 
     @Override
     public InputStream fetchIndex(RemoteLogSegmentMetadata segment, IndexType type) throws RemoteStorageException {
-        return reach().fetchIndex(segment, type);
+        return reach("read").fetchIndex(segment, type);
     }
 
     @Override
     public void deleteLogSegmentData(RemoteLogSegmentMetadata segment) throws RemoteStorageException {
-        reach().deleteLogSegmentData(segment);
+        reach("delete").deleteLogSegmentData(segment);
     }
 
     @Override

@@ -3,9 +3,11 @@ package io.twinlog.lab.sandbox;
 import io.twinlog.core.Refusal;
 import java.io.File;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -52,6 +54,15 @@ public record RemoteStore(Path dir) {
             return new Condition(Integer.parseInt(numbers[0]), Integer.parseInt(numbers[1]));
         } catch (IOException neverSet) {
             return Condition.WELL;
+        }
+    }
+
+    /** Adds a line to the file "calls". This too runs inside brokers. */
+    void noteCall(String kind) {
+        try {
+            Files.writeString(dir.resolve("calls"), kind + "\n", StandardOpenOption.CREATE, StandardOpenOption.APPEND);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
     }
 
