@@ -2,6 +2,8 @@ package io.twinlog.agent.tiered;
 
 import io.twinlog.agent.log.Leader;
 import io.twinlog.core.mirror.RemoteCover;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import org.apache.kafka.server.log.remote.storage.RemoteLogSegmentId;
@@ -18,8 +20,8 @@ final class TieredLog {
     /** The first range that is neither local nor remote, when its leader last looked. */
     volatile RemoteCover.@Nullable Gap hole;
 
-    /** Why its last mending failed. */
-    volatile @Nullable String trouble;
+    /** Why steps of its mending last failed. */
+    final Map<Mending.Step, String> troubles = new ConcurrentHashMap<>();
 
     /** Whether it has dropped records whose epochs its source uses for others, and the store may still hold them. */
     volatile boolean reusesEpochs;

@@ -12,7 +12,6 @@ import io.twinlog.agent.log.RemoteTier;
 import io.twinlog.agent.log.TierInternals;
 import io.twinlog.agent.log.UnknownProducers;
 import io.twinlog.core.Futures;
-import io.twinlog.core.call.Loop;
 import io.twinlog.core.link.EpochBands;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.Mark;
@@ -22,16 +21,13 @@ import io.twinlog.core.store.Json;
 import io.twinlog.core.sync.Ancestors;
 import io.twinlog.core.sync.Names;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.WeakHashMap;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import kafka.server.AbstractFetcherThread;
 import org.apache.kafka.common.TopicIdPartition;
@@ -44,8 +40,6 @@ import org.slf4j.LoggerFactory;
 /** Keeps a link's promises for logs that are partly in remote storage. Each cluster tiers by itself, to its own store. */
 public final class Tiers {
     private static final Logger LOG = LoggerFactory.getLogger(Tiers.class);
-    private static final Duration RETRY = Duration.ofMillis(500);
-    private static final int MENDING_THREADS = 8;
 
     /** Beside one segment, so much of a copy stays local for the sake of a failover's cut. */
     private static final long UNCOVERED_BYTES = 256L << 20;
@@ -53,8 +47,7 @@ public final class Tiers {
     private final Broker broker;
     private final Predicate<UnifiedLog> mayExpire;
     private final Map<UnifiedLog, TieredLog> states = Collections.synchronizedMap(new WeakHashMap<>());
-    private final Set<UnifiedLog> due = ConcurrentHashMap.newKeySet();
-    private final Map<Integer, Loop> menders = new ConcurrentHashMap<>();
+    private final Mending<UnifiedLog> mending;
 
     record Tended(RemoteTier tier, TieredLog state) {}
 
@@ -70,6 +63,7 @@ public final class Tiers {
         this.broker = broker;
         this.mayExpire = mayExpire;
 
+        mending = new Mending<>(() -> broker.threads().loop("tiers"), this::attempt);
         broker.health().register(this::report);
     }
 
@@ -209,7 +203,7 @@ public final class Tiers {
         boolean defers = UnknownProducers.exist()
                 && UnknownProducers.include(broker.server().replicaManager().localLogOrException(name));
         if (defers) {
-            TierInternals.delay(fetcher, name, RETRY);
+            TierInternals.delay(fetcher, name, Mending.RETRY);
         }
         return defers;
     }
@@ -219,59 +213,54 @@ public final class Tiers {
     }
 
     void mendSoon(UnifiedLog log) {
-        mendAfter(Duration.ZERO, log);
-    }
-
-    private void mendAfter(Duration delay, UnifiedLog log) {
-        if (due.add(log)) {
-            menders.computeIfAbsent(
-                            Math.floorMod(log.topicPartition().hashCode(), MENDING_THREADS),
-                            lane -> broker.threads().loop("tiers"))
-                    .schedule(delay, () -> {
-                        due.remove(log);
-                        mendOrRetry(log);
-                    });
-        }
+        mending.beginSoon(log);
     }
 
     /** Blocks for one attempt. */
     void mendOrRetry(UnifiedLog log) {
-        TieredLog state = state(log);
+        mending.begin(log);
+    }
+
+    private boolean attempt(Mending.Step step, UnifiedLog log) {
+        Map<Mending.Step, String> troubles = state(log).troubles;
         try {
             // A deleted log has lost its metadata file.
             if (log.partitionMetadataFile().isEmpty()) {
                 UnknownProducers.forget(log);
-            } else if (log.remoteLogEnabled()) {
-                mend(log);
-            } else {
+            } else if (!log.remoteLogEnabled()) {
                 UnknownProducers.remove(log);
+            } else if (step == Mending.Step.PRODUCERS) {
+                mender(log).restoreProducers();
+            } else {
+                mendStore(step, log);
             }
-            state.trouble = null;
+            troubles.remove(step);
+            return true;
         } catch (IOException | RemoteStorageException | InterruptedException | RuntimeException e) {
-            if (state.trouble == null) {
+            if (troubles.put(step, Futures.message(e)) == null) {
                 LOG.info("{} waits for its remote store: {}", log.topicPartition(), e.toString());
             }
-            state.trouble = Futures.message(e);
-            mendAfter(RETRY, log);
+            return false;
         }
     }
 
-    private void mend(UnifiedLog log) throws IOException, RemoteStorageException, InterruptedException {
+    private void mendStore(Mending.Step step, UnifiedLog log)
+            throws IOException, RemoteStorageException, InterruptedException {
+        UnknownProducers.requireKnown(log);
         Mender mender = mender(log);
-        mender.restoreProducers();
         Leader leader = Logs.partition(broker, log.topicPartition())
                 .map(partition -> new Leader(broker, partition, LinkView.id(log), partition.getLeaderEpoch()))
                 .filter(found -> found.leads() && found.log() == log)
                 .orElse(null);
         if (leader == null) {
             mender.state().hole = null;
-            return;
-        }
-        mender.fillGaps();
-        if (leader.equals(mender.state().purging)) {
-            mender.purge(leader);
-            mender.state().purging = null;
-        } else if (mayDelete(log)) {
+        } else if (step == Mending.Step.SEGMENTS) {
+            mender.fillGaps();
+            if (leader.equals(mender.state().purging)) {
+                mender.purge(leader);
+                mender.state().purging = null;
+            }
+        } else if (!leader.equals(mender.state().purging) && mayDelete(log)) {
             mender.discardReplaced(leader);
             mender.finishDeletions();
         }
@@ -283,7 +272,9 @@ public final class Tiers {
         for (Leader leader : states.isEmpty() ? List.<Leader>of() : Leader.of(broker, link)) {
             TieredLog state = states.get(leader.log());
             RemoteCover.Gap hole = state == null ? null : state.hole;
-            String trouble = state == null ? null : state.trouble;
+            String trouble = state == null
+                    ? null
+                    : state.troubles.values().stream().findAny().orElse(null);
             if (hole != null && leader.log().remoteLogEnabled()) {
                 holes.add(leader.name() + " from " + hole.start() + " to " + hole.end());
             }
