@@ -3,6 +3,7 @@ package io.twinlog.lab.drill.load;
 import io.twinlog.core.Refusal;
 import io.twinlog.lab.drill.load.Share.Assignment;
 import io.twinlog.lab.drill.load.Share.Order;
+import io.twinlog.lab.drill.plan.Layout;
 import io.twinlog.lab.drill.plan.Profile;
 import io.twinlog.lab.drill.record.Clock;
 import io.twinlog.lab.sandbox.Await;
@@ -23,9 +24,13 @@ import org.apache.kafka.common.utils.Utils;
 /** This machine's shards of a drill's clients. The first runs in this process, and each other in one of its own. */
 public final class Load implements Closeable {
     private final List<Share> shares = new ArrayList<>();
+    private final Bootstraps addresses;
+    private final Meeting meeting;
 
     public Load(Profile profile, Bootstraps addresses, List<Shard> shards, long seed, Function<Shard, Path> directory)
             throws IOException {
+        this.addresses = addresses;
+        meeting = new Meeting(new Layout(profile), shards);
         for (Shard shard : shards) {
             Assignment assignment = new Assignment(profile, addresses, shard, seed, directory.apply(shard));
             shares.add(shares.isEmpty() ? new Crew(assignment) : new CrewProcess(assignment));
@@ -71,8 +76,10 @@ public final class Load implements Closeable {
     }
 
     public void finish(Runnable beforeReading) {
-        order(Order.STOP_SOURCES);
-        order(Order.STOP_PIPELINE);
+        for (Order stop : List.of(Order.STOP_SOURCES, Order.STOP_PIPELINE)) {
+            order(stop);
+            meeting.after(stop, addresses);
+        }
         beforeReading.run();
         order(Order.READ_TO_END);
     }
