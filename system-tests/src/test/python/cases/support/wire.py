@@ -29,6 +29,7 @@ class Wire:
     def __init__(self, address, producer_id=-1, epoch=0, name=None, software="librdkafka"):
         self.producer_id, self.epoch, self.name, self.software = producer_id, epoch, name, software
         self.timestamp = int(time.time() * 1000)
+        self.correlation_id = 1
         self.move(address)
 
     def move(self, address):
@@ -40,7 +41,7 @@ class Wire:
         self.exchange(18, 3, b"\0" + bytes([len(self.software) + 1]) + self.software.encode() + b"\x042.1\0")
 
     def exchange(self, api, version, body):
-        request = struct.pack(">hhi", api, version, 1) + text("wire") + body
+        request = struct.pack(">hhi", api, version, self.correlation_id) + text("wire") + body
         self.socket.sendall(struct.pack(">i", len(request)) + request)
         stream = self.socket.makefile("rb")
         size = stream.read(4)
