@@ -1,7 +1,8 @@
 """A secured pair on the previous release goes to this one by a rolling restart, under load.
 
 On the way it switches over and fails over with both releases in both clusters, and one node goes back. What the previous
-release stored is opened afterwards. It needs that release's folder, so the suite does not run it:
+release stored is opened afterwards. The link is then made synchronous, and flips twice more without a loss.
+It needs that release's folder, so the suite does not run it:
 
     PREVIOUS=/path/to/0.3.1 system-tests/src/test/python/cases/run system-tests/by-hand/upgrade.py
 
@@ -43,6 +44,14 @@ PLANS = {
 }
 
 
+def fields(value, *path):
+    """Each leaf of a JSON value with its path, so that a later release may add fields but not change one."""
+    if not isinstance(value, dict | list):
+        return {(*path, value)}
+    children = value.items() if isinstance(value, dict) else enumerate(value)
+    return {leaf for key, child in children for leaf in fields(child, *path, key)}
+
+
 class Upgrade:
     def __init__(self, p):
         self.p, self.keys, self.writer, self.faults = p, Keys(p), "east", []
@@ -51,9 +60,8 @@ class Upgrade:
             for name in ("west", "east")
             for node in p.layout["clusters"][name]["controllers"] + p.layout["clusters"][name]["brokers"]
         }
-        self.failovers, self.events = [], []
-        settings = open(f"{self.keys.dir}/operator.properties")
-        self.login = self.keys.login("operator", next(line for line in settings if "jaas" in line).split('"')[3])
+        self.failovers, self.events, self.protected_from = [], [], None
+        self.login = self.keys.operators_login()
 
     def expect(self, holds, message):
         if not holds:
@@ -126,10 +134,15 @@ class Upgrade:
 
     def fail(self):
         old, self.writer = self.writer, OTHER[self.writer]
-        self.p.act("cut", old, "--to", self.writer)
-        time.sleep(2)
+        is_lossless = self.protected_from is not None
+        if is_lossless:
+            self.await_zero_loss()
+        else:
+            self.p.act("cut", old, "--to", self.writer)
+            time.sleep(2)
         self.p.act("kill", old)
         report = self.command("failover", self.writer)
+        self.expect(bool(report.get("lossless")) == is_lossless, f"the verdict is {report.get('lossless')}")
         self.failovers.append({"old": old, "generation": report["generation"]})
         self.failovers[-1]["upgraded"] = all(r == NEW for node, r in self.release.items() if node.startswith(old))
         self.p.act("heal", old)
@@ -138,6 +151,21 @@ class Upgrade:
         self.command("rejoin", old)
         self.ready()
         self.failovers[-1]["lost"] = self.lost(report["generation"])
+
+    def await_zero_loss(self):
+        until(lambda: all(self.command("status", name)["protection"] == "zero-loss" for name in OTHER), "zero loss")
+
+    def too_early(self):
+        done = self.attempt("link alter", self.writer, "--mode", "sync")
+        say("made synchronous too early:", done.stderr.strip())
+        self.expect(done.returncode == 1, "the link became synchronous beside the previous release")
+        self.ready()
+
+    def protect(self):
+        self.expect(self.command("status", self.writer)["protection"] == "asynchronous", "the upgrade changed the mode")
+        self.command("link alter", self.writer, "--mode", "sync")
+        self.await_zero_loss()
+        self.protected_from = len(self.events)
 
     def lost(self, generation):
         peer = ("--peer-bootstrap-server", getattr(self.p, OTHER[self.writer]))
@@ -181,8 +209,8 @@ class Upgrade:
                 if self.events[-1][1] in ("FATAL", "ERROR"):
                     say("   client:", line[14:200].strip())
 
-    def of(self, kind):
-        return [event[2:] for event in list(self.events) if event[1] == kind]
+    def of(self, kind, start=0):
+        return [event[2:] for event in self.events[start:] if event[1] == kind]
 
     def order(self, line):
         answers = len(self.of("ANSWER"))
@@ -197,15 +225,18 @@ class Upgrade:
         self.order(f"commit {name}")
 
     def read(self, topic):
+        return list(self.places(topic, self.writer).values())
+
+    def places(self, topic, cluster):
         settings = {"group.id": "probe", "enable.auto.commit": False, "enable.partition.eof": True, **self.login}
-        consumer = Consumer({"bootstrap.servers": getattr(self.p, self.writer), **settings})
+        consumer = Consumer({"bootstrap.servers": getattr(self.p, cluster), **settings})
         consumer.assign([TopicPartition(topic, n, -2) for n in range(TOPICS[topic])])
-        values, ended, end = [], set(), time.monotonic() + 60
+        values, ended, end = {}, set(), time.monotonic() + 60
         while len(ended) < TOPICS[topic]:
             need(time.monotonic() < end, f"could not read {topic} to its end")
             message = consumer.poll(0.3)
             if message is not None and message.error() is None:
-                values.append(message.value().decode())
+                values[message.partition(), message.offset()] = message.value().decode()
             elif message is not None and message.error().code() == KafkaError._PARTITION_EOF:
                 ended.add(message.partition())
         consumer.close()
@@ -238,9 +269,10 @@ class Upgrade:
         admin = self.keys.super_user(cluster)  # An old client may wait for good on its old coordinator.
         idle = admin.list_consumer_group_offsets([ConsumerGroupTopicPartitions("idle")])["idle"]
         exported = [json.loads(line) for line in self.attempt("quarantine export", cluster).stdout.splitlines()]
+        events = self.command("history", cluster)["events"]
         return {
-            "quarantine": {(r["topic"], r["partition"], r["offset"], r["value"], r["transaction"]) for r in exported},
-            "history": {(e["kind"], e.get("generation")) for e in self.command("history", cluster)["events"]},
+            "quarantine": {leaf for r in exported for leaf in fields(r, r["topic"], r["partition"], r["offset"])},
+            "history": {leaf for e in events for leaf in fields(e, e["kind"], e.get("generation"))},
             "acls": {(user, acl) for user in ("alice", "bob") for acl in self.keys.grants(cluster, user)},
             "logins": {(user, self.keys.logs_in(cluster, user, "secret")) for user in ("alice", "bob")},
             "offsets": {(at.topic, at.partition, at.offset) for at in idle.result(30).topic_partitions},
@@ -252,6 +284,10 @@ class Upgrade:
                 same = was[kind] <= now if kind in ("quarantine", "history") else was[kind] == now
                 self.expect(same, f"{kind} on {cluster} changed: {list(was[kind] - now or now - was[kind])[:3]}")
         self.expect("doomed" in self.attempt("link deleted-topics", "west").stdout, "the kept copy is gone")
+
+    def restore(self):
+        self.command("link restore-topic", "west", "--topic", "doomed")
+        self.expect(self.places("doomed", "west") == {(0, 0): "kept"}, "the kept copy has changed")
 
     # The verdict
 
@@ -266,10 +302,19 @@ class Upgrade:
         self.none(ta ^ tb, "torn transactions")
         self.none({v for v, *_ in self.of("ABORTED")} & ta, "aborted, but visible")
         self.none(self.of("FATAL") + self.of("NACK"), "fatal errors and failed sends")
-        self.none({"a-first", "a-second", "z-first", "z-second"} - set(log["long"]), "missing from long transactions")
+        halves = {f"{name}-{half}" for name in "ayz" for half in ("first", "second")}
+        self.none(halves - set(log["long"]), "missing from long transactions")
         for n in range(TOPICS["plain"]):
             numbers = [int(v.split("-")[1]) for v in log["plain"] if v.startswith(f"p{n}-")]
             self.expect(numbers == sorted(numbers), f"plain-{n} is out of order")
+
+        places = self.places("plain", self.writer)
+        moved = [v for v, n, offset in self.of("ACK") if v in plain and places.get((int(n), int(offset))) != v]
+        self.none(moved, "not at their acknowledged offsets")
+        told = {v for kind in ("ACK", "COMMITTED") for v, *_ in self.of(kind, self.protected_from)}
+        need(len(told) > 1000, "inconclusive: the synchronous link had no load")
+        told |= {v for _, v in self.of("READ", self.protected_from)}
+        self.none(told - plain - ta, "acknowledged or read on the synchronous link, and gone")
 
         gone = {v for v, *_ in self.of("ACK") + self.of("COMMITTED")} - plain - ta
         listed = set()
@@ -328,11 +373,13 @@ def check():
             getattr(u, step.split()[0])(*step.split()[1:])
         if NEW in u.release.values():
             u.expect("upgrade-unfinished" in u.problems(OTHER[u.writer])[1], "check does not warn of the upgrade")
+            u.too_early()
 
         say("the remaining nodes, and the witness")
         u.open("z")
         for node in [node for node, release in u.release.items() if release == OLD]:
             u.up(*node.split("/"))
+        u.too_early()
         p.act("stop", "witness")
         u.point("lib", NEW)
         p.act("start", "witness")
@@ -343,7 +390,16 @@ def check():
         u.commit("z")
         say("a failover on the new release")
         u.fail()
+        say("the link becomes synchronous")
+        u.open("y")
+        u.protect()
+        u.switch()
+        u.commit("y")
+        u.fail()
+        if u.writer == "east":
+            u.switch()
         u.compare(before)
+        u.restore()
         u.judge()
         peer = ("--peer-bootstrap-server", p.west, "--peer-command-config", u.keys.operator[1])
         verified = u.attempt("verify", "east", *peer)
