@@ -2,7 +2,8 @@
 topic's backlog, and one behind a cut line, where an old group also took up the topic. None may skip a record that
 survives, or one written to the new writer. A group that is new after the failover begins at the end.
 
-An idle group is reset as soon as the new writer allows it, and later loses its offsets by an order. Both must stand."""
+An idle group is reset as soon as the new writer allows it, and later loses its offsets by an order. Both must stand,
+and the order must not make it skip records of another topic, which it may have taken up unheard."""
 
 import os
 import time
@@ -92,10 +93,13 @@ def check():
         need(not set(new) & set(newcomer.lines), "a new group began before the end")
 
         until(lambda: "done" in reset.lines, "the reset", 180)
+        write(p.west, "earlier", new)
         start = order(p, p.west, "start", "forget")[0]
         wrong = [f"after a reset to 2 it has the {start}"] * (start != "start 2")
         [again] = begin(p, p.west, "t", "queue")
         wrong += ["without offsets it began before the end"] * bool(set(new) & set(again.lines))
+        [elsewhere] = begin(p, p.west, "earlier", "queue")
+        wrong += ["the order made it skip another topic's records"] * bool(missing(new, elsewhere.lines))
         need(not wrong, wrong)
         return "nothing skipped"
 
