@@ -27,3 +27,6 @@ The second rule also closes a coordinator whose only replica rebooted in those m
 ## Test
 
 `flips/new_writer_loses_power.py` has both moments and both choices.
+
+It failed once, when the kill came before the standby had heard of the handover, and the random loss spared the offsets' shadow. Only the transactions' log was named, which was right.
+Its second part now tears both shadows. That order of events was then forced once with a round trip of 900 ms, and passed.
