@@ -205,6 +205,7 @@ final class Promises {
         noteUnorderedSeal(was, now);
         checkAddedTopic(cluster, was, now);
         world.receipts.stored(cluster, was, now);
+        world.stamps.stored(cluster, was, now);
         if (was.phase() == Phase.PROMOTING && now.phase() == Phase.WRITING) {
             opened(cluster, was, cuts(after));
         } else if (was.phase() == Phase.REJOINING && now.phase() == Phase.FOLLOWING) {

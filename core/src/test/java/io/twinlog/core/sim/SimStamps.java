@@ -6,7 +6,9 @@ import io.twinlog.core.link.Change;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.Stamps;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 
 /** Raises the stamps as the agent does, accepts restores as an operator does, and watches what a backup may write. */
@@ -22,6 +24,8 @@ final class SimStamps {
     private final World world;
     /** What each witness last had from a standby. */
     private final Map<SimWitness, Stamp> lastWords = new HashMap<>();
+    /** Those that have restarted since. */
+    private final Set<SimWitness> restarted = new HashSet<>();
     /** The backups of which every grantor knows. */
     private final Map<SimCluster, Stamp> exposed = new HashMap<>();
 
@@ -43,7 +47,7 @@ final class SimStamps {
         world.clock.after(500, this::start);
     }
 
-    private void turn(SimCluster writer) {
+    void turn(SimCluster writer) {
         Link link = writer.link();
         if (link == null || !link.state().inOffice() || !writer.controllerAnswers()) {
             return;
@@ -124,7 +128,24 @@ final class SimStamps {
         if (told.mirrors() && told.stamp() != null) {
             Stamp word = new Stamp(new Era(told.seat().link(), told.floor().generation()), told.stamp());
             lastWords.put(witness, word);
+            restarted.remove(witness);
             exposed.values().removeIf(backup -> !isBeyond(word, backup));
+        }
+    }
+
+    void restarted(SimWitness witness) {
+        restarted.add(witness);
+    }
+
+    /** Once both grantors have lost the stamp, nobody can tell a backup whose operator replaces the standby. */
+    void stored(SimCluster cluster, Link was, Link now) {
+        Change change = now.state().change();
+        if (change != null
+                && change.kind() == Change.Kind.CREATE
+                && !change.equals(was.state().change())
+                && cluster.peer().link() == null
+                && restarted.contains(world.witnessOf(was))) {
+            exposed.remove(cluster);
         }
     }
 
@@ -147,14 +168,6 @@ final class SimStamps {
 
     /** For a broker that holds a lease. */
     void check(SimBroker broker) {
-        Change change =
-                broker.view.link() == null ? null : broker.view.link().state().change();
-        if (change != null
-                && change.kind() == Change.Kind.CREATE
-                && broker.cluster.peer().link() == null) {
-            // The stamp went with the standby's link, and the operator has chosen this cluster's copy.
-            exposed.remove(broker.cluster);
-        }
         Stamp backup = exposed.get(broker.cluster);
         if (backup != null && backup.era().equals(Era.of(broker.view.link()))) {
             world.promises.backupHeldLease = true;

@@ -44,6 +44,7 @@ final class SimWitness {
                 new NodeClock(world)::nanos);
         downUntil = world.clock.millis() + downMillis;
         hasGranted = false;
+        world.stamps.restarted(this);
         if (!introductions.isEmpty() && world.random.nextBoolean()) {
             // The network may hold a copy of any message for any time.
             TellWitness old = introductions.get(world.random.nextInt(introductions.size()));
