@@ -239,6 +239,9 @@ final class Operator {
         long untilUs = startUs + (layout.profile().faultsInFlips() ? LIMIT.toNanos() / 1_000 : 0);
         CommandRun run = first;
         while (run.exitCode() != 0 && Clock.nowUs() < untilUs) {
+            if (command[0].equals("switchover")) {
+                rejoinIfTakenBack(site);
+            }
             run = runWithinLimit(site, command);
         }
         if (run.exitCode() != 0) {
@@ -246,6 +249,18 @@ final class Operator {
                     command[0] + " on " + site + " failed: " + run.stderr().strip());
         }
         return run.json();
+    }
+
+    /** The old writer takes a switchover back from a cluster that falls silent in it, which can have taken no record. */
+    private void rejoinIfTakenBack(Site site) {
+        JsonNode problems = commands.run(site, "status").json().path("problems");
+        if (problems.findValuesAsText("code").contains("deposed")) {
+            JsonNode report = runWithinLimit(site, "rejoin").json();
+            workspace.save(reportFile(flips.size() + 1, "taken-back"), report.toString());
+            if (!suffixes(report.path("partitions")).isEmpty()) {
+                problem("A switchover to " + site + " was taken back, and its rejoin dropped records.");
+            }
+        }
     }
 
     private CommandRun runWithinLimit(Site site, String... arguments) {
