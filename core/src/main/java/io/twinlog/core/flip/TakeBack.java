@@ -35,12 +35,15 @@ final class TakeBack {
         failover = FailoverOrder.unordered(job.site, pilot, link);
     }
 
-    /** Only the driver that handed over knows when that was. After any other, it takes an operator's failover. */
+    /**
+     * Or sooner, if the other cluster falls silent. Only the driver that handed over knows when that was. After any other,
+     * it takes an operator's failover.
+     */
     void afterTimeout(Order switchover) {
         if (link.state().arming() == Arming.ARMED && job.timeline.sinceHandoverMs() != null) {
             job.sleep(HEAD_START)
                     .thenCompose(least -> job.sleep(job.timeline.left(Duration.ofMillis(switchover.timeoutMs()))))
-                    .thenRun(this::watch);
+                    .runAfterEither(PeerSilence.await(job, switchover), this::watch);
         }
     }
 

@@ -59,6 +59,8 @@ final class Promises {
         FIRST_COPY_DOES_NOT_FLIP,
         /** P2: a writer lets go of a topic only if a failover would not open it. */
         LEAVES_ONLY_IF_CLOSED_OR_DISARMED,
+        /** A writer does not sit out a switchover's timeout for a standby of which no broker answers. */
+        NO_LONG_PAUSE_FOR_THE_SILENT,
         /** A call fails only with a refusal or for want of an answer. */
         ONLY_CLEAR_ERRORS,
         /** Every promotion is in the history of the cluster that it made the writer. */

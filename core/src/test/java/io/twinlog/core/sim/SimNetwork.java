@@ -57,7 +57,7 @@ final class SimNetwork {
                 CompletableFuture<Object> answer = new CompletableFuture<>();
                 world.clock.after(timeout.toMillis(), () -> {
                     if (!answer.isDone()) {
-                        caller.run(() -> timeOut(call, answer));
+                        caller.run(() -> timeOut(caller, call, answer));
                     }
                 });
                 send(
@@ -68,6 +68,7 @@ final class SimNetwork {
                             if (failure != null) {
                                 answer.completeExceptionally(failure);
                             } else if (answer.complete(result)) {
+                                world.pauses.answered(caller, call);
                                 world.promises.checkWriters();
                             }
                         }));
@@ -76,13 +77,16 @@ final class SimNetwork {
         };
     }
 
-    private void timeOut(Call<?> call, CompletableFuture<Object> answer) {
+    private void timeOut(SimBroker caller, Call<?> call, CompletableFuture<Object> answer) {
         if ((call instanceof Steps.ConfirmFence && world.weakened(Weakening.SILENCE_CONFIRMS_FENCE))
                 || (call instanceof DriverCalls.ConfirmView
                         && (world.weakened(Weakening.SILENCE_CONFIRMS_LINK)
                                 || world.weakened(Weakening.SILENCE_CONFIRMS_RETURN)
                                 || world.weakened(Weakening.SILENCE_CONFIRMS_PIN)))) {
             answer.complete(Done.DONE);
+        }
+        if (call instanceof DriverCalls.GreetCluster && world.weakened(Weakening.SILENCE_IS_SLOWNESS)) {
+            answer.complete(new DriverCalls.Greeting(caller.cluster.peer().clusterId));
         }
         answer.completeExceptionally(SILENCE);
     }
@@ -135,6 +139,7 @@ final class SimNetwork {
         } else if (to instanceof Address.Controller) {
             int life = own.life;
             world.promises.sent(caller, call);
+            world.pauses.sent(caller, call);
             within(caller, caller, () -> {
                 if (own.controllerAnswers() && own.life == life) {
                     completedFuture(call).thenApply(own::serve).whenComplete((result, failure) -> {

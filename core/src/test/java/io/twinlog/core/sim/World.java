@@ -28,6 +28,7 @@ final class World {
     private static final long QUIET_MILLIS = 26_000;
 
     private static final long HEALING_MILLIS = 120_000;
+    private static final long SAMPLE_MILLIS = 200;
 
     /** What a run has besides ordinary faults and commands. */
     enum Theme {
@@ -51,6 +52,7 @@ final class World {
     final SimStamps stamps = new SimStamps(this);
     final SimPermissions permissions = new SimPermissions(this);
     final SimReceipts receipts = new SimReceipts(this);
+    final SimPauses pauses = new SimPauses(this);
     final StrayWitnesses strays = new StrayWitnesses(this);
     final SimCluster east = new SimCluster(this, "east", true);
     final SimCluster west = new SimCluster(this, "west", false);
@@ -217,7 +219,9 @@ final class World {
         west.sample();
         stamps.checkReaders();
         permissions.checkReaders();
-        clock.after(200, this::sample);
+        pauses.check(east, SAMPLE_MILLIS);
+        pauses.check(west, SAMPLE_MILLIS);
+        clock.after(SAMPLE_MILLIS, this::sample);
     }
 
     boolean weakened(Weakening rule) {
