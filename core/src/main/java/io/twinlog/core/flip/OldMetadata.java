@@ -5,6 +5,7 @@ import io.twinlog.core.call.LeaseCalls;
 import io.twinlog.core.lease.LeaseKeeper;
 import io.twinlog.core.link.Link;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * either side  its own lease: a grant names the standby's stamp, and a cluster that restarts as a whole gives itself none
  * a standby    the other cluster's permissions have been copied afresh
- * a standby    it has the stamp that the witness expects of it
+ * a standby    it has the stamp that the witness expects of it, in the generation that it started in
  * a standby    a fellow broker is confirmed
  * </pre>
  */
@@ -25,6 +26,7 @@ public final class OldMetadata {
     private final Site site;
     private final LeaseKeeper leases;
     private final Set<UUID> unconfirmed = ConcurrentHashMap.newKeySet();
+    private final Map<UUID, Integer> generationsAtStart = new ConcurrentHashMap<>();
     private volatile boolean started;
 
     /** To any broker of this cluster. */
@@ -42,6 +44,7 @@ public final class OldMetadata {
     public void startedWith(List<Link> links) {
         if (!started) {
             links.forEach(link -> unconfirmed.add(link.spec().id()));
+            links.forEach(link -> generationsAtStart.put(link.spec().id(), link.generation()));
             started = true;
             site.loop.execute(this::askFellows);
         }
@@ -68,10 +71,12 @@ public final class OldMetadata {
                 .forEach(this::confirmStandby);
     }
 
+    /** A backup takes a later generation from the writer's news, and then has that one's first stamp like any standby. */
     void witnessAnswered(Link link, LeaseCalls.Standing witness) {
         Long expected = witness.standbyStamp();
         if (expected != null
                 && link.phase().mirrors()
+                && generationsAtStart.getOrDefault(link.spec().id(), -1) == link.generation()
                 && witness.floor().generation() == link.generation()
                 && site.stamp(link) >= expected) {
             confirmStandby(link);

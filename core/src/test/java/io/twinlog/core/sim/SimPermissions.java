@@ -26,6 +26,9 @@ final class SimPermissions {
     /** A standby of which both the writer and the witness can tell that it is a backup. */
     private SimCluster stale;
 
+    /** Whether no copy ends. */
+    boolean stalled;
+
     SimPermissions(World world) {
         this.world = world;
     }
@@ -38,7 +41,8 @@ final class SimPermissions {
 
     private void copy(SimCluster to) {
         SimCluster from = to.peer();
-        if (!to.controllerAnswers()
+        if (stalled
+                || !to.controllerAnswers()
                 || from.dead
                 || world.network.isCut(to.id, from.id)
                 || world.network.isCut(from.id, to.id)) {
