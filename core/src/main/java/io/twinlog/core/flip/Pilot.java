@@ -15,6 +15,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,11 +42,14 @@ final class Pilot {
     private final Pinning pinning;
     private @Nullable Job job;
     private @Nullable EarlyProof proof;
+    private @Nullable CatchingUp catchingUp;
     /** Why the controller will not store what the news calls for, if it will not. */
     private @Nullable String refused;
 
     private boolean reacting;
     private boolean flushing;
+
+    private record CatchingUp(DriverCalls.CatchUp call, CompletableFuture<Done> answer) {}
 
     Pilot(Site site, UUID id, Driver.Archive archive, PauseWatch pauses) {
         this.pauses = pauses;
@@ -102,6 +106,16 @@ final class Pilot {
             proof = EarlyProof.begin(site, standby);
         }
         return Optional.of(proof);
+    }
+
+    /** A call that is repeated while its work goes on shares that answer. */
+    CompletableFuture<Done> catchUpOnce(DriverCalls.CatchUp call, Supplier<CompletableFuture<Done>> work) {
+        CatchingUp known = catchingUp;
+        if (known == null || known.answer().isDone() || !known.call().equals(call)) {
+            known = new CatchingUp(call, work.get());
+            catchingUp = known;
+        }
+        return known.answer();
     }
 
     void stop() {

@@ -94,6 +94,16 @@ class SilentStandbyTest extends Stories {
         assertThat(world.east.link().phase()).isEqualTo(Phase.REJOINING);
     }
 
+    @Test
+    void aFinalPointThatIsLostOnItsWayIsSentAgain() {
+        fence(30_000);
+        world.clock.runFor(50);
+        world.network.cut("east", "west", 500);
+        world.clock.runFor(4000);
+
+        assertThat(world.west.brokers).allMatch(SimBroker::acceptsWrites);
+    }
+
     private long fence(long timeoutMs) {
         order(world.west, Kind.SWITCHOVER, timeoutMs);
         runUntil(() -> world.east.link().phase() == Phase.FENCED);
