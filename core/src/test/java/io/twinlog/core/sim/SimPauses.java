@@ -38,7 +38,8 @@ final class SimPauses {
     void check(SimCluster cluster, long passedMillis) {
         for (SimBroker broker : cluster.brokers) {
             Link link = broker.view.link();
-            if (link == null || link.phase() != Phase.FENCED || !broker.isDriver() || !broker.sendsHeartbeats()) {
+            boolean paused = link != null && link.phase() == Phase.FENCED && link.equals(cluster.link());
+            if (!paused || !broker.isDriver() || !broker.sendsHeartbeats()) {
                 waits.remove(broker);
                 continue;
             }
