@@ -2,6 +2,7 @@ package io.twinlog.core.sim;
 
 import io.twinlog.core.call.Operator;
 import io.twinlog.core.link.Link;
+import io.twinlog.core.link.LinkSpec;
 import io.twinlog.core.link.Order;
 import io.twinlog.core.link.Phase;
 import io.twinlog.core.link.Protection.Stage;
@@ -27,7 +28,7 @@ final class SimReceipts {
     }
 
     /** What a standby had when it began to decide a lossless failover. */
-    private record Claim(Era era, long keptUntil, long lostAt, boolean joined) {}
+    private record Claim(Era era, long keptUntil, long lostAt, LinkSpec spec) {}
 
     int lossless;
     int degradings;
@@ -39,7 +40,7 @@ final class SimReceipts {
     private final World world;
     private final Map<Era, Long> passedAt = new HashMap<>();
     /** For a topic that was joining the link, and so was not held. */
-    private final Map<Era, Long> joiningPassedAt = new HashMap<>();
+    private final Map<Era, Map<LinkSpec, Long>> joiningPassedAt = new HashMap<>();
 
     private final Map<SimCluster, Long> toldKept = new HashMap<>();
     private final Map<SimCluster, Long> keptWhenLevel = new HashMap<>();
@@ -62,7 +63,7 @@ final class SimReceipts {
         if (link != null
                 && link.spec().hasJoining()
                 && link.state().agreement().revision() <= standbysRevision(broker)) {
-            joiningPassedAt.put(Era.of(link), world.clock.millis());
+            joiningPassedAt.computeIfAbsent(Era.of(link), era -> new HashMap<>()).put(link.spec(), world.clock.millis());
         }
     }
 
@@ -137,7 +138,7 @@ final class SimReceipts {
                             Era.of(now),
                             keptWhenLevel.getOrDefault(cluster, -1L),
                             lostAt.getOrDefault(cluster, -1L),
-                            !now.spec().hasJoining()));
+                            now.spec()));
         }
         Order order = now.state().order();
         if (order != null
@@ -165,10 +166,22 @@ final class SimReceipts {
         }
     }
 
+    /** Nothing is claimed of names that are still joining, or that have left again without joining. */
+    private long passedWhileJoining(Claim claim) {
+        LinkSpec claimed = claim.spec();
+        return joiningPassedAt.getOrDefault(claim.era(), Map.of()).entrySet().stream()
+                .filter(passed -> !claimed.hasJoining()
+                        && passed.getKey().topics().isWithin(claimed.topics())
+                        && passed.getKey().groups().isWithin(claimed.groups()))
+                .mapToLong(Map.Entry::getValue)
+                .max()
+                .orElse(-1);
+    }
+
     void checkVerdicts() {
         for (Claim claim : verdicts) {
             long lacked = Math.max(passedAt.getOrDefault(claim.era(), -1L), claim.lostAt());
-            lacked = Math.max(lacked, claim.joined() ? joiningPassedAt.getOrDefault(claim.era(), -1L) : -1);
+            lacked = Math.max(lacked, passedWhileJoining(claim));
             if (lacked > claim.keptUntil()
                     && claim.era().generation() > writerRestoredIn
                     && !world.promises.oneWriterWaived) {
