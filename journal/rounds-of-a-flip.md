@@ -92,7 +92,7 @@ A drill with 2 x 8 brokers and 6,000 partitions filled the machine and did not e
 
 1. Transactional producers are the flip time: on `reference` they need 750 ms after the open, and plain writes 190. That is not traced.
 2. The final point waits for markers. The new coordinators could finish decided commits instead, as after a lossless failover. Then the first option above pays, and the fence's round can join the hold's.
-3. A standby that dies in mid-flip pauses writes for the whole timeout, 30 s against a target of 10. Reopen, or take back, once none of its brokers has answered for a few seconds. The drill must first learn that a switchover may be taken back.
+3. [Some faults in mid-flip](a-silent-standby.md) still pause writes for over 10 s.
 4. A first flip's promotion takes three times as long as a later one's, in code that has never run.
 5. Not timed on the final code: `reference-wide`, release 0.3.1 beside it, and a dead region with no operator. The simulation opens within 450 ms of either lease.
 
@@ -104,4 +104,4 @@ A second model read each.
 |---|---|
 | `SynchronousTest.aWriterThatDegradesJustBeforeTheSealKeepsWriting` | The writer degrades while the order's look is on its way, since the hold no longer takes its own |
 | `SimNetwork`, for `LastResortTest` | In single stories a call moves on from a dead broker, as the client does. The story had passed by a chance of 8 in 9 |
-| `SimStamps` | **Looser.** It expects no stamp once an operator replaces a standby that has deleted its link. A new seed had that after the witness's restart, so that nobody knew the stamp. The exemption does not require the restart, since a replacement takes a new seat at the witness |
+| `SimStamps` | **Looser.** It expects no stamp once an operator replaces a standby that has deleted its link. A new seed had that after the witness's restart, so that nobody knew the stamp. The exemption does not require the restart, since a replacement takes a new seat at the witness. [It now does](a-silent-standby.md#checks-of-the-simulation-that-changed) |

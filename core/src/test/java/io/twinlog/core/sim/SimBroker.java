@@ -48,6 +48,8 @@ final class SimBroker implements LocalCluster, Loop, Driver.Archive, Driver.Logs
     Image view;
     boolean killed;
     long pausedUntil;
+    /** A pause that another has cut short still holds the tasks that met it. */
+    long tasksHeldUntil;
 
     /** What each of its clocks has missed while its machine was suspended. */
     Duration stoodStill = Duration.ZERO;
@@ -277,6 +279,7 @@ final class SimBroker implements LocalCluster, Loop, Driver.Archive, Driver.Logs
     /** Runs a task in this process: later if it is paused, and never if it is dead. */
     void run(Runnable task) {
         if (world.clock.millis() < pausedUntil) {
+            tasksHeldUntil = Math.max(tasksHeldUntil, pausedUntil);
             world.clock.after(pausedUntil - world.clock.millis(), () -> run(task));
         } else if (!killed) {
             task.run();

@@ -39,7 +39,8 @@ final class SimPauses {
         for (SimBroker broker : cluster.brokers) {
             Link link = broker.view.link();
             boolean paused = link != null && link.phase() == Phase.FENCED && link.equals(cluster.link());
-            if (!paused || !broker.isDriver() || !broker.sendsHeartbeats()) {
+            boolean awake = broker.sendsHeartbeats() && world.clock.millis() >= broker.tasksHeldUntil;
+            if (!paused || !broker.isDriver() || !awake) {
                 waits.remove(broker);
                 continue;
             }
