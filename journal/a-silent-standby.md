@@ -10,6 +10,7 @@ The old writer waited for the whole `--timeout`, 30 s by default, before it reop
 |---|---|
 | A default timeout of 7 s | An overloaded pair needs more, and that is when an operator wants to move. Not run |
 | The driver's news, which counts as silent after 3 s | It passes through the other driver, and each call is given up after 2 s. So a dead driver or a slow region would look like a dead region |
+| The drivers' own greeting | My first form. It is answered on the driver's thread, and a broker whose thread is stuck stays the client's choice, so a busy driver would have looked dead |
 | A refused connection | A silent region refuses none |
 | **Greet any broker twice a second, and count the greetings since the last answer** (`PeerSilence`) | Chosen |
 
@@ -50,6 +51,7 @@ By reading; none was timed.
 |---|---|
 | `SimStamps` | **Stricter again.** A restored writer that replaces a standby without a link is excused only if the witness has restarted since the standby's last word. The seed that had failed is gone: with no exemption at all, none of the first 40,000 needs it. So `LostStampsTest` stages it |
 | `SimReceipts` | Seeds 3839 and 4799 blamed a lossless failover for a topic whose first copy had been given up, and which had left the link. It now expects only the names that the standby's link has |
+| `OneWriterIT`, outside the simulation | The switchover whose new writer is killed has `--timeout 150s`, so that its operator still has 30 s before a take-back |
 
 `LostStampsTest` also shows that `link replace-standby` ends the stamps' protection even if the witness remembers: the new standby names a stamp of 0, and the backup then writes. No other copy is left to choose.
 

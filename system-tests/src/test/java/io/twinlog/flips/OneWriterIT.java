@@ -209,8 +209,9 @@ class OneWriterIT {
         }
         // A rejoin takes several round trips, and the new writer is killed before the first has ended.
         sandbox.roundTrip(writer, standby, Duration.ofMillis(600));
+        // If it dies before its first lease, the old writer takes the link back after a fifth of the timeout.
         CompletableFuture<CommandRun> switchover = CompletableFuture.supplyAsync(
-                () -> sandbox.run(standby, "switchover"), task -> new Thread(task).start());
+                () -> sandbox.run(standby, "switchover", "--timeout", "150s"), task -> new Thread(task).start());
         Path log = sandbox.cluster(standby).brokers().get(0).output();
         soon().pollInterval(Duration.ofMillis(10))
                 .until(() -> Files.readString(log).contains("phase=WRITING generation=" + next));

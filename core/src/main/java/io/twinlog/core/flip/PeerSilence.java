@@ -1,6 +1,7 @@
 package io.twinlog.core.flip;
 
 import io.twinlog.core.call.Address;
+import io.twinlog.core.call.ProtocolVersion.AskVersion;
 import io.twinlog.core.link.Order;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -52,7 +53,8 @@ final class PeerSilence {
             LOG.info("The other cluster is silent in a switchover: link={}", job.link.name());
         }
         unanswered = unanswered.plus(GREET_EVERY);
-        job.call(Address.peer(job.link.spec()), new DriverCalls.GreetCluster(), Duration.ofMillis(SHORTEST_MS))
+        // Unlike the drivers' own calls, this one does not wait for a driver's thread.
+        job.call(Address.peer(job.link.spec()), new AskVersion(), Duration.ofMillis(SHORTEST_MS))
                 .thenRun(() -> unanswered = Duration.ZERO);
         job.sleep(GREET_EVERY).thenRun(this::greet);
     }

@@ -9,6 +9,7 @@ import io.twinlog.core.call.LeaseCalls;
 import io.twinlog.core.call.LocalCluster;
 import io.twinlog.core.call.Loop;
 import io.twinlog.core.call.Network;
+import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.core.call.Store;
 import io.twinlog.core.flip.Driver;
 import io.twinlog.core.flip.DriverCalls;
@@ -96,6 +97,10 @@ final class SimBroker implements LocalCluster, Loop, Driver.Archive, Driver.Logs
                 Driver.Audience.NODE_AT_ANY_BROKER,
                 (ask, by) -> leases.grant(ask)
                         .thenApply(grant -> world.stamps.weaken(grant, Weakening.STANDBY_NAMES_NO_STAMP)));
+        serve(
+                ProtocolVersion.AskVersion.class,
+                Driver.Audience.NODE_AT_ANY_BROKER,
+                (ask, by) -> CompletableFuture.supplyAsync(() -> new ProtocolVersion(world.protocol, null), this));
         driver.oldMetadata().startedWith(view.links());
         peerRoutes.start();
         leases.start();

@@ -10,6 +10,7 @@ import io.twinlog.core.call.Done;
 import io.twinlog.core.call.Network;
 import io.twinlog.core.call.Operator;
 import io.twinlog.core.call.Steps;
+import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.core.call.Store;
 import io.twinlog.core.flip.DriverCalls;
 import java.time.Duration;
@@ -57,7 +58,7 @@ final class SimNetwork {
                 CompletableFuture<Object> answer = new CompletableFuture<>();
                 world.clock.after(timeout.toMillis(), () -> {
                     if (!answer.isDone()) {
-                        caller.run(() -> timeOut(caller, call, answer));
+                        caller.run(() -> timeOut(call, answer));
                     }
                 });
                 send(
@@ -77,7 +78,7 @@ final class SimNetwork {
         };
     }
 
-    private void timeOut(SimBroker caller, Call<?> call, CompletableFuture<Object> answer) {
+    private void timeOut(Call<?> call, CompletableFuture<Object> answer) {
         if ((call instanceof Steps.ConfirmFence && world.weakened(Weakening.SILENCE_CONFIRMS_FENCE))
                 || (call instanceof DriverCalls.ConfirmView
                         && (world.weakened(Weakening.SILENCE_CONFIRMS_LINK)
@@ -85,8 +86,8 @@ final class SimNetwork {
                                 || world.weakened(Weakening.SILENCE_CONFIRMS_PIN)))) {
             answer.complete(Done.DONE);
         }
-        if (call instanceof DriverCalls.GreetCluster && world.weakened(Weakening.SILENCE_IS_SLOWNESS)) {
-            answer.complete(new DriverCalls.Greeting(caller.cluster.peer().clusterId));
+        if (call instanceof ProtocolVersion.AskVersion && world.weakened(Weakening.SILENCE_IS_SLOWNESS)) {
+            answer.complete(new ProtocolVersion(world.protocol, null));
         }
         answer.completeExceptionally(SILENCE);
     }

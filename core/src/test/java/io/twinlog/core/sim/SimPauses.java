@@ -1,8 +1,8 @@
 package io.twinlog.core.sim;
 
 import io.twinlog.core.Call;
+import io.twinlog.core.call.ProtocolVersion.AskVersion;
 import io.twinlog.core.call.Store;
-import io.twinlog.core.flip.DriverCalls;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.Phase;
 import java.util.HashMap;
@@ -30,7 +30,7 @@ final class SimPauses {
     }
 
     void answered(SimBroker caller, Call<?> call) {
-        if (call instanceof DriverCalls.GreetCluster) {
+        if (call instanceof AskVersion) {
             waits.remove(caller);
         }
     }
