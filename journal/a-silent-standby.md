@@ -47,10 +47,12 @@ By reading; none was timed.
 
 ## Checks of the simulation that changed
 
+A second model read each, and the last change of `SimSchedule` (6382bae6), which it found stricter.
+
 | Check | Change |
 |---|---|
 | `SimStamps` | **Stricter again.** A restored writer that replaces a standby without a link is excused only if the witness has restarted since the standby's last word. The seed that had failed is gone: with no exemption at all, none of the first 40,000 needs it. So `LostStampsTest` stages it |
-| `SimReceipts` | Seeds 3839 and 4799 blamed a lossless failover for a topic whose first copy had been given up, and which had left the link. It now expects only the names that the standby's link has |
+| `SimReceipts` | **Looser.** Seeds 3839 and 4799 blamed a lossless failover for a topic whose first copy had been given up, and which had left the link. It now expects only the names that the standby's link has |
 | `OneWriterIT`, outside the simulation | The switchover whose new writer is killed has `--timeout 150s`, so that its operator still has 30 s before a take-back |
 
 `LostStampsTest` also shows that `link replace-standby` ends the stamps' protection even if the witness remembers: the new standby names a stamp of 0, and the backup then writes. No other copy is left to choose.

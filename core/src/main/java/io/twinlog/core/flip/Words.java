@@ -28,8 +28,9 @@ final class Words {
     }
 
     static Refusal switchoverAbandoned(Link link) {
-        return new Refusal("The switchover of link '" + link.name() + "' ran out of time, or this cluster did not answer in it, "
-                + "so the writer reopened and nothing changed; 'twinlog history' on the writer says what held it up.");
+        return new Refusal(
+                "The switchover of link '" + link.name() + "' ran out of time, or this cluster did not answer in it, "
+                        + "so the writer reopened and nothing changed; 'twinlog history' on the writer says what held it up.");
     }
 
     /** Why a cluster that is not at rest as the writer cannot do what the writer does. */

@@ -30,7 +30,9 @@ class SilentStandbyTest extends Stories {
             }
             runUntil(() -> world.east.brokers.stream()
                     .allMatch(broker -> broker.acceptsWrites() && (!synchronous || broker.mayPass())));
-            assertThat(world.clock.millis() - paused).as("dead after %d", diesAfter).isLessThan(9000);
+            assertThat(world.clock.millis() - paused)
+                    .as("dead after %d", diesAfter)
+                    .isLessThan(9000);
 
             world.clock.runFor(2000);
             world.promises.checkAtEnd();

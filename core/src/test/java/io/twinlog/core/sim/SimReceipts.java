@@ -63,7 +63,9 @@ final class SimReceipts {
         if (link != null
                 && link.spec().hasJoining()
                 && link.state().agreement().revision() <= standbysRevision(broker)) {
-            joiningPassedAt.computeIfAbsent(Era.of(link), era -> new HashMap<>()).put(link.spec(), world.clock.millis());
+            joiningPassedAt
+                    .computeIfAbsent(Era.of(link), era -> new HashMap<>())
+                    .put(link.spec(), world.clock.millis());
         }
     }
 

@@ -255,7 +255,7 @@ final class Operator {
     private void rejoinIfTakenBack(Site site) {
         JsonNode problems = commands.run(site, "status").json().path("problems");
         if (problems.findValuesAsText("code").contains("deposed")) {
-            JsonNode report = runWithinLimit(site, "rejoin").json();
+            JsonNode report = order(site, "rejoin");
             workspace.save(reportFile(flips.size() + 1, "taken-back"), report.toString());
             if (!suffixes(report.path("partitions")).isEmpty()) {
                 problem("A switchover to " + site + " was taken back, and its rejoin dropped records.");
