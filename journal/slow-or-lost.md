@@ -1,5 +1,7 @@
 # Is the standby slow, or lost?
 
+The longest wait, the return and the brake [were changed later](returning-at-full-size.md).
+
 ## The problem
 
 A link degraded when any one receipt stood still for a second. At 2 x 48 that [happened all the time](bugs/degrades-at-full-size.md). And once degraded, a late log waited for nothing,

@@ -1,6 +1,6 @@
 # A degraded link slows its producers, and stays degraded
 
-State: open
+State: fixed
 Found by: a whole run of the suite, at 057312be. The case had passed in the run before
 
 ## How it showed
@@ -9,13 +9,16 @@ The line carried 2 MB/s, and a producer wrote 2.5. The writer began to slow it 2
 
 ## Cause
 
-Not traced. Two seconds after the brake ended, the driver's cause changed from "it is catching up" to "some logs are late", so the standby was probably close.
-No second try began, probably because the backlog of the minute's rest was too large. `Overload` judges by one period of 4 s, and a full line delivers in lumps, which may be why it began late.
+Two were found. That run logged no rates, so their parts in it are not known.
+
+- `Overload` judged by one period of 4 s, and a full line delivers in lumps. One empty period ended a try, and a minute's rest followed however short the try had been, or however close it had come.
+- A copy that had nearly caught up left its backlog's connection with about 4 MB still on the line, and fetched them again. In three of three traced runs, that undid about 10 s of braking.
 
 ## Fix
 
-None yet. Measure over several periods, and log the backlog and both rates at each decision.
+[Several periods, a second minute, and a copy that stays while its answers queue](../returning-at-full-size.md).
 
 ## Test
 
-`cases/logs/slowed_until_level.py`, with its load and limits unchanged. It may now fail in this one way. It still fails the build if nobody is slowed, or a write fails. No second reader has checked that change.
+`OverloadTest` has lumps of 1.5 to 7.5 s, and fails for four of the five without the fix. `LanesTest` has the copy's rule.
+`cases/logs/slowed_until_level.py` is again exactly as it was before it became an expected failure. It passed eight of eight times on a machine with a load of 150 to 270.
