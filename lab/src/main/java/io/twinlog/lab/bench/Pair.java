@@ -103,6 +103,8 @@ final class Pair implements AutoCloseable {
                 .jvmOption("-XX:CICompilerCount=4")
                 .setting("num.network.threads", "3")
                 .setting("num.io.threads", "8")
+                // As docs/sizing.md asks. Kafka's 64 KiB overflow on loopback, and each loss stalls a follower.
+                .setting("replica.socket.receive.buffer.bytes", "-1")
                 // So that discarded segments free their space at once.
                 .setting("log.initial.task.delay.ms", "1000")
                 .setting("log.retention.check.interval.ms", "1000")
