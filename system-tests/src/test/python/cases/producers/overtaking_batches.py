@@ -6,7 +6,7 @@ from confluent_kafka import KafkaException, Producer
 from lib import QUIET, Short, main, need, pair, read, say, until
 from wire import HUNG_UP, NOT_LEADER, OUT_OF_ORDER, Wire
 
-PLAIN, UNKNOWN, BEGUN, BEGINNING, SKIPPING, GAPPED, FORGOTTEN, LATE = range(8)
+PLAIN, UNKNOWN, BEGUN, BEGINNING, SKIPPING, GAPPED, FORGOTTEN, LATE, INSISTING = range(9)
 
 
 def store(wire, partition, sequence):
@@ -28,7 +28,7 @@ def overtake(wire, partition, first):
 
 def check():
     with pair() as p:
-        p.topics(pay=8, probe=1)
+        p.topics(pay=9, probe=1)
         east, west = (p.layout["clusters"][name]["clients"] for name in ("east", "west"))
         plain, begun, beginning = Wire(east, 777), Wire(east, name="begun"), Wire(east, name="beginning")
         store(plain, PLAIN, 0)
@@ -63,9 +63,11 @@ def check():
                 raise Short(f"the producer died at '{value}': {fatal.__cause__ or fatal}") from None
 
         send("kept")
+        java = Wire(west, 778, software="apache-kafka-java")
+        store(java, INSISTING, 0)
         store(plain, GAPPED, 0)
         until(lambda: p.command("status", p.east)["promotable"], "east is promotable")
-        until(lambda: read(p.east, "pay", GAPPED) and read(p.east, "pay", LATE), "east has the records")
+        until(lambda: all(read(p.east, "pay", each) for each in (GAPPED, LATE, INSISTING)), "east has the records")
         p.act("cut", "west", "--to", "east")
         send("lost")
         store(plain, GAPPED, 1)
@@ -76,6 +78,10 @@ def check():
         plain.move(east)
         wrong = overtake(plain, GAPPED, 2) + overtake(plain, FORGOTTEN, 1)
         need(not wrong, f"after a failover: {wrong}")
+        # Java's producer repeats a batch unchanged if a later one has been acknowledged.
+        java.move(east)
+        answers = [java.produce("pay", 2, INSISTING) for _ in range(2)]
+        need(answers == [OUT_OF_ORDER, 0], f"Java's first open batch gets {answers}")
 
         p.command("link delete", p.east)
         send("next")

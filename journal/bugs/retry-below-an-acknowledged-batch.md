@@ -1,0 +1,23 @@
+# A Java producer repeats a batch until it expires, after a lossy failover
+
+State: fixed; open if two such batches have an acknowledged one between them
+Found by: a model's independent check of ef67d2a8, once
+
+## How it showed
+
+Three idempotent Java producers stood still in a partition for 120 s, and 681 sends expired. Nothing was doubled.
+
+## Cause
+
+The old writer stored batch n but answered with an error, and then acknowledged n + 1. The failover lost both, and some before. The new writer called the retry of n out of order.
+Java then takes a new epoch only for the batch that follows its last acknowledged one, and repeats any other.
+
+## Fix
+
+Where a cut explains the gap, a Java batch that comes again unchanged crosses it (`SequenceGaps`). Java retries none but its first open batch, so nothing is overtaken. The batch lies beyond all that the log has of its producer, so it is no duplicate.
+
+A producer crosses only once in each partition. By reading, a second such batch behind an acknowledged one still stalls. Crossing every gap would end that, but would also hide gaps that no cut explains.
+
+## Test
+
+`cases/producers/overtaking_batches.py` sends those requests by hand. No test makes a real producer do so.
