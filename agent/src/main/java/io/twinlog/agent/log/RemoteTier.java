@@ -150,14 +150,19 @@ public record RemoteTier(RemoteLogManager manager, UnifiedLog log) {
         if (part == null) {
             return Optional.empty();
         }
-        byte[] snapshot = await(() -> {
-            try (InputStream file = manager.storageManager().fetchIndex(part.segment(), IndexType.PRODUCER_SNAPSHOT)) {
-                return file.readAllBytes();
-            }
-        });
+        byte[] snapshot = fetchIndex(part.segment(), IndexType.PRODUCER_SNAPSHOT);
         File file = LogFileUtils.producerSnapshotFile(folder.toFile(), part.end());
         Files.write(file.toPath(), snapshot);
         return Optional.of(new SnapshotFile(file));
+    }
+
+    /** Blocks. */
+    public byte[] fetchIndex(RemoteLogSegmentMetadata segment, IndexType type) {
+        return await(() -> {
+            try (InputStream file = manager.storageManager().fetchIndex(segment, type)) {
+                return file.readAllBytes();
+            }
+        });
     }
 
     /** A long range takes many reads, and one that fails would have its reader begin again. */

@@ -139,8 +139,13 @@ public final class TierHooks {
 
     /** Null leaves it to Kafka. */
     public static @Nullable OffsetAndEpoch lastUploaded(UnifiedLog log) {
-        if (tending(log).isEmpty()) {
+        Tiers running = tending(log).orElse(null);
+        if (running == null) {
             return null;
+        }
+        // Kafka's followers ask this at intervals.
+        if (EarliestEpochs.areMissing(log)) {
+            running.mendSoon(log);
         }
         long last = Uploads.recount(RemoteTier.of(log));
         return new OffsetAndEpoch(

@@ -254,6 +254,12 @@ public final class Tiers {
                 .orElse(null);
         if (leader == null) {
             mender.state().hole = null;
+            // One that is in sync has heard where its leader starts.
+            if (step == Mending.Step.SEGMENTS
+                    && EarliestEpochs.areMissing(log)
+                    && Logs.isInSync(broker, log.topicPartition())) {
+                EarliestEpochs.recover(mender.tier(), mender.state().untruncated());
+            }
         } else if (step == Mending.Step.SEGMENTS) {
             mender.fillGaps();
             if (leader.equals(mender.state().purging)) {
