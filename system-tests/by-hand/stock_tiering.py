@@ -18,7 +18,11 @@ from wire import Wire, text
 PARTITIONS = 4
 SMALL = {**TIERED, "segment.ms": "1000", "local.retention.ms": "1000"}
 # As on a busy machine, the follower hears of an upload later than its leader.
-SLOW = ("min.bytes=999999", "max.wait.ms=4000")
+SLOW = """
+rlmm.config.remote.log.metadata.consumer.fetch.min.bytes=999999
+rlmm.config.remote.log.metadata.consumer.fetch.max.wait.ms=10000
+replica.fetch.backoff.ms=7000
+"""
 RACES = (
     "partition: kept-.*previous remote log segment metadata was not found",
     "segmentLeaderEpochs can not be null or empty",
@@ -65,7 +69,7 @@ def check():
             until(lambda: logged(p)[RACES[1]], "a deletion passes an upload", 120)
             store(p, "east")
             with Path(p.folder, "east/102/server.properties").open("a") as settings:
-                settings.writelines(f"\nrlmm.config.remote.log.metadata.consumer.fetch.{each}" for each in SLOW)
+                settings.write(SLOW)
             for _ in range(5):
                 for action in ("stop", "wipe", "start"):
                     p.act(action, "east/102")

@@ -68,9 +68,10 @@ public final class TierInternals {
         lock.lock();
         try {
             TreeMap<Integer, EpochEntry> filed = Private.get(FILED, cache, TreeMap.class);
-            cache.earliestEntry().ifPresent(first -> epochs.stream()
-                    .filter(era -> era.startOffset() < first.startOffset() && era.epoch() <= first.epoch())
-                    .forEach(era -> filed.put(era.epoch(), era)));
+            cache.earliestEntry()
+                    .ifPresent(first -> epochs.stream()
+                            .filter(era -> era.startOffset() < first.startOffset() && era.epoch() <= first.epoch())
+                            .forEach(era -> filed.put(era.epoch(), era)));
             cache.truncateFromStartAsyncFlush(log.logStartOffset());
         } finally {
             lock.unlock();

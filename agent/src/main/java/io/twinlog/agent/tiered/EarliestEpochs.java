@@ -32,7 +32,10 @@ final class EarliestEpochs {
     }
 
     private static long filedFrom(UnifiedLog log) {
-        return log.leaderEpochCache().earliestEntry().map(EpochEntry::startOffset).orElse(-1L);
+        return log.leaderEpochCache()
+                .earliestEntry()
+                .map(EpochEntry::startOffset)
+                .orElse(-1L);
     }
 
     /** Blocks. A segment is stored with its leader's epochs, and those are the log's if the segment's last record is. */

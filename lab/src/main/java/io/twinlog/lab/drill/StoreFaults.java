@@ -28,7 +28,10 @@ final class StoreFaults implements AutoCloseable {
             new RemoteStore.Condition(60_000, 0));
     private static final int SHORTEST_MS = 1_000;
     private static final int LONGEST_MS = 6_000;
-    private static final Duration FREEING_LIMIT = Duration.ofMinutes(2);
+    private static final int LOOK_MS = 1_000;
+
+    /** For the next segment to go. */
+    private static final Duration FREEING_LIMIT = Duration.ofMinutes(1);
 
     private final CountDownLatch closed = new CountDownLatch(1);
     private final List<CompletableFuture<Void>> running = new ArrayList<>();
@@ -61,7 +64,7 @@ final class StoreFaults implements AutoCloseable {
         running.forEach(CompletableFuture::join);
     }
 
-    /** Waits until no running broker has a record of the tiered topics on its disk. */
+    /** Waits until no running broker has a record of the tiered topics on its disk. Kafka uploads one segment of a partition at a time, so a backlog takes long. */
     static void awaitOnlyRemote(Layout layout, Sandbox sandbox) {
         List<Path> disks = Disasters.folders(Stream.of(sandbox.east(), sandbox.west())
                 .flatMap(cluster -> cluster.brokers().stream())
@@ -71,17 +74,21 @@ final class StoreFaults implements AutoCloseable {
                 .filter(partition -> layout.profile().tiered() && !layout.compacted(layout.topicOf(partition)))
                 .mapToObj(layout::name)
                 .flatMap(name -> disks.stream().map(disk -> disk.resolve(name.toString())))
-                .filter(StoreFaults::holdsRecords)
-                .limit(5)
+                .flatMap(StoreFaults::segments)
                 .toList();
-        Await.until(
-                FREEING_LIMIT,
-                () -> local.get().isEmpty(),
-                () -> "Local segments were never freed, as in " + local.get() + ".");
+        for (List<Path> left = local.get(); !left.isEmpty(); left = local.get()) {
+            int before = left.size();
+            Path example = left.get(0);
+            Await.until(
+                    FREEING_LIMIT,
+                    () -> local.get().size() < before,
+                    () -> before + " local segments were never freed, such as " + example + ".");
+            Faults.sleep(LOOK_MS);
+        }
     }
 
-    private static boolean holdsRecords(Path folder) {
+    private static Stream<Path> segments(Path folder) {
         File[] segments = folder.toFile().listFiles(file -> file.getName().endsWith(".log") && file.length() > 0);
-        return segments != null && segments.length > 0;
+        return Stream.ofNullable(segments).flatMap(Stream::of).map(File::toPath);
     }
 }
