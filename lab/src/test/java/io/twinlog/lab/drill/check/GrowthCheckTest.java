@@ -32,13 +32,15 @@ class GrowthCheckTest {
         64, 80, 80, 91, 91, 88, 103, 87, 78, 89, 89, 84, 84, 88, 88, 88, 93, 80, 70, 68, 38, 83
     };
 
-    /** Each leaves one thing a flip, or about 200 bytes. */
+    /** Each leaves one thing a flip or in two, or about 200 bytes. */
     enum Leak {
         NOTE("metadata_kb", (state, flip) -> times(flip, i -> state.put("absent.101." + i, "x".repeat(190)))),
         LONGER_VALUE("metadata_kb", (state, flip) -> state.put("cuts", "x".repeat(220 * flip))),
         LONGER_PIECES("metadata_kb", (state, flip) -> state.padding = 4 * flip),
         OLD_PIECE("stray_pieces", (state, flip) -> times(flip, i -> state.piece(-1 - i, 2))),
         MARK("marks", (state, flip) -> state.deadMarks = flip),
+        HALF_A_MARK("marks", (state, flip) -> state.deadMarks = flip / 2),
+        HALF_A_REPEATED_MARK("metadata_kb", (state, flip) -> state.repeatedMarks = flip / 2),
         LANE("stuck_lanes", (state, flip) -> state.stuckLanes = flip),
         LANES_OF_ONE_PIECE("lanes", (state, flip) -> {
             state.stuckLanes = flip;

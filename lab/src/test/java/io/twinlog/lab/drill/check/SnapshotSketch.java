@@ -38,6 +38,9 @@ final class SnapshotSketch {
     /** Marks of a deleted topic that each further piece holds. */
     int deadMarks;
 
+    /** Further marks of one live partition that each further piece holds. */
+    int repeatedMarks;
+
     /** Characters of an unknown field in each further piece. */
     int padding;
 
@@ -65,7 +68,8 @@ final class SnapshotSketch {
         Map<PartitionId, Mark> behind = new HashMap<>();
         IntStream.concat(IntStream.range(0, stuckLanes), random.ints(random.nextInt(3), -PRODUCERS, 0))
                 .forEach(producer -> behind.put(new PartitionId(new UUID(-2, producer), 0), mark()));
-        String json = Json.write(new StoredPoint.Piece(generation, new Marks(marks), new Marks(behind)));
+        String json = Json.write(new StoredPoint.Piece(generation, new Marks(marks), new Marks(behind)))
+                .replaceFirst("\"rows\":\\[", "\"rows\":[" + "0,444,4194304,10,".repeat(repeatedMarks));
         put(
                 StoredPoint.KEY_PREFIX + new UUID(random.nextLong(), random.nextLong()),
                 padding == 0 ? json : "{\"more\":\"" + "x".repeat(padding) + "\"," + json.substring(1));
