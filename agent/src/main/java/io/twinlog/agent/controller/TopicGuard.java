@@ -1,8 +1,6 @@
 package io.twinlog.agent.controller;
 
-import io.twinlog.agent.broker.AgentFeature;
 import io.twinlog.core.Futures;
-import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.core.link.Internal;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.Phase;
@@ -84,16 +82,8 @@ public final class TopicGuard {
                     .map(record -> (ConfigRecord) record.message())
                     .toList();
             if (changes.stream().anyMatch(TopicGuard::enablesTiering)
-                    && owner(topic).isPresent()
-                    && log.quorum().featureLevel(AgentFeature.NAME) < ProtocolVersion.FIFTH) {
-                return refuse("Cannot tier " + topic
-                        + " while a node runs an earlier release of Twinlog; finish the upgrade first.");
-            }
-            // That deletes its remote records.
-            if (changes.stream()
-                            .anyMatch(change -> change.name().equals(TopicSettings.TIERED) && !enablesTiering(change))
-                    && TopicSettings.isTiered(log.quorum().settings(resource))) {
-                return readOnly(topic, "stop tiering");
+                    && owner(topic).isPresent()) {
+                return refuse("Tiered storage cannot be mirrored; exclude " + topic + " from its link first.");
             }
             return creating || changes.stream().allMatch(change -> TopicSettings.isLocal(change.name()))
                     ? Optional.empty()

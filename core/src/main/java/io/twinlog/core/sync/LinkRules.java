@@ -2,7 +2,6 @@ package io.twinlog.core.sync;
 
 import io.twinlog.core.Refusal;
 import io.twinlog.core.call.LocalCluster;
-import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.core.link.ClosedListeners;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkSpec;
@@ -141,14 +140,14 @@ public final class LinkRules {
                 .anyMatch(name -> one.matches(name) && other.matches(name));
     }
 
-    public static void checkSupported(Catalog catalog, int protocol) {
+    public static void checkSupported(Catalog catalog) {
         List<String> tiered = catalog.topics().stream()
                 .filter(TopicSettings::isTiered)
                 .map(TopicSpec::name)
                 .toList();
-        if (!tiered.isEmpty() && protocol < ProtocolVersion.FIFTH) {
+        if (!tiered.isEmpty()) {
             throw new Refusal("Tiered storage is on for " + Names.some(tiered)
-                    + ", and a node runs an earlier release of Twinlog; finish the upgrade, or exclude those topics.");
+                    + " and cannot be mirrored; exclude those topics from the link.");
         }
     }
 

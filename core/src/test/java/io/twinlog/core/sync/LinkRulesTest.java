@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.twinlog.core.call.LocalCluster;
-import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkSpec;
 import io.twinlog.core.link.NameFilter;
@@ -56,11 +55,9 @@ class LinkRulesTest {
     }
 
     @Test
-    void tieredStorageBesideAnEarlierReleaseAndUnequalCoordinatorsAreRefused() {
+    void tieredStorageAndUnequalCoordinatorsAreRefused() {
         TopicSpec tiered = new TopicSpec("cold", new UUID(0, 1), 1, 3, Map.of(TopicSettings.TIERED, "TRUE"));
-        Catalog catalog = new Catalog(List.of(tiered), List.of(), Map.of(), 3);
-        LinkRules.checkSupported(catalog, ProtocolVersion.FIFTH);
-        assertThatThrownBy(() -> LinkRules.checkSupported(catalog, ProtocolVersion.FIFTH - 1))
+        assertThatThrownBy(() -> LinkRules.checkSupported(new Catalog(List.of(tiered), List.of(), Map.of(), 3)))
                 .hasMessageContaining("cold");
         assertThatThrownBy(() -> LinkRules.checkCoordinators(Shadow.OFFSETS, 50, 6))
                 .hasMessageContaining("offsets.topic.num.partitions=50");

@@ -32,8 +32,6 @@ public final class Profiles {
             "fifty-flips",
             "torn",
             "power-loss",
-            "tiered",
-            "tiered-long",
             "reference",
             "reference-wide",
             "wide",
