@@ -1,7 +1,7 @@
 # A stuck reader of the old writer gets zeros
 
 IDs: K46
-State: fixed where the file system has direct writes; open for what the README's known issues list
+State: fixed where the file system has direct writes; open for what the [known issues](../../docs/known-issues.md) list
 Found by: a model testing rejoins in the drill
 
 ## How it showed

@@ -1,7 +1,7 @@
 # A `latest` member that was busy through two failovers skipped what was written between them
 
 IDs: cli5-4, bgrp6-1
-State: fixed; open for what the README's known issues list
+State: fixed; open for what the [known issues](../../docs/known-issues.md) list
 Found by: a model testing clients and connectors
 
 ## How it showed

@@ -1,7 +1,7 @@
 # The successor of a kept member starts at the cut, or at the end
 
 IDs: cli-5
-State: fixed; open for what the README's known issues list
+State: fixed; open for what the [known issues](../../docs/known-issues.md) list
 Found by: a model testing clients and connectors
 
 ## How it showed

@@ -1,7 +1,7 @@
 # Members that ran before the link had no noted start
 
 IDs: cli2-6
-State: fixed; open for what the README's known issues list
+State: fixed; open for what the [known issues](../../docs/known-issues.md) list
 Found by: a model testing clients
 
 ## How it showed

@@ -1,7 +1,7 @@
 # A member without an offset skipped all that was written before it returned
 
 IDs: K2, clients-3, bgroups-2
-State: fixed; open for what the README's known issues list
+State: fixed; open for what the [known issues](../../docs/known-issues.md) list
 Found by: a model testing consumers and groups
 
 ## How it showed

@@ -1,7 +1,7 @@
 # Consumers of the standby lost their place when a copy was truncated or made again
 
 IDs: hist4-2, hist4-3
-State: fixed; open for what the README's known issues list
+State: fixed; open for what the [known issues](../../docs/known-issues.md) list
 Found by: a model testing histories of clients' requests
 
 ## How it showed

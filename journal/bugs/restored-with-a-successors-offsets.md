@@ -1,7 +1,7 @@
 # A restored topic got the offsets of its successor
 
 IDs: op3-4
-State: fixed; open for what the README's known issues list
+State: fixed; open for what the [known issues](../../docs/known-issues.md) list
 Found by: a model testing the operator's tools
 
 ## How it showed

@@ -1,7 +1,7 @@
 # A commit outlives results that the standby lost with its power
 
 IDs: hist-3, blog-2
-State: fixed; open for what the README's known issues list
+State: fixed; open for what the [known issues](../../docs/known-issues.md) list
 Found by: a model testing histories of clients' requests
 
 ## How it showed

@@ -1,7 +1,7 @@
 # Sarama's transactions never got past a failover's cut
 
 IDs: none
-State: fixed; open for what the README's known issues list
+State: fixed; open for what the [known issues](../../docs/known-issues.md) list
 Found by: a model reading the changed tests, and Sarama's source
 
 ## How it showed

@@ -1,7 +1,7 @@
 # A deletion that followed a lost commit was repeated on the new writer
 
 IDs: apps-1
-State: fixed; open for what the README's known issues list
+State: fixed; open for what the [known issues](../../docs/known-issues.md) list
 Found by: a model testing applications and frameworks
 
 ## How it showed
