@@ -8,6 +8,7 @@ import io.twinlog.agent.log.Logs;
 import io.twinlog.core.Call;
 import io.twinlog.core.NoAnswer;
 import io.twinlog.core.call.Address;
+import io.twinlog.core.link.EpochBands;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.Position;
 import java.time.Duration;
@@ -54,6 +55,20 @@ final class SurvivingCommits {
                 .producers();
     }
 
+    /** This writer's own abort lies below the cut only if it has lost the marker that crossed. */
+    private Marked marked(UnifiedLog log, AskMarkers call) {
+        Link link = broker.view().linkOfTopic(log.topicPartition().topic());
+        Set<Long> seen = new HashSet<>();
+        Set<Long> producers = new HashSet<>();
+        Batches.scan(log, call.from(), call.below(), batch -> {
+            boolean own = link != null && EpochBands.bandOf(batch.partitionLeaderEpoch()) >= link.generation();
+            if (batch.isControlBatch() && seen.add(batch.producerId()) && (!own || Batches.isCommit(batch))) {
+                producers.add(batch.producerId());
+            }
+        });
+        return new Marked(producers);
+    }
+
     private Marked answer(AskMarkers call) {
         TopicImage topic = broker.view().image().topics().getTopic(LinkView.kafkaId(call.topic()));
         if (topic == null) {
@@ -64,13 +79,7 @@ final class SurvivingCommits {
                 .map(partition -> partition.leaderLogIfLocal())
                 .filter(log -> log.isDefined());
         if (led.isPresent()) {
-            Set<Long> producers = new HashSet<>();
-            Batches.scan(led.get().get(), call.from(), call.below(), batch -> {
-                if (batch.isControlBatch()) {
-                    producers.add(batch.producerId());
-                }
-            });
-            return new Marked(producers);
+            return marked(led.get().get(), call);
         }
         var partition = Logs.registration(broker, name);
         if (call.toLeader() || partition == null || partition.leader < 0) {
