@@ -19,6 +19,9 @@ That also counts the few records beyond the cuts that nobody was told of, as any
 
 The loss itself is Kafka's rule: with no standby, what no replica has synced goes with their power. Syncing every log after the opening would shorten the window for the old records only, and compete with the first writes. It was not built.
 
+A second reader then staged it with transactions. Where only a commit's marker was lost, the new writer aborted that part as hanging, and the rejoin took that abort for the marker which had crossed.
+`lost` called itself complete with one record of three. It now tells the two by the marker's epoch (`SurvivingCommits`). A replay then wrote the part of version 1. It refused both of version 2 as not whole, so those must be exported.
+
 ## Test
 
-`cases/replay/lost_below_the_cut.py`, which fails on 19e095a5.
+`cases/replay/lost_below_the_cut.py`, which fails on 19e095a5, and `marker_lost_below_the_cut.py`.

@@ -14,7 +14,9 @@ Java then takes a new epoch only for the batch that follows its last acknowledge
 
 ## Fix
 
-Where a cut explains the gap, a Java batch that comes again unchanged crosses it (`SequenceGaps`). Java retries none but its first open batch, so nothing is overtaken. The batch lies beyond all that the log has of its producer, so it is no duplicate.
+Where a cut explains the gap, a Java batch that comes again unchanged, on the same connection, crosses it (`SequenceGaps`). Java retries none but its first open batch, so nothing is overtaken. The batch lies beyond all that the log has of its producer, so it is no duplicate.
+
+The first mend counted a repeat on any connection. A second reader saw that a late copy on an abandoned one would then be stored beside the batch as Java had numbered it anew.
 
 A producer crosses only once in each partition. By reading, a second such batch behind an acknowledged one still stalls. Crossing every gap would end that, but would also hide gaps that no cut explains.
 

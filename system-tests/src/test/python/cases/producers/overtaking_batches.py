@@ -79,9 +79,11 @@ def check():
         wrong = overtake(plain, GAPPED, 2) + overtake(plain, FORGOTTEN, 1)
         need(not wrong, f"after a failover: {wrong}")
         # Java's producer repeats a batch unchanged if a later one has been acknowledged.
+        # A late copy on a connection that it has given up is no such repeat.
         java.move(east)
-        answers = [java.produce("pay", 2, INSISTING) for _ in range(2)]
-        need(answers == [OUT_OF_ORDER, 0], f"Java's first open batch gets {answers}")
+        late = Wire(east, java.producer_id, software=java.software)
+        answers = [wire.produce("pay", 2, INSISTING) for wire in (java, late, java, java)]
+        need(answers == [OUT_OF_ORDER] * 3 + [0], f"Java's first open batch gets {answers}")
 
         p.command("link delete", p.east)
         send("next")
