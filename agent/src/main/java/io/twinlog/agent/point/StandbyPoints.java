@@ -228,14 +228,15 @@ final class StandbyPoints {
         if (stalled || (age != null && age.toMillis() > STALE_MS)) {
             // With an error the writer may be dead, and then loses no more. Status judges a sync that keeps failing.
             boolean blocking = age != null && age.toMillis() > 2 * STALE_MS && progress.lastError() == null;
-            String where = stalled ? "" : " in " + follower.describe(progress.heldBack());
+            String where =
+                    stalled || progress.heldBack().isEmpty() ? "" : " in " + follower.describe(progress.heldBack());
             report.problems()
                     .add(
                             new Problem(
                                     stalled ? "recovery_point_stalled" : "commits_held_back",
                                     blocking,
                                     "The recovery point is not advancing" + where + ": " + obstacle(follower) + ".",
-                                    "Repair that; until then a failover aborts the transactions that have committed there since."));
+                                    "Repair that; until then a failover that is not lossless aborts the transactions that have committed there since."));
         }
     }
 

@@ -62,11 +62,13 @@ public final class Writers {
             return none(true, "a switchover has stopped them", "Wait for it to end.");
         }
         if (leaseEndedMs() > 0) {
+            boolean lossless = link.spec().synchronous() && protocol.doubt() == null;
             // That is what a failover is for, so it blocks none.
             return none(
                     false,
                     "the writer's last lease ended " + seconds(leaseEndedMs()) + " ago, so it is dead or cut off",
-                    "Bring it back, or run 'twinlog failover' here, which loses " + loss() + ".");
+                    "Bring it back, or run 'twinlog failover' here, which loses "
+                            + (lossless ? "nothing that was acknowledged" : loss()) + ".");
         }
         return isLineCut() ? Optional.of(lineCut()) : Optional.empty();
     }

@@ -7,7 +7,9 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.twinlog.core.beat.KeptUntil;
 import io.twinlog.core.call.LocalCluster;
 import io.twinlog.core.call.Steps;
+import io.twinlog.core.link.FailoverPolicy;
 import io.twinlog.core.link.Link;
+import io.twinlog.core.link.LinkMode;
 import io.twinlog.core.link.LinkSpec;
 import io.twinlog.core.link.LinkState;
 import io.twinlog.core.link.LinkStatus;
@@ -113,6 +115,20 @@ class StatusesTest {
     }
 
     @Test
+    void aLevelStandbyOfADeadWriterIsNotSaidToLoseWrites() {
+        LinkSpec synchronous = Fixtures.everything()
+                .with(new FailoverPolicy(FailoverPolicy.Mode.OFF, null, 4_000, LinkMode.SYNC, 1_000));
+
+        assertThat(behindSilentWriter(synchronous, 59_000L, 55_000L)
+                        .problems()
+                        .get(0)
+                        .remedy())
+                .contains("loses nothing that was acknowledged");
+        assertThat(behindSilentWriter(59_000L, 55_000L).problems().get(0).remedy())
+                .contains("loses up to 5.0 s");
+    }
+
+    @Test
     void withoutTheWitnessNoFailoverIsAdvised() {
         assertThat(behindSilentWriter(null, null).problems())
                 .singleElement()
@@ -143,8 +159,12 @@ class StatusesTest {
     }
 
     private static LinkStatus behindSilentWriter(Long renewedMs, Long leaseEndedMs) {
+        return behindSilentWriter(Fixtures.everything(), renewedMs, leaseEndedMs);
+    }
+
+    private static LinkStatus behindSilentWriter(LinkSpec spec, Long renewedMs, Long leaseEndedMs) {
         var protocol = new Steps.ProtocolView(
-                Fixtures.link(Fixtures.everything(), Phase.FOLLOWING),
+                Fixtures.link(spec, Phase.FOLLOWING),
                 true,
                 null,
                 List.of(),
