@@ -3,9 +3,7 @@ package io.twinlog.cli;
 import io.twinlog.core.link.LinkMode;
 import io.twinlog.lab.sandbox.Sandbox;
 import io.twinlog.lab.sandbox.SandboxOptions;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -78,15 +76,6 @@ final class SandboxUpCommand extends BaseCommand {
     boolean secured;
 
     @Option(
-            names = "--tiered",
-            arity = "0..1",
-            split = ",",
-            fallbackValue = "east,west",
-            paramLabel = "CLUSTER",
-            description = "Give both clusters, or one, tiered storage in DIR/CLUSTER/store.")
-    List<String> tiered = new ArrayList<>();
-
-    @Option(
             names = "--light",
             negatable = true,
             defaultValue = "true",
@@ -97,7 +86,6 @@ final class SandboxUpCommand extends BaseCommand {
     @Override
     protected void run() {
         settings.forEach(options::setting);
-        tiered.forEach(options::tiered);
         options.fullSpeed(!light).mode(mode);
         when(noLink, SandboxOptions::withoutLink);
         when(noAgent, SandboxOptions::withoutAgent);

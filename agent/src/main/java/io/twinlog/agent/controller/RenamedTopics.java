@@ -8,17 +8,12 @@ import io.twinlog.core.link.EpochBands;
 import io.twinlog.core.link.Internal;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.Phase;
-import io.twinlog.core.link.StateCodec;
-import io.twinlog.core.store.Json;
-import io.twinlog.core.sync.Ancestors;
 import io.twinlog.core.sync.Successors;
-import io.twinlog.core.sync.TopicSettings;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.apache.kafka.common.Uuid;
-import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.metadata.PartitionRecord;
 import org.apache.kafka.common.metadata.RemoveTopicRecord;
@@ -117,23 +112,6 @@ final class RenamedTopics {
                 .isPresent();
     }
 
-    /** Gives the successor the topic's remote segments, and forgets the {@link Ancestors} of topics that have gone. */
-    private List<ApiMessageAndVersion> bequeath(ControllerCalls.Rename rename, String name) {
-        Map<String, String> stored = quorum.settings(LinkView.STATE);
-        Map<String, String> notes = new TreeMap<>();
-        Ancestors.heirs(StateCodec.attachmentNames(stored, Ancestors.OWNER))
-                .filter(heir -> quorum.topicName(LinkView.kafkaId(heir)).isEmpty())
-                .forEach(heir -> notes.put(Ancestors.key(heir), ""));
-        Ancestors earlier = StateCodec.attachment(stored, Ancestors.OWNER, Ancestors.key(rename.from()))
-                .map(json -> Json.read(json, Ancestors.class))
-                .orElse(Ancestors.NONE);
-        notes.put(Ancestors.key(rename.to()), Json.write(earlier.and(rename.from(), name)));
-        return StateCodec.changes(stored, Ancestors.OWNER, notes).entrySet().stream()
-                .map(change ->
-                        new ApiMessageAndVersion(LinkStore.record(change.getKey(), change.getValue()), (short) 0))
-                .toList();
-    }
-
     /** Kafka checks the name and the settings as for any new topic. */
     private List<ApiMessageAndVersion> plan(ControllerCalls.Rename rename) {
         Uuid from = LinkView.kafkaId(rename.from());
@@ -144,13 +122,7 @@ final class RenamedTopics {
         }
         List<ApiMessageAndVersion> records = new ArrayList<>();
         records.add(new ApiMessageAndVersion(new RemoveTopicRecord().setTopicId(from), (short) 0));
-        Map<String, String> settings = new TreeMap<>(rename.settings());
-        String name = quorum.topicName(from).orElseThrow();
-        if (TopicSettings.isTiered(quorum.settings(new ConfigResource(ConfigResource.Type.TOPIC, name)))) {
-            settings.put(TopicSettings.TIERED, "true");
-            records.addAll(bequeath(rename, name));
-        }
-        for (ApiMessageAndVersion record : topics.planTopic(rename.name(), 1, (short) 1, settings)) {
+        for (ApiMessageAndVersion record : topics.planTopic(rename.name(), 1, (short) 1, rename.settings())) {
             if (record.message() instanceof TopicRecord created) {
                 created.setTopicId(to);
             }

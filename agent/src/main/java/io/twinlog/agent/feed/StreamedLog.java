@@ -1,7 +1,6 @@
 package io.twinlog.agent.feed;
 
 import io.twinlog.agent.log.LocalMarks;
-import io.twinlog.agent.log.RemoteTier;
 import io.twinlog.agent.log.SmallReads;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
@@ -24,7 +23,7 @@ import org.apache.kafka.storage.internals.log.UnifiedLog;
 import org.jspecify.annotations.Nullable;
 
 /** On the writer: how far a stream has got in one partition, and what it was last told of it. */
-final class StreamedLog implements PartitionListener, RemoteReads.Reader {
+final class StreamedLog implements PartitionListener {
     /** Time enough for the standby to move the partition. If it does not, the batch goes after all. */
     private static final long WITHHOLD_NANOS = TimeUnit.SECONDS.toNanos(3);
 
@@ -33,8 +32,6 @@ final class StreamedLog implements PartitionListener, RemoteReads.Reader {
     private final int leaderEpoch;
     private final int mostBytes;
     private final Consumer<StreamedLog> onStir;
-    private final RemoteReads remoteReads;
-    private final Object stream;
     private final AtomicBoolean stirred = new AtomicBoolean();
     private final Runnable onLocalMark = this::stir;
 
@@ -45,8 +42,6 @@ final class StreamedLog implements PartitionListener, RemoteReads.Reader {
     private long toldEnd = -1;
     private long markBeforeRead = -1;
     private @Nullable Long withheldNanos;
-    private boolean remote;
-    private int roomBytes;
     private boolean closed;
 
     /** @param onStir runs under the log's or the partition's lock, and not again before {@link #settle} */
@@ -54,11 +49,7 @@ final class StreamedLog implements PartitionListener, RemoteReads.Reader {
             ReplicaManager replicas,
             TopicIdPartition name,
             FetchRequestData.FetchPartition wanted,
-            Consumer<StreamedLog> onStir,
-            RemoteReads remoteReads,
-            Object stream) {
-        this.stream = stream;
-        this.remoteReads = remoteReads;
+            Consumer<StreamedLog> onStir) {
         this.replicas = replicas;
         this.name = name;
         this.onStir = onStir;
@@ -68,14 +59,8 @@ final class StreamedLog implements PartitionListener, RemoteReads.Reader {
         lastEpoch = wanted.lastFetchedEpoch();
     }
 
-    @Override
-    public TopicIdPartition name() {
+    TopicIdPartition name() {
         return name;
-    }
-
-    @Override
-    public Object stream() {
-        return stream;
     }
 
     @Override
@@ -88,8 +73,7 @@ final class StreamedLog implements PartitionListener, RemoteReads.Reader {
         stir();
     }
 
-    @Override
-    public void stir() {
+    private void stir() {
         if (!stirred.getAndSet(true)) {
             onStir.accept(this);
         }
@@ -107,7 +91,7 @@ final class StreamedLog implements PartitionListener, RemoteReads.Reader {
     }
 
     boolean isBehind() {
-        return offset < toldEnd && !(remote && remoteReads.isAwaitedBy(this));
+        return offset < toldEnd;
     }
 
     private @Nullable UnifiedLog led() {
@@ -129,20 +113,11 @@ final class StreamedLog implements PartitionListener, RemoteReads.Reader {
         }
         UnifiedLog log = led();
         markBeforeRead = log == null ? -1 : LocalMarks.of(log);
-        this.roomBytes = roomBytes;
-        boolean wasRemote = remote;
-        remote = log != null && RemoteTier.isOnlyRemote(log, offset);
-        if (remote) {
-            remoteReads.ask(this, offset);
-        } else if (wasRemote) {
-            remoteReads.forget(this);
-        }
-        // With no room, Kafka checks the epochs and leaves the store alone.
         return new FetchRequest.PartitionData(
                 name.topicId(),
                 offset,
                 Streams.STREAMED,
-                remote ? 0 : Math.min(mostBytes, roomBytes),
+                Math.min(mostBytes, roomBytes),
                 Optional.of(leaderEpoch),
                 lastEpoch < 0 ? Optional.empty() : Optional.of(lastEpoch));
     }
@@ -163,7 +138,7 @@ final class StreamedLog implements PartitionListener, RemoteReads.Reader {
         toldStart = answer.logStartOffset();
         toldEnd = Math.max(markBeforeRead, answer.highWatermark());
         answer.setHighWatermark(toldEnd);
-        Records records = remote ? remoteReads.take(this, offset, roomBytes) : FetchResponse.recordsOrFail(answer);
+        Records records = FetchResponse.recordsOrFail(answer);
         RecordBatch last = null;
         int bytes = 0;
         try {
@@ -204,7 +179,6 @@ final class StreamedLog implements PartitionListener, RemoteReads.Reader {
 
     void close() {
         closed = true;
-        remoteReads.forget(this);
         if (partition != null) {
             partition.removeListener(this);
             LocalMarks.unlisten(name.topicPartition(), onLocalMark);

@@ -42,7 +42,6 @@ public final class Streams implements Component {
 
     public Streams(Broker broker) {
         this.broker = broker;
-        broker.provide(RemoteReads.class, new RemoteReads(broker.server().replicaManager()));
         timers.setRemoveOnCancelPolicy(true);
         timers.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
         broker.requests().before(ApiKeys.FETCH, this::serve);

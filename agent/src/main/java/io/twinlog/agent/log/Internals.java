@@ -107,7 +107,7 @@ public final class Internals {
         run(() -> CHECKPOINT_SYNCED.invoke(LOG_MANAGER.invoke(broker.server())));
     }
 
-    /** See {@link UndoneCommits#abortedAcross}. It knows only the local segments. */
+    /** The first offset of each transaction that begins below an offset and is aborted from it on, by producer. */
     public static Map<Long, Long> abortedAcross(UnifiedLog log, long offset) {
         Map<Long, Long> firstOffsets = new TreeMap<>();
         List<?> aborted = log.collectAbortedTransactions(offset, log.logEndOffset());

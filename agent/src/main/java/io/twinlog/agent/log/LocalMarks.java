@@ -35,9 +35,6 @@ public final class LocalMarks {
 
     /** The last stable offset that goes with it. A transaction counts as open until its marker is below the watermark. */
     public static long stable(UnifiedLog log) {
-        if (UnknownProducers.include(log)) {
-            return log.logStartOffset();
-        }
         long mark = of(log);
         return mark > log.highWatermark()
                 ? Math.min(mark, log.firstUnstableOffset().orElse(mark))

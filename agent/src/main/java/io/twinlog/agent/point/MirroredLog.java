@@ -1,7 +1,5 @@
 package io.twinlog.agent.point;
 
-import io.twinlog.agent.log.RemoteTier;
-import io.twinlog.agent.log.UnknownProducers;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Position;
 import io.twinlog.core.link.Shadow;
@@ -29,19 +27,12 @@ record MirroredLog(PartitionId partition, UnifiedLog log, CommitTrail trail) imp
     /** Not the last stable offset, which is lowered to hold readers. */
     @Override
     public long openFrom() {
-        if (UnknownProducers.include(log)) {
-            return log.logStartOffset();
-        }
         long replicated = log.highWatermark();
         return Math.min(replicated, log.firstUnstableOffset().orElse(replicated));
     }
 
     @Override
     public void read(long from, long to, Predicate<Batch> visitor) {
-        // The points of all partitions would wait for the store. A whole point passes such a stretch.
-        if (RemoteTier.isOnlyRemote(log, Math.max(from, log.logStartOffset()))) {
-            return;
-        }
         boolean offsets = Layout.isLog(partition, Shadow.OFFSETS);
         Logs.find(
                 log,

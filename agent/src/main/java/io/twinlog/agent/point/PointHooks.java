@@ -1,6 +1,5 @@
 package io.twinlog.agent.point;
 
-import io.twinlog.agent.tiered.Uploads;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.Optional;
@@ -109,7 +108,7 @@ public final class PointHooks {
 
     public static long stableOffset(UnifiedLog log, long offset) {
         Parts now = parts;
-        return now == null || Uploads.isUploading(log) ? offset : now.readers().stableOffset(log, offset);
+        return now == null ? offset : now.readers().stableOffset(log, offset);
     }
 
     public static LogOffsetMetadata stableBound(UnifiedLog log, LogOffsetMetadata bound) throws IOException {

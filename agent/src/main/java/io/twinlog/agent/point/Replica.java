@@ -1,7 +1,6 @@
 package io.twinlog.agent.point;
 
 import io.twinlog.agent.broker.LinkView;
-import io.twinlog.agent.log.RemoteTier;
 import io.twinlog.core.link.Mark;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.point.CommitTrail;
@@ -115,13 +114,8 @@ final class Replica {
     /** Reads what {@link #kept} would need. True if it had to. */
     boolean catchUp(Mark mark) {
         Scan before = scan;
-        kept(mark, isLocalFrom(mark));
+        kept(mark, true);
         return scan != before;
-    }
-
-    /** Only a failover's cut reads remote records: in a first copy they are the whole log. */
-    boolean isLocalFrom(Mark mark) {
-        return !RemoteTier.isOnlyRemote(log, Logs.uncoveredFrom(log, mark));
     }
 
     /** Where an offset lies in the log's files. Waiting fetches ask at each append, so the answer is remembered. */

@@ -93,11 +93,7 @@ final class ReplicaCoverage implements Coverage {
             return end;
         }
         Replica replica = replica(log);
-        Mark mark = mark(link, replica.id());
-        return Math.min(
-                end,
-                replica.kept(mark, !link.phase().mirrors() || link.state().releasing() || replica.isLocalFrom(mark))
-                        .cutOffset());
+        return Math.min(end, replica.kept(mark(link, replica.id()), true).cutOffset());
     }
 
     @Override

@@ -2,22 +2,21 @@ package io.twinlog.agent.producers;
 
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Component;
-import io.twinlog.agent.log.Batches;
 import io.twinlog.core.link.EpochBands;
 import io.twinlog.core.producers.Recent;
 import io.twinlog.core.producers.Sequences.Place;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicReference;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.NotLeaderOrFollowerException;
 import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.server.storage.log.FetchIsolation;
 import org.apache.kafka.storage.internals.log.BatchMetadata;
 import org.apache.kafka.storage.internals.log.ProducerStateEntry;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Finds a retried batch that is in the log, but that Kafka has forgotten. Told "out of order", the client would store it
@@ -102,31 +101,44 @@ public final class LateRetries implements Component {
     }
 
     private static Optional<BatchMetadata> search(UnifiedLog log, Retry retry, long before) {
-        long end = before;
-        for (long span = FIRST_SPAN; span <= LAST_SPAN && end > log.logStartOffset(); end -= span, span *= 2) {
-            Optional<RecordBatch> last = lastUpTo(log, retry, Math.max(log.logStartOffset(), end - span), end);
-            if (last.isPresent()) {
-                return last.filter(batch -> batch.baseSequence() == retry.firstSequence())
-                        .map(batch -> new BatchMetadata(
-                                batch.lastSequence(),
-                                batch.lastOffset(),
-                                (int) (batch.lastOffset() - batch.baseOffset()),
-                                batch.maxTimestamp()));
+        try {
+            long end = before;
+            for (long span = FIRST_SPAN; span <= LAST_SPAN && end > log.logStartOffset(); end -= span, span *= 2) {
+                Optional<RecordBatch> last = lastUpTo(log, retry, Math.max(log.logStartOffset(), end - span), end);
+                if (last.isPresent()) {
+                    return last.filter(batch -> batch.baseSequence() == retry.firstSequence())
+                            .map(batch -> new BatchMetadata(
+                                    batch.lastSequence(),
+                                    batch.lastOffset(),
+                                    (int) (batch.lastOffset() - batch.baseOffset()),
+                                    batch.maxTimestamp()));
+                }
             }
+            return Optional.empty();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
-        return Optional.empty();
     }
 
     /** The producer's last batch in a range that does not come after the retried one. Reads only headers. */
-    private static Optional<RecordBatch> lastUpTo(UnifiedLog log, Retry retry, long from, long end) {
-        AtomicReference<@Nullable RecordBatch> last = new AtomicReference<>();
-        Batches.scan(log, from, end, batch -> {
-            if (retry.isOfSameProducer(batch)
-                    && !batch.isControlBatch()
-                    && batch.baseSequence() <= retry.firstSequence()) {
-                last.set(batch);
+    private static Optional<RecordBatch> lastUpTo(UnifiedLog log, Retry retry, long from, long end) throws IOException {
+        RecordBatch last = null;
+        for (long next = from, before = -1; next < end && next > before; ) {
+            before = next;
+            for (RecordBatch batch : log.read(next, Integer.MAX_VALUE, FetchIsolation.LOG_END, true)
+                    .records
+                    .batches()) {
+                next = batch.nextOffset();
+                if (batch.baseOffset() >= end) {
+                    break;
+                }
+                if (retry.isOfSameProducer(batch)
+                        && !batch.isControlBatch()
+                        && batch.baseSequence() <= retry.firstSequence()) {
+                    last = batch;
+                }
             }
-        });
-        return Optional.ofNullable(last.get());
+        }
+        return Optional.ofNullable(last);
     }
 }

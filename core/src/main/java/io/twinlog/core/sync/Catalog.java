@@ -28,24 +28,6 @@ public record Catalog(
                 .findFirst();
     }
 
-    /** Without the settings that each cluster keeps for itself. */
-    public Catalog sharedOnly() {
-        return new Catalog(
-                topics.stream()
-                        .map(topic -> new TopicSpec(
-                                topic.name(),
-                                topic.id(),
-                                topic.partitions(),
-                                topic.replicationFactor(),
-                                TopicSettings.shared(topic.settings()),
-                                topic.leaders(),
-                                topic.inherited()))
-                        .toList(),
-                coordinatorLogs,
-                defaults,
-                brokers);
-    }
-
     public Map<String, TopicSpec> byName() {
         return topics.stream().collect(Collectors.toMap(TopicSpec::name, topic -> topic));
     }

@@ -23,7 +23,6 @@ import org.jspecify.annotations.Nullable;
  * @param oversized copies with partitions that the writer does not have, as the writer has them
  * @param weaker the names of the copies with fewer replicas than the writer's
  * @param unknownSettings the writer's settings that the standby's Kafka release does not know
- * @param untiered the names of the topics that only the writer tiers
  * @param inheritance the writer's defaults among the copies' settings
  */
 public record TopicPlan(
@@ -33,7 +32,6 @@ public record TopicPlan(
         List<TopicSpec> oversized,
         Set<String> weaker,
         Set<String> unknownSettings,
-        Set<String> untiered,
         Inheritance inheritance) {
     public static final String HELD_REMEDY = "Finish the upgrade, or settle the writer's restore; "
             + "or drop the copy with 'twinlog link accept-deletion --topic NAME' on the standby.";
@@ -50,7 +48,6 @@ public record TopicPlan(
                 new ArrayList<>(),
                 new TreeSet<>(),
                 new ArrayList<>(),
-                new TreeSet<>(),
                 new TreeSet<>(),
                 new TreeSet<>(),
                 Inheritance.of(inherited, writer.topics()));
@@ -86,7 +83,7 @@ public record TopicPlan(
                                 source.id(),
                                 source.partitions(),
                                 source.replicationFactor(),
-                                plan.withTiering(source, copy, standby, knownSettings),
+                                settingsOf.apply(source),
                                 source.leaders()),
                         copy,
                         twins);
@@ -108,21 +105,6 @@ public record TopicPlan(
                 unknownSettings.add(key);
             }
         });
-        return settings;
-    }
-
-    private Map<String, String> withTiering(
-            TopicSpec source, @Nullable TopicSpec copy, Catalog standby, Set<String> known) {
-        Map<String, String> settings = settings(source, standby, known);
-        Map<String, String> own = copy == null ? Map.of() : copy.settings();
-        if (TopicSettings.isTiered(source) || TopicSettings.isTiered(own)) {
-            Map<String, String> effective = new TreeMap<>(standby.defaults());
-            effective.putAll(settings);
-            settings.putAll(TopicSettings.tiering(source, own, effective, known));
-            if (!TopicSettings.isTiered(settings) && !TopicSettings.isTiered(own)) {
-                untiered.add(source.name());
-            }
-        }
         return settings;
     }
 
@@ -183,15 +165,6 @@ public record TopicPlan(
                             false,
                             "The standby has fewer replicas than the writer of " + Names.some(weaker) + ".",
                             "Add replicas on the standby with kafka-reassign-partitions, after adding brokers if it has too few."));
-        }
-        if (!untiered.isEmpty()) {
-            problems.add(
-                    new Problem(
-                            "standby-untiered",
-                            false,
-                            "The writer tiers " + Names.some(untiered)
-                                    + " and the standby does not, so its disks must hold the whole retention.",
-                            "Give the standby tiered storage and set remote.storage.enable=true on its copies, or make sure that its disks are large enough."));
         }
         if (!unknownSettings.isEmpty()) {
             problems.add(new Problem(

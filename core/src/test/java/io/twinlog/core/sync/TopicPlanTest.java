@@ -104,45 +104,6 @@ class TopicPlanTest {
         assertThat(shadow.id()).isNotEqualTo(source.id());
     }
 
-    @Test
-    void aCopyBeginsWithTheWritersTieringAndThenKeepsItsOwn() {
-        TopicSpec writers = topic(1, 4, Map.of(TopicSettings.TIERED, "true", "local.retention.ms", "50"));
-        assertThat(tieringPlan(writers, topic(1, 4, Map.of())).changes()).containsExactly(writers);
-
-        TopicSpec own = topic(1, 4, Map.of(TopicSettings.TIERED, "true", "local.retention.ms", "70"));
-        for (TopicSpec source : List.of(writers, topic(1, 4, Map.of()))) {
-            assertThat(tieringPlan(source, own).changes()).isEmpty();
-            assertThat(tieringPlan(source, own).problems()).isEmpty();
-        }
-    }
-
-    @Test
-    void aStandbyThatCannotOrWillNotTierIsNamed() {
-        TopicSpec writers = topic(1, 4, Map.of(TopicSettings.TIERED, "true"));
-        for (TopicPlan plan : List.of(
-                plan(catalog(writers), catalog(topic(1, 4, Map.of()))),
-                tieringPlan(writers, topic(1, 4, Map.of(TopicSettings.TIERED, "false"))))) {
-            assertThat(plan.changes()).isEmpty();
-            assertThat(plan.problems()).extracting(Problem::code).containsExactly("standby-untiered");
-        }
-    }
-
-    @Test
-    void aCopysLocalRetentionGivesWayToTheWritersShorterOne() {
-        TopicSpec own = topic(1, 4, Map.of(TopicSettings.TIERED, "true", "local.retention.ms", "70"));
-        assertThat(tieringPlan(topic(1, 4, Map.of("retention.ms", "60")), own).changes())
-                .containsExactly(topic(1, 4, Map.of("retention.ms", "60", "local.retention.ms", "-2")));
-    }
-
-    private static TopicPlan tieringPlan(TopicSpec source, TopicSpec copy) {
-        return TopicPlan.between(
-                Fixtures.everything(),
-                catalog(source),
-                catalog(copy),
-                Map.of(),
-                Set.of(TopicSettings.TIERED, "retention.ms", "local.retention.ms"));
-    }
-
     private static TopicPlan plan(Catalog writer, Catalog standby) {
         return TopicPlan.between(Fixtures.everything(), writer, standby, Map.of(), KNOWN);
     }

@@ -111,7 +111,7 @@ public record Drill(Profile profile, long seed, Path dir, int basePort, boolean 
             List<Map<String, Usage>> growth = new ArrayList<>();
             Scenario scenario =
                     new Scenario(layout, addresses(sandbox, User.OPERATOR), operator, sandbox, load, seed, narrator);
-            try (StoreFaults unused = new StoreFaults(profile, sandbox, seed)) {
+            try {
                 scenario.play(() -> {
                     if (profile.watchGrowth()) {
                         operator.during("a full collection on every node", () -> growth.add(usage(sandbox)));
@@ -129,7 +129,7 @@ public record Drill(Profile profile, long seed, Path dir, int basePort, boolean 
             }
             narrator.accept("Stopping the load and reading both clusters to the end.");
             try {
-                load.finish(() -> StoreFaults.awaitOnlyRemote(layout, sandbox));
+                load.finish();
                 if (workspace.operations().bothRunning()) {
                     Operator.sideBySide(
                             operator::verify,
@@ -186,9 +186,6 @@ public record Drill(Profile profile, long seed, Path dir, int basePort, boolean 
         if (!profile.kafkaLibs().isEmpty()) {
             Path libs = Path.of(profile.kafkaLibs());
             options.kafkaLibs(Sandbox.EAST, libs).kafkaLibs(Sandbox.WEST, libs);
-        }
-        if (profile.tiered()) {
-            options.tiered(Sandbox.EAST).tiered(Sandbox.WEST);
         }
         if (profile.compacted()) {
             options.setting("log.cleaner.backoff.ms", "3000");

@@ -36,9 +36,6 @@ final class KafkaSettings {
         if (options.secured) {
             settings.putAll(security.kafkaSettings(cluster.name()));
         }
-        if (options.tiered.contains(cluster.name())) {
-            settings.putAll(RemoteStore.of(node).kafkaSettings(settings));
-        }
         settings.putAll(options.settings);
         settings.putAll(options.clusterSettings.getOrDefault(cluster.name(), Map.of()));
         return settings;

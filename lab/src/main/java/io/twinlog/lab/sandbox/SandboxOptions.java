@@ -42,7 +42,6 @@ public final class SandboxOptions {
     final Map<String, String> witnessSettings = new TreeMap<>();
     final Map<String, String> kafkaLibs = new TreeMap<>();
     final List<String> jvmOptions = new ArrayList<>();
-    final List<String> tiered = new ArrayList<>();
 
     public SandboxOptions brokers(int perCluster) {
         brokers = within(perCluster, 1, 64, "brokers");
@@ -133,15 +132,6 @@ public final class SandboxOptions {
     /** TLS, logins and ACLs everywhere; see {@link Security}. */
     public SandboxOptions secured() {
         secured = true;
-        return this;
-    }
-
-    /** Gives a cluster tiered storage, in a {@link RemoteStore} of its own. */
-    public SandboxOptions tiered(String cluster) {
-        if (!List.of(Sandbox.EAST, Sandbox.WEST).contains(cluster)) {
-            throw new Refusal("A sandbox has no cluster '" + cluster + "' to tier; choose east or west.");
-        }
-        tiered.add(cluster);
         return this;
     }
 

@@ -17,7 +17,6 @@ import io.twinlog.agent.mirror.replicas.IntactCopies;
 import io.twinlog.agent.mirror.replicas.Refills;
 import io.twinlog.agent.mirror.writer.Restores;
 import io.twinlog.agent.mirror.writer.SourceLogs;
-import io.twinlog.agent.tiered.Tiers;
 import io.twinlog.core.NoAnswer;
 import io.twinlog.core.link.EpochBands;
 import io.twinlog.core.link.Link;
@@ -150,9 +149,6 @@ public final class Aligner {
         for (Plan plan : plans) {
             if (truncator.awaitsFollowers(plan, restored)) {
                 plan.copy().postpone(null);
-            } else if (broker.service(Tiers.class)
-                    .awaitsStore(link, plan.copy().leader, !plan.changesLog(), restored)) {
-                plan.copy().postpone(Copy.Trouble.source("it waits for this cluster's remote store"));
             } else {
                 (plan.changesLog() || kept.contains(plan.copy()) ? changes : aligned).add(plan);
             }

@@ -2,7 +2,7 @@ package io.twinlog.agent.mirror.align;
 
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.log.Attachments;
-import io.twinlog.agent.log.UndoneCommits;
+import io.twinlog.agent.log.Internals;
 import io.twinlog.agent.mirror.copy.Plan;
 import io.twinlog.core.link.EpochBands;
 import io.twinlog.core.link.Link;
@@ -53,7 +53,7 @@ public final class ReaderRewinds {
     public static long place(Plan plan) {
         long keepBelow = plan.alignment().keepBelow();
         UnifiedLog log = plan.copy().leader.log();
-        return UndoneCommits.abortedAcross(log, keepBelow).values().stream()
+        return Internals.abortedAcross(log, keepBelow).values().stream()
                 .map(first -> Math.max(first, log.logStartOffset()))
                 .reduce(keepBelow, Math::min);
     }

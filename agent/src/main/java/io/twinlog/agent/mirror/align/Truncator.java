@@ -16,7 +16,6 @@ import io.twinlog.agent.mirror.lossy.OldWriters;
 import io.twinlog.agent.mirror.replicas.Absences;
 import io.twinlog.agent.mirror.replicas.Refills;
 import io.twinlog.agent.mirror.writer.SourceLogs;
-import io.twinlog.agent.tiered.Tiers;
 import io.twinlog.core.Futures;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.PartitionId;
@@ -123,15 +122,6 @@ final class Truncator {
         broker.service(DroppedSuffixes.class).note(link, plans);
         broker.service(ReaderRewinds.class).note(link, plans);
         noteForFollowers(link, plans);
-        broker.service(Tiers.class)
-                .noteReusedEpochs(
-                        link,
-                        plans.stream()
-                                .filter(Plan::dropsReusedEpochs)
-                                .collect(Collectors.toMap(
-                                        plan -> plan.copy().leader,
-                                        plan -> plan.alignment().keepBelow(),
-                                        Math::min)));
     }
 
     /** Where readers go on in the logs that this cluster wrote before they joined the link. A rejoin lowers offsets by itself. */
@@ -251,7 +241,6 @@ final class Truncator {
             refills.emptied(leader);
             if (plan.dropsReusedEpochs()) {
                 reusingEpochs.add(leader.id());
-                broker.service(Tiers.class).droppedReusedEpochs(leader.log());
             }
             LOG.info(
                     "Aligned {} with the writer: its log ended at {}, now {}",

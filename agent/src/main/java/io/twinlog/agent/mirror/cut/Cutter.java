@@ -7,11 +7,11 @@ import io.twinlog.agent.broker.Openings;
 import io.twinlog.agent.broker.Quarantine;
 import io.twinlog.agent.call.Access;
 import io.twinlog.agent.log.Batches;
+import io.twinlog.agent.log.Internals;
 import io.twinlog.agent.log.Leader;
 import io.twinlog.agent.log.Logs;
 import io.twinlog.agent.log.Losses;
 import io.twinlog.agent.log.UndoneCommits;
-import io.twinlog.agent.log.UnknownProducers;
 import io.twinlog.agent.mirror.align.AddedTopics;
 import io.twinlog.agent.mirror.copy.LostMarks;
 import io.twinlog.agent.mirror.copy.Plan;
@@ -204,7 +204,6 @@ public final class Cutter {
     private Suffix findCut(Link link, Leader leader) {
         // Waits out an append that began before the link stopped mirroring.
         leader.exclusive(() -> true, () -> {});
-        UnknownProducers.requireKnown(leader.log());
         Lineage lineage = Logs.lineage(leader.log());
         boolean isCut = lineage.startOfBand(link.state().localBand()) < lineage.end();
         // A copy that once left the link has that cut's markers in this band.
@@ -361,7 +360,7 @@ public final class Cutter {
                 Map<Long, Integer> producerEpochs = new HashMap<>();
                 log.activeProducers()
                         .forEach(producer -> producerEpochs.put(producer.producerId(), producer.producerEpoch()));
-                UndoneCommits.abortedAcross(log, cut)
+                Internals.abortedAcross(log, cut)
                         .forEach((producer, first) -> aborted.add(
                                 leader.aborted(producer, producerEpochs.getOrDefault(producer, -1), first)));
             }
@@ -387,7 +386,7 @@ public final class Cutter {
             }
             long cut = lossless ? lineage.end() : keepBelow(link, leader, lineage);
             List<AbortedTransaction> ended = new ArrayList<>(UndoneCommits.of(leader.log(), cut));
-            Map<Long, Long> open = UndoneCommits.abortedAcross(leader.log(), cut);
+            Map<Long, Long> open = Internals.abortedAcross(leader.log(), cut);
             for (var producer : leader.log().activeProducers()) {
                 long first = open.getOrDefault(producer.producerId(), producer.currentTxnStartOffset());
                 if (first >= 0 && first < cut) {

@@ -245,12 +245,12 @@ public final class Cleaning {
         return !Logs.isCopy(broker.view(), topic) && (link == null || isSurelyWriter(link));
     }
 
-    /** Of the segments that retention would delete, those that lie below an offset. */
-    public static List<LogSegment> below(UnifiedLog log, List<LogSegment> expired, long offset) {
+    /** Of the segments that retention would delete, those whose records are deleted already. */
+    public static List<LogSegment> belowStart(UnifiedLog log, List<LogSegment> expired) {
         List<LogSegment> deletable = new ArrayList<>();
         List<LogSegment> all = expired.isEmpty() ? expired : log.logSegments();
         for (int i = 0; i < expired.size(); i++) {
-            if ((i + 1 < all.size() ? all.get(i + 1).baseOffset() : log.logEndOffset()) <= offset) {
+            if ((i + 1 < all.size() ? all.get(i + 1).baseOffset() : log.logEndOffset()) <= log.logStartOffset()) {
                 deletable.add(expired.get(i));
             }
         }

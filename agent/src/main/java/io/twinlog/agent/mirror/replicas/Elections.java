@@ -8,7 +8,6 @@ import io.twinlog.agent.log.EpochCheckpoints;
 import io.twinlog.agent.log.Leader;
 import io.twinlog.agent.log.Logs;
 import io.twinlog.agent.log.Moves;
-import io.twinlog.agent.log.UnknownProducers;
 import io.twinlog.agent.mirror.lossy.DroppedSuffixes;
 import io.twinlog.agent.mirror.writer.ElectedLineages;
 import io.twinlog.core.link.Cuts;
@@ -143,9 +142,7 @@ public final class Elections {
                         .mapToLong(note -> Logs.lineage(leader.log()).startOfBand(note.band()))
                         .max()
                         .orElse(0);
-        if (end > 0
-                && (UnknownProducers.include(leader.log())
-                        || !leader.openBelow(end).isEmpty())) {
+        if (end > 0 && !leader.openBelow(end).isEmpty()) {
             unfinished.put(leader.name(), new Unfinished(leader, end));
         }
     }
@@ -191,11 +188,9 @@ public final class Elections {
                     || leader.partition().getLeaderEpoch() > leader.localEpoch()
                     || leader.partition().log().isEmpty()
                     || leader.exclusive(
-                            () -> !UnknownProducers.include(leader.log())
-                                    && (link == null
-                                            || (link.phase().takesWrites()
-                                                    && broker.service(Leases.class)
-                                                            .holds(link))),
+                            () -> link == null
+                                    || (link.phase().takesWrites()
+                                            && broker.service(Leases.class).holds(link)),
                             () -> leader.abortBelow(cut.oldGenerationEnd()));
         });
     }

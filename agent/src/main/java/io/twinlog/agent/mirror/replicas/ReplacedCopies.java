@@ -8,7 +8,6 @@ import io.twinlog.agent.log.InheritedGaps;
 import io.twinlog.agent.log.Internals;
 import io.twinlog.agent.log.Leader;
 import io.twinlog.agent.log.Logs;
-import io.twinlog.agent.log.RemoteTier;
 import io.twinlog.core.Call;
 import io.twinlog.core.Futures;
 import io.twinlog.core.NoAnswer;
@@ -133,8 +132,7 @@ public final class ReplacedCopies {
                 Lineage lineage = Logs.lineage(log);
                 Position end = lineage.position(lineage.end());
                 Kept kept = new Kept(lineage.start(), end);
-                // Its local segments would pass for all of it.
-                if (!wanted.test(kept) || RemoteTier.isOnlyRemote(log, lineage.start())) {
+                if (!wanted.test(kept)) {
                     return Optional.empty();
                 }
                 if (log.activeSegment().size() > 0) {

@@ -1,12 +1,8 @@
 package io.twinlog.agent.mirror.writer;
 
-import io.twinlog.agent.log.RemoteTier;
-import io.twinlog.core.mirror.RemoteCover;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.List;
 import org.apache.kafka.common.record.internal.RecordBatch;
-import org.apache.kafka.server.log.remote.storage.RemoteLogSegmentMetadata;
 import org.apache.kafka.storage.internals.log.LogSegment;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
 
@@ -19,42 +15,10 @@ final class Retention {
 
     static long expiredBelow(UnifiedLog log) {
         try {
-            if (log.config().delete && RemoteTier.isOnlyRemote(log, log.logStartOffset())) {
-                return tiered(log);
-            }
             return log.config().delete ? Math.max(byTime(log), bySize(log)) : 0;
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-    }
-
-    /** Without a read of the store it goes by whole segments, and gives the first that must stay the benefit of the doubt. */
-    private static long tiered(UnifiedLog log) throws IOException {
-        if (log.config().retentionMs < 0 && log.config().retentionSize < 0) {
-            return 0;
-        }
-        RemoteTier tier = RemoteTier.of(log);
-        if (!tier.isKnown()) {
-            return RemoteTier.localStart(log);
-        }
-        List<RemoteLogSegmentMetadata> segments = tier.cover().parts().stream()
-                .filter(RemoteCover.Part::isWhole)
-                .map(RemoteCover.Part::segment)
-                .toList();
-        long oldest =
-                log.config().retentionMs < 0 ? Long.MIN_VALUE : System.currentTimeMillis() - log.config().retentionMs;
-        long later = log.onlyLocalLogSegmentsSize()
-                + segments.stream()
-                        .mapToLong(RemoteLogSegmentMetadata::segmentSizeInBytes)
-                        .sum();
-        for (RemoteLogSegmentMetadata segment : segments) {
-            later -= segment.segmentSizeInBytes();
-            if (segment.maxTimestampMs() >= oldest
-                    && (log.config().retentionSize < 0 || later < log.config().retentionSize)) {
-                return segment.endOffset() + 1;
-            }
-        }
-        return Math.max(RemoteTier.localStart(log), Math.max(byTime(log), bySize(log)));
     }
 
     private static long byTime(UnifiedLog log) throws IOException {

@@ -265,23 +265,13 @@ public final class SourceLogs {
         List<@Nullable BatchId> batches = new ArrayList<>();
         for (Probe probe : call.probes()) {
             if (leader(probe.id(), probe.sourceEpoch())
-                    .filter(leader -> identify(leader, probe.offset(), batches))
+                    .filter(leader -> leader.shared(
+                            () -> true, () -> batches.add(BatchHeaders.idAt(leader.log(), probe.offset()))))
                     .isEmpty()) {
                 throw new NoAnswer("a leader on the writer has changed");
             }
         }
         return new Identified(batches);
-    }
-
-    /** Returns whether it still leads. A slow remote store must not keep the partition locked. */
-    private static boolean identify(Leader leader, long offset, List<@Nullable BatchId> batches) {
-        Runnable read = () -> batches.add(BatchHeaders.idAt(leader.log(), offset));
-        if (!leader.log().remoteLogEnabled()) {
-            return leader.shared(() -> true, read);
-        }
-        boolean led = leader.leads();
-        read.run();
-        return led && leader.leads();
     }
 
     private Optional<Leader> leader(PartitionId id, int leaderEpoch) {

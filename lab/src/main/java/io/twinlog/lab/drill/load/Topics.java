@@ -74,11 +74,6 @@ public final class Topics {
                             "retention.ms",
                             String.valueOf(Layout.EXPIRING_MS))));
         }
-        if (layout.profile().tiered()) {
-            topics.stream()
-                    .filter(topic -> !topic.configs().equals(COMPACTED))
-                    .forEach(topic -> tier(topic, layout.profile().tieredSegmentMs()));
-        }
         try (Admin admin = Admin.create(addresses.settingsFor(addresses.east()))) {
             int step = Math.max(1, PARTITIONS_A_REQUEST / layout.width());
             for (int from = 0; from < topics.size(); from += step) {
@@ -93,18 +88,6 @@ public final class Topics {
                     + "); check the address, or choose another prefix in the profile.");
         }
         Arrays.stream(Site.values()).forEach(site -> awaitInSync(layout, addresses, site));
-    }
-
-    private static void tier(NewTopic topic, int segmentMs) {
-        Map<String, String> settings = new HashMap<>(topic.configs());
-        settings.putAll(Map.of(
-                "remote.storage.enable",
-                "true",
-                "segment.ms",
-                String.valueOf(segmentMs),
-                "local.retention.ms",
-                "1000"));
-        topic.configs(settings);
     }
 
     /** Waits until one more broker of this cluster can be lost. */

@@ -54,8 +54,6 @@ public record Profile(
         boolean deletions,
         boolean replay,
         boolean compacted,
-        boolean tiered,
-        int tieredSegmentMs,
         boolean watchGrowth,
         boolean shortTimeouts,
         boolean sync,

@@ -199,8 +199,6 @@ public final class Profiles {
                 flag("deletions"),
                 flag("replay"),
                 flag("compacted"),
-                flag("tiered"),
-                number("tiered_segment_ms"),
                 flag("watch_growth"),
                 flag("short_timeouts"),
                 choose(MODE, word(MODE), List.of("sync", "async")).equals("sync"),
