@@ -27,5 +27,5 @@ stored first, as before. So are ranges under 4 MiB, and a rejoin's suffixes, whe
 
 ## What is not known
 
-The test shows the files, the rolled segments, and a complete quarantine after the leader has died. The failover has not been timed against the old one.
+The test shows the files, the rolled segments, and a complete quarantine after the leader has died. The failover has been [timed](bugs/large-cut-is-untimed.md), but not against the old one.
 A standby that is catching up moves its cut through segments that were never rolled, and may copy up to one whole segment a partition.

@@ -30,8 +30,22 @@ Offsets are read before logs are cut, so a plain pipeline repeats work and skips
 | A second model, from the manual alone | It worked. It found that `status` did not name a running rehearsal, that deleted topics vanished from the report, and three faults of wording. All are mended |
 | `by-hand/large_rehearsal.py`: 12,000 partitions and 120 MB on three brokers, at a load average of 130 | `start` 6.2 s, `serve` 27.7 s, and 10.4 s more until librdkafka had every log's end |
 
-On a machine of its own, the whole start took 32 s with 120 MB and 50 s with 6 GB, once each, and a synchronous link under 50 records a second never degraded.
-So it did grow. The likely cause is a step: with 120 MB no segment is large enough to be rolled, and with 6 GB all 12,000 are. No third size was run, so **that it is flat beyond there is not shown.**
+## Does the start grow with the bytes stored?
+
+It took 32 s with 120 MB and 50 s with 6 GB. We suspected that the clone recovers logs, or that active segments are copied. So `by-hand/large_rehearsal.py` now counts both.
+Each row is one run with 12,000 partitions, on a machine of its own. The rows without counts are from an earlier build.
+
+| Stored | `start` | `serve` | Until a client has every end | Copied | Read by the clone's nodes |
+|---|---|---|---|---|---|
+| 120 MB | 4.7 s | 16.9 s | 10.2 s | | |
+| 6 GB | 13.6 s | 23.3 s | 12.8 s | | |
+| 1.2 GB | 7.3 s | 13.5 s | 11.0 s | 0.0 MB | 89 MB |
+| 12 GB | 14.7 s | 13.6 s | 10.8 s | 0.0 MB | 89 MB |
+
+Both suspicions were wrong: ten times the bytes are neither copied nor read, and `serve` is flat. The synchronous link never degraded.
+
+**`start` did double.** With 250 partitions, on a busy machine, it did not: 5.1 s with 125 MB and 4.3 s with 2.5 GB. The likely cause is that Kafka syncs each segment that is rolled, and the script
+has written all its bytes in the minute before. That would grow with the unsynced bytes, which the kernel bounds, and not with those stored. It is not shown; a run with a `sync` before the start would tell. Nothing was changed.
 
 ## Left, in order
 
