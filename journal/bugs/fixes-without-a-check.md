@@ -27,7 +27,7 @@ Each needed a program or a fault that the sandbox lacked, or was never written.
 | A restored writer under load | `links/restored_under_load.py`, which passed three of three runs. It fails if the operator chooses the backup instead. No rule of the product was taken out |
 | Deleting a share group's offsets of one topic skips nothing in another (blink3-2) | `groups/share_start_not_crossed.py`. It fails if the deletion's note counts for every topic |
 | The expected failure of `own_positions.py` excused more than its bug | It now requires all new records, and all results from outside the loss |
-| `link export` and `link apply` on a secured pair | `platform/export_and_apply.py` is now secured, with all its earlier checks. A monitor may export and not apply |
+| `link export` and `link apply` on a secured pair | `platform/export_and_apply.py` is now secured, with all its earlier checks. A monitor may export and not apply. A second model read the change, and found it stricter |
 
 ## Left
 
