@@ -21,6 +21,7 @@ The loss itself is Kafka's rule: with no standby, what no replica has synced goe
 
 A second reader then staged it with transactions. Where only a commit's marker was lost, the new writer aborted that part as hanging, and the rejoin took that abort for the marker which had crossed.
 `lost` called itself complete with one record of three. It now tells the two by the marker's epoch (`SurvivingCommits`). A replay then wrote the part of version 1. It refused both of version 2 as not whole, so those must be exported.
+Left, by reading: if a commit marker beyond the cut takes such a part in, it counts as lost although it is visible.
 
 ## Test
 
