@@ -21,4 +21,4 @@ Two were found. That run logged no rates, so their parts in it are not known.
 ## Test
 
 `OverloadTest` has lumps of 1.5 to 7.5 s, and fails for four of the five without the fix. `LanesTest` has the copy's rule.
-`cases/logs/slowed_until_level.py` is again exactly as it was before it became an expected failure. It passed eight of eight times on a machine with a load of 150 to 270.
+`cases/logs/slowed_until_level.py` is again exactly as it was before it became an expected failure. It passed 12 of 12 times with the fix, on 32 cores with a load of 50 to 270.
