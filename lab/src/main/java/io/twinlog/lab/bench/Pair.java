@@ -219,6 +219,15 @@ final class Pair implements AutoCloseable {
         long[] nanos = measured(sent)
                 .mapToLong(i -> sent.acknowledgedNanos()[i] - sent.dueNanos(i))
                 .toArray();
+        if (contender == Contender.TWINLOG_SYNC) {
+            long wall = System.currentTimeMillis() - (System.nanoTime() - sent.dueNanos(0)) / 1000000;
+            StringBuilder b = new StringBuilder("TL " + wall);
+            int n = plan.recordsPerS() / 2;
+            for (int k = 0; k + n <= sent.acknowledgedNanos().length; k += n) {
+                b.append(' ').append((long) percentileMs(IntStream.range(k, k + n).mapToLong(i -> sent.acknowledgedNanos()[i] - sent.dueNanos(i)), 95));
+            }
+            System.err.println(b);
+        }
         return new Steady(cores, percentileMs(LongStream.of(nanos), 50), percentileMs(LongStream.of(nanos), 99));
     }
 

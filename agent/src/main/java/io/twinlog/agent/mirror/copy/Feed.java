@@ -96,6 +96,7 @@ public final class Feed {
     private BufferUse bufferUse = new BufferUse(0, System.nanoTime());
     private long receiveBufferBytes;
     private boolean paced;
+    private long lastRec;
     private int answerBytes;
     private boolean leftBehind;
 
@@ -216,6 +217,7 @@ public final class Feed {
             LOG.warn("Fetching from {} failed", endpoint, e);
             trouble = Copy.Trouble.source(Futures.message(e));
         }
+        if (trouble != null) LOG.info("TR trouble:{}", trouble);
         connected = null;
         prompt = false;
         congested = false;
@@ -246,6 +248,7 @@ public final class Feed {
                 roundTripNanos = Math.min(roundTripNanos, timeExchange(connection));
             }
             connected = connection;
+            LOG.info("TR open{}{}", lane.forBacklog() ? "B" : "L", lane.number());
             connection.reuseBuffers();
             inFlight.clear();
             heardNanos = System.nanoTime();
@@ -364,6 +367,11 @@ public final class Feed {
         if (!lane.forBacklog() && answerBytes > 0) {
             width.answered(answerBytes, delayNanos, leftBehind);
         }
+        long took = (System.nanoTime() - heardNanos) / 1000000;
+        if (took > 100) LOG.info("TR append={}", took);
+        if (delayNanos > 150_000_000L) LOG.info("TR delay={}", delayNanos / 1000000);
+        if (leftBehind) LOG.info("TR full={}", answerBytes / 1000);
+        if (answerBytes > 0) { long g = (heardNanos - lastRec) / 1000000; if (g > 200 && g < 3000 && lane.number() == 0 && !lane.forBacklog()) LOG.info("TR gap={}", g); lastRec = System.nanoTime(); }
         heardNanos = System.nanoTime();
         owner.clock().succeeded();
     }

@@ -122,6 +122,7 @@ public final class Feeds {
             if (moves) {
                 Feed to = feed(lane, tap.route(), nowNanos);
                 if (to.prepare(nowNanos)) {
+                    org.slf4j.LoggerFactory.getLogger(Feeds.class).info("TR move{}", lane.forBacklog() ? "B" : "L");
                     copy.move(tap, to);
                 }
             }

@@ -60,6 +60,7 @@ final class ReceiptLine {
     private final Deque<Sent> inFlight = new ArrayDeque<>();
     private final Set<PartitionId> handedOver = ConcurrentHashMap.newKeySet();
     private volatile boolean stopped;
+    private long lastTold;
     private long repeatedNanos = System.nanoTime();
     private ReceiptPace pace = new ReceiptPace();
 
@@ -146,6 +147,9 @@ final class ReceiptLine {
         }
         SendReceipts call = SendReceipts.of(link.spec().id(), link.generation(), news, left);
         connection.send(Carrier.request(Envelope.of(call, TIMEOUT, link.spec().peerClusterId())), TIMEOUT);
+        long g = (System.nanoTime() - lastTold) / 1000000;
+        if (g > 200 && g < 1500) LOG.info("TR nonews={}", g);
+        lastTold = System.nanoTime();
         inFlight.add(new Sent(call, System.nanoTime()));
         return true;
     }
@@ -170,6 +174,8 @@ final class ReceiptLine {
             long waitedNanos = System.nanoTime() - inFlight.getFirst().nanos();
             boolean mustWait = inFlight.size() >= tooMany;
             if (connection.hasAnswer(mustWait ? TIMEOUT : DRAIN)) {
+                long ms = (System.nanoTime() - inFlight.getFirst().nanos()) / 1000000;
+                if (ms > 160) LOG.info("TR rcpt={}", ms);
                 pace.answered(System.nanoTime() - inFlight.getFirst().nanos());
                 Carrier.reply(endpoint, connection.receive(TIMEOUT))
                         .open(inFlight.remove().call());
