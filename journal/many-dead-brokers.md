@@ -47,6 +47,8 @@ A standby that has lost its writer now answers a held Metadata request from its 
 
 The view is used only if the other cluster was writing when it was taken. A standby's epochs would strand the client. The gain among 48 brokers is reasoned, not measured, and the first chance must still be won.
 
+That was the shelved 0.4.0's. Release 0.5.0 [answers with a retriable error instead](flips-at-full-size.md#the-socket-to-the-standby). That entry also has second addresses among 48 brokers, where they do not help transactional producers.
+
 ## Two addresses for each name
 
 After a failed dial the client tries the name's next address. So if each broker's advertised name also resolves to a broker of the other cluster, on the same port, the redials that cause the tail reach the standby. No client
