@@ -1,7 +1,7 @@
 # Lag runs away on a busy writer
 
 IDs: K9
-State: fixed; not run again at the size where it showed
+State: fixed; [run again](../flips-at-full-size.md) at that size only on a synchronous link
 Found by: a model testing at full size
 
 ## How it showed
