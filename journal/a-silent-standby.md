@@ -33,15 +33,18 @@ The new promise's first form failed twice for the simulation's own reasons: a dr
 It is now sent once more after 2 s, and the standby's driver does the work once for both. The story is unchanged, and still fails if both calls meet the frozen broker, which a real client avoids.
 
 The drill now rejoins a cluster whose switchover was taken back, requires that this drops no record, and orders it again.
+In one such drill on 2 x 3 brokers, at 60 ms on an overloaded machine, each cluster in turn was frozen for 11 s at its cut. Both switchovers were taken back, and every promise held.
+The first reopened 8.0 s after its fence, but **the write gap was 13.2 s**. I take it that clients had already been sent ahead, and waited on silent sockets until the region woke; they were not traced.
 
 ## Faults that still pause writes for over 10 s
 
-By reading; none was timed.
+By reading, but for the drill above.
 
 | Fault | Pause |
 |---|---|
 | The standby loses its controllers' quorum, and its brokers answer | The timeout |
 | A leader on the standby dies before it has the final point | Kafka's session of 9 s, and the election |
+| The new writer goes silent, with clients already sent to it | Their request timeout, as in [any silent region](many-dead-brokers.md) |
 | The new writer dies after its first lease | It is a dead writer, so until a failover |
 | The standby dies after the handover, and the witness or the old driver too | Until a failover. That is two faults |
 

@@ -90,7 +90,7 @@ A drill with 2 x 8 brokers and 6,000 partitions filled the machine and did not e
 
 ## Left, in order
 
-1. Transactional producers are the flip time: on `reference` they need 750 ms after the open, and plain writes 190. That is not traced.
+1. Transactional producers are the flip time: on `reference` they need 750 ms after the open, and plain writes 190. [Most of that is the client's](transactions-at-a-flip.md).
 2. The final point waits for markers. The new coordinators could finish decided commits instead, as after a lossless failover. Then the first option above pays, and the fence's round can join the hold's.
 3. [Some faults in mid-flip](a-silent-standby.md) still pause writes for over 10 s.
 4. A first flip's promotion takes three times as long as a later one's, in code that has never run.
