@@ -10,7 +10,7 @@ A drill of six synchronous switchovers at 60 ms ran with the debug log of Java's
 The machine was overloaded, so the order of the requests counts, and not their times.
 
 A producer has one coordinator's request in flight, and sends no records meanwhile. It learns that each of its three addresses has moved only when it next uses that one. After a look-up it sleeps `retry.backoff.ms`, which is 100 ms.
-The longest chain was that of a version 1 pipeline whose transaction began in the pause:
+The chain with the most steps was that of a version 1 pipeline whose transaction began in the pause:
 
 | Step | Cost |
 |---|---|
