@@ -30,6 +30,38 @@ Release 0.3.1 (fead3195) ran `reference` in turn with those runs. It is asynchro
 
 **A default switchover is about 0.1 s slower than 0.3.1's,** since each request after it now crosses the line. A failover no longer has its slow kind.
 
+## Beside the baseline
+
+One run each, of the [baseline](baseline.md) and then 89b2fea9. The profile was `reference` with 10 s of warm-up, 5 of steady running and the probes of `smoke`, since the baseline cannot set them.
+The steps were two switchovers and a failover, which waits out the lease. Every promise held. Times are from the command's start.
+
+| | Baseline | 0.5.0, synchronous |
+|---|---|---|
+| Switchover: last write, the mean of two | 1,726 | 1,568 |
+| The worst write gap, with sparse probes | 894 | 993 |
+| Failover: last write | 5,115 | 3,877 |
+
+One run shows no gain in the switchover at this size. The baseline's flip time leaves out transactional producers.
+
+## Wider, unattended, and with replaced consumers
+
+At 89b2fea9, one run each. Every promise held in the drills.
+
+| Target | Result | Floor | Tried | What limits it |
+|---|---|---|---|---|
+| Nothing on the pause grows with partitions | `reference-wide`: write gap 998 (2,032), flip time 2,057 (4,610), late failover 1,158. **Missed:** the open came at 692, against about 390 | 175 + w, where w was 682 | Fewer rounds | The final point took 264, and the promotion 119 for 38. The machine waited 160 CPU s for its host, so partitions cannot be told from that |
+| A dead region with no operator, 5,000 | 5,518, 5,367. **Missed.** Plain writes meet it: 4,724, 4,728 | The lease of 4,000, and 190; 1.3 times | Rounds side by side | The lease. Then 160 for the promotion, and 700 more for transactional producers |
+| The same with a 2 s lease, 3,000 | 2,826, 3,007. **At the limit.** Plain writes: 2,568, 2,595 | 2,190; 1.3 times | The same | The same |
+| Replaced consumers read within 10 s of the open | Six groups, of both protocols: 7.4 to 7.7 s after a switchover, and 6.0 to 6.9 after a failover. **Met** | A living member's heartbeat, 5 s | [Short sessions](small-cures-of-flips.md) | The 7 s in which living members must be heard |
+
+```sh
+bench/flips reference-wide mode=sync
+bench/flips reference mode=sync warmup_s=10 steady_s=3 steps=outage,rejoin,outage
+system-tests/src/test/python/cases/run system-tests/by-hand/time_of_replacements.py failover    # or switchover
+```
+
+A profile cannot set the lease. For these runs `--lease` was added to the `link alter` in the drill's `Operator.automate`. The consumers were librdkafka's.
+
 ## Overload, and faults
 
 | Target | Result | Floor | Tried | What limits it |
