@@ -30,8 +30,6 @@ Release 0.3.1 (fead3195) ran `reference` in turn with those runs. It is asynchro
 
 **A default switchover is about 0.1 s slower than 0.3.1's,** since each request after it now crosses the line. A failover no longer has its slow kind.
 
-<<<<<<< HEAD
-=======
 ## Beside the baseline
 
 One run each, of the [baseline](baseline.md) and then 89b2fea9. The profile was `reference` with 10 s of warm-up, 5 of steady running and the probes of `smoke`, since the baseline cannot set them.
@@ -64,7 +62,6 @@ system-tests/src/test/python/cases/run system-tests/by-hand/time_of_replacements
 
 A profile cannot set the lease. For these runs `--lease` was added to the `link alter` in the drill's `Operator.automate`. The consumers were librdkafka's.
 
->>>>>>> flips
 ## Overload, and faults
 
 | Target | Result | Floor | Tried | What limits it |
