@@ -7,7 +7,7 @@ The round trip is 60 ms, and p is stock Kafka's p99 in the same run. [The manual
 | Target | Floor | Measured | Verdict |
 |---|---|---|---|
 | Nothing acknowledged is lost at a failover | 0 | None in two failovers at 2 x 48 (78162ab5), or three at 2 x 3. A degraded link's failover is refused instead | Met |
-| A write's p99 within p + 75 ms, at 42 MB/s a broker | p + 60 | @W42 | Missed |
+| A write's p99 within p + 75 ms, at 42 MB/s a broker | p + 60 | p + 111, 267, 257, at 5a2148b6 with the small buffer (see below). The host disturbed the first | Missed |
 | The same at 1,000 records a second | p + 60 | p + 81, 82, 81. The median adds 66 to 67 | Missed by 7 ms |
 | A transaction's within p + 240 ms | p + 180 | p + 186, 170, 175, at 1,000 records a second | Met |
 | A third of a stretched cluster's write; half of its transaction | | 0.12 in each run; 0.17, 0.14, 0.15 | Met, [against an untuned one](cost-of-a-synchronous-link.md#is-the-stretched-cluster-fair) |
@@ -41,10 +41,14 @@ With 64 KiB, three runs without TLS had a p99 of 342, 347 and 347 ms against sto
 
 | Target | Measured | Verdict |
 |---|---|---|
-@FULLROWS
+| Ten minutes at 2 GB/s with no degrading, then a switchover and a lossless failover | [At 78162ab5](flips-at-full-size.md) the link was level for **4 s,** never returned, and refused its switchover. The best was [251 s](rate-on-separate-machines.md), at 2ae0623f on picked machines, after it had been levelled with a longer patience | Missed |
+| Or 90% of the rate that stock Kafka holds | Stock held 2 GB/s for 70 s on the picked machines, and did not run on the last ones. The final rules stayed level at 100 MB/s. 2ae0623f returned by itself at 1,200 | Not shown |
 | An unclean election in 12,000 partitions is truncated in 3 s; [the floor](many-truncations.md) is 0.3 | 3.4 s at 10 MB/s; 3.8 and 6.9 on earlier commits. That drill failed `clients-resume` | Missed. Each suffix still has its own two synced appends |
 | The mirror never starves on `kestrel-local` | One synchronous run had its switchover accepted, and was cut off before its check. No lag was taken | Not shown. Nothing slows an asynchronous link's producers outside a switchover |
-| A synchronous link slows its producers rather than stay degraded | [In a simulation of 48 brokers, and on processes with one](returning-at-full-size.md) | Met there |
+| A synchronous link slows its producers rather than stay degraded | [In a simulation of 48 brokers, and on processes with one](returning-at-full-size.md) | Met there, but not at 2 GB/s |
+
+[A longer wait, a looser return and a steadier brake](returning-at-full-size.md) were tried for 2 GB/s, and were not enough. It degrades as the load begins on cold brokers, and then every one of 12,000 copies must catch up.
+A partition has one connection, and the writers that lost most packets were mostly those that gave up. That the test network is the limit is likely, and not proven.
 
 ## Mirroring on an asynchronous link
 
@@ -67,4 +71,12 @@ The machine's memory had not been written before, which [halved earlier runs](fi
 
 ## Headroom
 
-@HEAD
+| The same latency | Measured | Verdict |
+|---|---|---|
+| With TLS | At 42 MB/s a broker, medians of 142 to 152 ms against 132 and 138 in the undisturbed runs, and up to 5% more CPU | Not shown for the p99: with the larger buffer, only TLS ran |
+| With 50,000 partitions, and at most twice the flip time | Switchovers of 7.6 and 11.7 s against 2.6 to 4.1, and a failover of 12.0 against 2.1. The writer was 72 to 88% busy | Missed |
+| With 2 million small records a second | Not run, at any size | Not shown |
+
+## Not run
+
+Small records. 42 MB/s a broker beside stock Kafka with the larger buffer. Transactions at that rate on one machine. Any death at peak. TLS at full size. A tuned stretched cluster. A second run of any full-size figure on the final code.

@@ -35,6 +35,12 @@ It now stays until its answers queue for under 200 ms (`Detour`). `logs/slowed_u
 | The new brake alone | 1306, 1175, 832, 695, 399, **680, 651,** 369, 118, 93 | 34, 36, 48 |
 | With the copy's rule | 1661, 1443, 1226, 1009, 692, 474, 258, 6 | 21, 29, 29 |
 
+## At full size it was not enough
+
+[One run](flips-at-full-size.md) had these rules at 2 GB/s, on machines that were not picked as the earlier ones were. The link degraded 4 s into the cold start, and had not returned after 280 s and 70 tries of the brake.
+Four of the five writers that resent most packets said that slowing would take too long. Retention was 45 s, and overtook copies. **The other brokers slowed their producers for nothing,** since none knows that another has given up.
+That is the case for one brake for the link, below. At 100 MB/s the link never degraded without a fault, with the new rules or the old, so no run on separate machines shows their gain.
+
 ## The prices
 
 - One copy that is stuck beside others that move stalls its producers for 10 s, not 4. A client whose `request.timeout.ms` is 5 s retries once meanwhile. A lost broker still costs 1 s.

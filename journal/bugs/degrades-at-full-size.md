@@ -15,7 +15,8 @@ One receipt of 12,000 that stood still for a second degraded the link, and [seve
 
 The link now degrades for [a broker that makes no progress](../slow-or-lost.md). [Since then](../rate-on-separate-machines.md), one switchover at 1,200 MB/s kept it level, and one at 2,000 did not.
 A load that starts at full rate on cold brokers still degraded it twice of two times, and steady running at 2 GB/s did after 251 s.
+A record [may now wait 10 s](../returning-at-full-size.md). At 100 MB/s the link stayed level through its start and four switchovers. A cold start at 2 GB/s still degraded it, after 4 s.
 
 ## Test
 
-`SlowOrLostTest` and `logs/one_slow_copy.py` show the mended part. One machine cannot run the rest.
+`SlowOrLostTest`, `ManyBrokersTest` and `logs/one_slow_copy.py` show the mended part. One machine cannot run the rest.

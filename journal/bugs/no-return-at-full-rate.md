@@ -15,8 +15,9 @@ A return needs all 48 brokers to have no late log at one moment, but each brakes
 
 ## Fix
 
-None yet. With `--degrade-after 10s` from the start, the one run never degraded. Try judging the brake by the worst log, and keeping it on until the link has returned.
+The brake now [stays on until the link returns](../returning-at-full-size.md), and the return asks less. That was [not enough](../returning-at-full-size.md#at-full-size-it-was-not-enough): in the one run since, the link had not returned after 280 s.
+With `--degrade-after 10s` from the start, one earlier run never degraded. Try one brake for the whole link, and several connections for one partition.
 
 ## Test
 
-None. `logs/slowed_until_level.py` has one partition, and returns.
+`ManyBrokersTest` simulates the mended part. One machine cannot run the rest.
