@@ -19,5 +19,9 @@ A secured pair of 2 x 3 brokers on 0.3.1 takes plain writes, transactions, two g
 | Code | Plan | Load average | Result |
 |---|---|---|---|
 | 19e095a5 | `mixed` | 210 to 330 | Passed: 104,852 records and 4,431 commits, over four failovers |
+| 89b2fea9 | `mixed` | About 590 | No verdict: a command of 0.3.1 timed out before any node was upgraded |
+| 89b2fea9 | `mixed` | 330 to 500 | No verdict: the machine's disk filled during the last roll, and five brokers got "No space left on device". The flips between the releases had worked, but no record was checked |
+
+**So the upgrade has not been shown on the final code.**
 
 As the changelog says, `lost` exits with 1 for a failover whose rejoin had a broker on 0.3.1. It still listed every record that was gone.
