@@ -22,7 +22,36 @@ It does not check share groups, Streams, permissions or unclean elections.
 
 ## On the final code
 
-Not run yet.
+**The check did not pass. None of the six `chaos-small` drills passed, and two drills reported broken promises.** Everything ran on 89b2fea9, on seeds that were fixed beforehand. Nothing was run again.
+
+I started five sandboxes at once, beside other work, which was too many. The load reached 717, so the drills took longer and wrote more, and they filled the disk at about 23:33.
+I had seen it down to 13 GB, and let them go on. That may also have spoilt other runs on this machine until 23:47.
+
+| Seed | What | Mean load | Lossless, lossy failovers | Outcome |
+|---|---|---|---|---|
+| 8001 | `chaos-small` | 484 | 3, 0 | **Failed:** P3's `no-reread-below-commit` and `no-fatal-error`, 22 times each |
+| 8002 | `chaos-small` | 231 | | Spoilt by the full disk. No verdict |
+| 8003 | `chaos-small` | 291 | | The same, before its first step |
+| 8004 | `chaos-small`, secured | 380 | | Spoilt too. Its first failover, with the standby paused at the seal, needed the flag and was then lossless |
+| 8005 | `chaos-small`, secured | 381 | | **Failed** before its first step: the light producers were not all at work within three minutes |
+| 8006 | `chaos-small`, Kafka 4.3 | 521 | | **Failed** in the same way |
+| 8007 | `main-job`, librdkafka | 29 | 1, 0 | Passed |
+| 8008 | `power-loss` | 521 | 5, 0 | **Failed:** P1's `epochs-filed`, once |
+| 8009 | Random load, sync: 1 switchover, 6 faults | About 500 | 3, 0 | No promise broke, in 119,733 acknowledgements. Three librdkafka members lost their partitions as a switchover was taken back |
+| 8010 | Random load, async: 1 switchover, 4 faults | About 500 | 0, 1 | **Inconclusive** |
+
+- **8001.** Groups were told 22 times that their offsets were outside the log, and read again from offset 0. The seven that I looked at fell within the writer's two unclean elections, with commits from
+  8 s after that step began. The drill excuses this only inside a partition's tear. Whether the product, Kafka or the checker is at fault is not traced.
+- **8008.** On one replica of the cluster's own `__transaction_state-1`, the file of epochs has epoch 3145729 begin at 378, where its records and the other two replicas' files say 167.
+  A loss of power had cut that replica to 378, and 5 s later Kafka logged that the new entry displaced conflicting ones. No other rule broke. What made that entry is not traced.
+- **8005 and 8006.** By reading, a light producer asks for its ID only when a connection has room beside the others' writes, so an overloaded machine can starve it. That is a guess.
+  Brokers also logged a few errors in appends to the ledger topic, which I did not examine before I deleted those logs to free the disk.
+- **8010.** Starting the old writer took most of my script's 120 s, and its one `rejoin` was refused during a fault. With no rejoin there was no quarantine, and the checker took the deposed cluster for the writer.
+  Checked against the real writer, nothing is doubled, torn, out of order or at another offset. P6 could not be judged, nor the 565 acknowledged records that were gone.
+  One librdkafka pipeline stopped for good at the switchover, while a broker was being restarted. That is not traced.
+
+So the final code has no whole asynchronous record, and no drill with a verdict on a secured pair or on Kafka 4.3.
+Next, trace 8001 and 8008. Then run all ten again, at most two at a time on 32 cores, and allow 17 GB of disk for each `chaos-small`.
 
 ## Earlier in the day
 
@@ -83,7 +112,9 @@ That build already had [the mend](bugs/suffix-read-as-a-rejoin-begins.md), and t
 
 After 7a258de4, one broker of the new writer lost power under transfers. 213 acknowledged records were gone, and 40 transfers torn. `lost` named 214. A replay made all whole, with nothing twice and nothing aborted in view, and a second wrote nothing.
 
-I read every change of product code since 19e095a5. Besides find 32, that gave two remarks, both taken up:
+That story was not repeated after a566f45d changed how such commits are counted.
+
+I read the changes of product code from 19e095a5 to 89b2fea9, but not the deleted files of tiered storage. Besides find 32, that gave two remarks, both taken up:
 
 - A deletion reopened all of its topics if one of them failed, so a write could still slip into a deleted one (c8acce62).
 - A disk counted as nearly full with a third of its room left, which the tests' own machine could reach (2e34da4b).
