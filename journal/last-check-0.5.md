@@ -41,7 +41,8 @@ I had seen it down to 13 GB, and let them go on. That may also have spoilt other
 | 8010 | Random load, async: 1 switchover, 4 faults | About 500 | 0, 1 | **Inconclusive** |
 
 - **8001.** Groups were told 22 times that their offsets were outside the log, and read again from offset 0. The seven that I looked at fell within the writer's two unclean elections, with commits from
-  8 s after that step began. The drill excuses this only inside a partition's tear. Whether the product, Kafka or the checker is at fault is not traced.
+  8 s after that step began. The drill excuses this only inside a partition's tear.
+  In the one partition that I traced, the first ordered election cut the log from 618 to 602, and it still ended there at the second. So its commit of 610 really was beyond the end, and the answer was true. Why the checker did not excuse it, and the other 21, are not traced.
 - **8008.** On one replica of the cluster's own `__transaction_state-1`, the file of epochs has epoch 3145729 begin at 378, where its records and the other two replicas' files say 167.
   A loss of power had cut that replica to 378, and 5 s later Kafka logged that the new entry displaced conflicting ones. No other rule broke. What made that entry is not traced.
 - **8005 and 8006.** By reading, a light producer asks for its ID only when a connection has room beside the others' writes, so an overloaded machine can starve it. That is a guess.
