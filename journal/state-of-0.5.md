@@ -1,68 +1,50 @@
 # What release 0.5.0 has, and what it still lacks
 
-Each linked entry ends with its own longer list.
+The product's code is that of 89b2fea9. The whole suite passed on a3241d3e, before the code for tiered topics was removed and three small mends went in. On the final code it failed 2 of 2,328 tests.
 
-## To mend first
+## To do first
 
-1. [Readers of the old writer got unacknowledged records](bugs/suffix-read-as-a-rejoin-begins.md) as a rejoin began, at 2 GB/s. c7a9d1f8 is a likely mend that came too late to be built or tested.
-2. [One partition that stays behind stops all of the standby's retention](bugs/one-partition-holds-all-deletions.md). Its disks filled twice.
-3. At full size the link [still degrades](bugs/degrades-at-full-size.md) with no fault, and at 2 GB/s it [does not return](bugs/no-return-at-full-rate.md).
-4. The long [tiered drill](tiered-storage.md), seed 11, failed and is partly untraced. The three seeds that passed had a lighter profile.
-5. [Faster transactions](faster-transactions.md) are in the product although a fatal `InvalidTxnStateException` of their first form was never traced. Nor were 34 `OutOfOrderSequenceException`s in brokers' logs at 2 x 48.
-6. A commit whose marker an unclean election took [can still be torn](bugs/hanging-at-a-lossless-failover.md) in two narrower cases.
-7. `SimStamps`, a check of the protocol's simulation, [was made looser](third-check-0.5.md#replaced-tests) than its failing seed needed.
-8. [Slowing the producers can fail to level the link](bugs/slowed-in-vain.md). Also, [a switchover can leave a new share group behind](bugs/new-share-group-left-behind.md), and [a write can slip into a topic that is being deleted](bugs/write-slips-into-a-leaving-topic.md). Each failed a whole run, and is now an expected failure.
-9. [Three wrong answers that were found by reading](stale-shadows.md#left), and not staged.
-10. A standby that dies in mid-switchover pauses writes for the whole timeout.
+1. Trace that failure of kafkajs; see the last table.
+2. [The last check did not pass](last-check-0.5.md#on-the-final-code). Trace seeds 8001 and 8008, and run all of it again, two at a time. Too much was started at once, and the disk filled.
+3. Run [the upgrade from 0.3.1](upgrade-from-0.3.1.md) again. It passed on 19e095a5, and has no verdict on the final code.
+4. At 2 GB/s a default link [degrades](bugs/degrades-at-full-size.md) and [does not return](bugs/no-return-at-full-rate.md).
+5. A new writer that loses power [can reopen below its cut](bugs/lost-below-the-cut.md). No mend of that loss was built.
+6. Two [torn commits](bugs/hanging-at-a-lossless-failover.md), and [an untraced error](faster-transactions.md) of the faster transactions.
+7. `RunbooksIT` runs only on an asynchronous link. With `--degrade-after never`, `check` does not say that writes wait.
 
-Only 8 and one case of 6 have an expected failure. No drill of the [independent check](third-check-0.5.md) ran on the final code: its eight passed on seven earlier commits. It has yet to attack the witness's pin, and a standby that loses power as the writer dies.
+Points 1, 2 and 4, and the loss in 5, have no expected failure.
 
-## Losses
+## The rest of the last check
 
-| Rule | State |
-|---|---|
-| [The standby is the last replica](last-replica.md) | Built. The coordinators' logs are covered only by cases |
-| [Metadata that may be old](metadata-that-may-be-old.md) | Built. A revoked user keeps only [direct listeners beside unlinked topics](bugs/restored-permissions.md) |
-| [Complete only on proof](complete-only-on-proof.md) | Built |
-| [Topics enter and leave at a point](topics-enter-and-leave.md) | Built. A change that also removes names still disarms for a moment, and its first copy blocks a switchover |
-| [The witness's pin](pinning-the-witness.md); a standby that lost power; old producer IDs | Built, each with a weakened form that fails. The last two are partly modelled |
-| [`readers-across-a-relink`](bugs/readers-across-a-relink.md) | Mended for clients that check their position |
-| [The manual's caveats](caveats-of-the-manual.md) | Each has a test, and two are mended |
-
-Fifteen outside scripts failed on 0.3.1 for these bugs. On cfdb8f3b, 14 passed, once each. The other restores a backup from before the link without setting `link.id`.
-
-## Synchronous links
-
-They are the default. The eight drills that were chosen beforehand [have all passed](independent-check-0.5.md): five at once and three after a mend, on five different commits of an overloaded machine.
-Of two more seeds on later code, one failed. No lossless failover lost an acknowledged record.
-
-That seed passes since [its mend](bugs/members-lost-at-a-switchover.md).
-
-## Rate and flips
-
-| Figure, at 60 ms | Now | Target |
+| What | Code | Result |
 |---|---|---|
-| [A write's p99 over stock Kafka's](cost-of-a-synchronous-link.md), at 1,000 records a second | 88 to 96 ms | 75 |
-| [A transaction's p99](faster-transactions.md) | 244 to 252 ms, down from 709 | 325 |
-| [2 GB/s on 2 x 48](rate-on-separate-machines.md), which stock Kafka holds | Level for 251 s | 600 |
-| Its last write after a switchover; a failover, with `--degrade-after 10s` | 7.9 s; 23.5 s | About 1 |
-| A dead standby broker on 2 x 6: the stall; protected again | 1.2 to 1.3 s; 7 to 9 s | 1.5; 5 |
-| [A switchover on 2 x 3](rounds-of-a-flip.md): the write gap; the flip time | 0.45 s; 1.2 to 1.5 s | 0.55; 0.64 |
-| [A command's start](commands-at-full-width.md) | 500 ms | 150 |
-| [Default Java clients of a silent region](many-dead-brokers.md), with second addresses on 2 x 3 | 41 s; transactional ones 92 | 60 |
+| The protocol's simulation, 3,000 seeds from 8,000,000; the log's, three series of 1,000 | Final | Passed |
+| The demo from a fresh clone; an asynchronous `main-job` from the installed archive | Final | Passed |
+| 167 outside scripts | Final | 87 passed, 14 failed, and the full disk spoilt 66 |
+| 152 of them | 19e095a5 and 82246169 | 134 passed, and 18 failed |
 
-Built, with their own lists: [slow or lost](slow-or-lost.md), [leaving an overloaded region](leaving-an-overloaded-region.md), [turning round](turning-round.md) and [many truncations](many-truncations.md).
-The mirror's CPU was profiled and not improved. Not run: `kestrel-local`, 50,000 partitions, small records, TLS's cost, deaths at peak, an outage with no operator, the unclean election at full size, and second addresses among 48 brokers.
+| Scripts that failed | Why |
+|---|---|
+| `kept_position`, `lost_takeover`, `librdkafka_unclean_election`, three of Streams | They match known issues of a lossy failover or an unclean election |
+| `backup_before_link`, `commits_without_epoch`, `commit_metadata`, `denial_only_on_the_standby`, `elected_then_deleted`, `purge_then_switchover` | Their author lists them as rejecting a right outcome, or missing their trigger. Not traced further |
+| Four of permissions | They lack `--vouch-producers-restarted`. With it three passed, and the fourth once it ignored the new `standby-opens` |
+| `restored_both`, `closed_partition_holds_group` | They fail alike on 0.3.1. The first passes if it follows the advice. The second's reader probably blocks in `position` |
+| `denial_ends_when_topic_leaves`, on the final code only | A command timed out at a load of over 500 |
+
+## Targets
+
+Each has its verdict: [rate and cost](rate-targets.md), [flips on one machine](flip-targets.md) and [flips at full size](flips-at-full-size.md). Most are missed.
 
 ## Features
 
 | Feature | What it lacks |
 |---|---|
-| [Rehearsals](rehearsals.md) | Its start took 32 s with 120 MB and 50 s with 6 GB, and should not grow. It has not run on separate machines |
-| [Disarming](disarming.md), [metrics and the webhook](metrics-and-webhook.md) | The dashboard has not been opened in Grafana |
-| [Links in a file, and Kubernetes](links-in-a-file.md) | `link apply` has no secured test. Nothing has run in a container |
-| [Tiered storage](tiered-storage.md) | Seed 11, any object store, Kafka 4.3, and every measurement |
-| [Migration](migration.md) | At 60 ms it copies 0.9 to 2.4 times as fast as MirrorMaker 2, not always twice, and from 2.8 it paused for 5.1 s |
+| [The standby as the last replica](last-replica.md) | The coordinators' logs are covered only by cases. A standby's loss of power and old producer IDs are partly modelled |
+| [Topics that enter and leave](topics-enter-and-leave.md) | A change that also removes names still disarms for a moment |
+| [Rehearsals](rehearsals.md) | Its start took 32 s with 1.2 GB and 39 s with 12. It has not run on separate machines |
+| [Metrics](metrics-and-webhook.md), [Kubernetes](links-in-a-file.md) | The dashboard has not been opened in Grafana, and nothing has run in a container |
+| [Tiered storage](tiered-storage.md) | It failed its drills, and was taken out |
+| [Migration](migration.md) | At 60 ms it copies 0.9 to 2.4 times as fast as MirrorMaker 2, and from 2.8 it paused for 5.1 s |
 
 ## Structure
 
@@ -73,15 +55,13 @@ No package is in a cycle, `groups` and `mirror` have [rooms](rooms.md), [older r
 - `RequestWays` names classes in text, since most are private to their packages. It finds an interceptor's class through the lambda's nest host, which left over 90 registrations unchanged.
 - Not done: an empty standby has 27 to 29 of our threads, and should have under 25.
 
-The mixed rolling upgrade from 0.3.1 passed once, before tiered storage, migration, disarming and the work on rate and flips. It must be run again.
-
 ## Commits that are in the history, but not in the code
 
 They were merged with `-s ours`, so take them with `git cherry-pick`.
 
 | Commit | What | Why it is left out |
 |---|---|---|
-| c7a9d1f8 | The likely mend of the suffix that was read | It has never been built |
+| c7a9d1f8 | A mend of the suffix that was read | [Another](bugs/suffix-read-as-a-rejoin-begins.md) was chosen |
 | c506ae77 | The other side of the timing of `WideWrites`, against 216aa392 | That timing was not run |
 | ee3ba239 | Fewer threads on a standby | It has never run in a broker |
 | 073dfbc6, 567adbeb | The scripts that timed the turn-round, a mass truncation and the mirror's cost | They are no part of the product |
@@ -101,9 +81,10 @@ They were merged with `-s ours`, so take them with `git cherry-pick`.
 | 7ac76ec4 | `links/restored_settings.py` | The case expired a topic before the standby had compared it, so it stayed closed. It now first requires that the topic is served; a second model read that change |
 | 2ae0623f | `LinkDriverIT` | A real fault: with a short `--timeout`, a level standby was said not to catch up |
 | | `LinkLifeIT`; `ReplicaCheckTest` and `ReplicaLogTest` | A test that did not know the metrics by topic; a change of the checker whose unit tests had not been run |
+| 057312be | `logs/slowed_until_level.py`; the run was then stopped | A real fault, [since mended](bugs/slowed-in-vain.md) |
+| 99cadfd2 | `groups/own_groups.py` | A real race, [since mended](bugs/new-share-group-left-behind.md) |
+| | `links/deleted_at_a_point.py` | A real race, [since mended](bugs/write-slips-into-a-leaving-topic.md) |
+| | `groups/share_acknowledgements.py` | Probably a race in its staging, since replaced |
+| 35d0ff01 | `RunningClientsIT`, two tests of kafkajs | Not traced. Its producer ran out of retries on `NOT_LEADER_OR_FOLLOWER`. The test is unchanged |
 
 Most tests that failed only at times [had found a race in the product](finding-races.md).
-| 057312be | `logs/slowed_until_level.py`; the run was then stopped | A real fault, [still open](bugs/slowed-in-vain.md) |
-| 99cadfd2 | `groups/own_groups.py` | A real race, [still open](bugs/new-share-group-left-behind.md) |
-| | `links/deleted_at_a_point.py` | A real race, [still open](bugs/write-slips-into-a-leaving-topic.md) |
-| | `groups/share_acknowledgements.py` | Not traced. A second member did not finish reading in 120 s, before any flip. The case is unchanged, and ended as expected when run again |
