@@ -23,7 +23,10 @@ public record ProtocolVersion(int version, @Nullable String release) {
     /** Release 0.5.0. */
     public static final int FIFTH = 5;
 
-    public static final int LATEST = FIFTH;
+    /** Release 0.5.1. */
+    public static final int SIXTH = 6;
+
+    public static final int LATEST = SIXTH;
 
     public ProtocolVersion(int version) {
         this(version, null);
