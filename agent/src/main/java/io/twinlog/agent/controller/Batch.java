@@ -1,5 +1,6 @@
 package io.twinlog.agent.controller;
 
+import org.apache.kafka.common.errors.PolicyViolationException;
 import io.twinlog.core.Refusal;
 import java.util.ArrayList;
 import java.util.List;
@@ -35,16 +36,27 @@ final class Batch {
 
     /** Adds all or none. Measuring a record also finds a string that is too long, before the append would. */
     boolean offer(List<ApiMessageAndVersion> more) {
-        long size = 0;
-        for (ApiMessageAndVersion record : more) {
-            size += record.message().size(new ObjectSerializationCache(), record.version());
-        }
+        long size = bytes(more);
         if (more.size() > room() || bytes + size > MAX_BYTES) {
             return false;
         }
         bytes += size;
         records.addAll(more);
         return true;
+    }
+
+    /** For a client's request with its notes, which may have any number of records. */
+    static void checkRequestFits(List<ApiMessageAndVersion> records) {
+        if (bytes(records) > MAX_BYTES) {
+            throw new PolicyViolationException(
+                    "With Twinlog's notes, the request does not fit one batch of the metadata log; send it in parts.");
+        }
+    }
+
+    private static long bytes(List<ApiMessageAndVersion> records) {
+        return records.stream()
+                .mapToLong(record -> record.message().size(new ObjectSerializationCache(), record.version()))
+                .sum();
     }
 
     /** Never empty: only a committed record proves that the controller which answers had not been deposed. */

@@ -41,7 +41,7 @@ import org.jspecify.annotations.Nullable;
 public final class MigrationStore {
     private final MetadataLog log;
     private final MirrorTopics topics;
-    private final TwinlogPermissions permissions;
+    private final MigratedAcls acls;
     private final NarrowedAcls narrowed;
 
     public record ReadMigration() implements Call<Stored> {}
@@ -62,10 +62,10 @@ public final class MigrationStore {
     /** Adds these ACLs, and removes the others that this migration added. It does as many as fit one batch. */
     public record TakeAcls(Migration.Version at, List<AccessEntry> acls) implements Call<ControllerCalls.Applied> {}
 
-    MigrationStore(MetadataLog log, MirrorTopics topics, TwinlogPermissions permissions, NarrowedAcls narrowed) {
+    MigrationStore(MetadataLog log, MirrorTopics topics, MigratedAcls acls, NarrowedAcls narrowed) {
         this.log = log;
         this.topics = topics;
-        this.permissions = permissions;
+        this.acls = acls;
         this.narrowed = narrowed;
     }
 
@@ -181,35 +181,7 @@ public final class MigrationStore {
     }
 
     Map<String, String> take(TakeAcls call, Batch batch) {
-        UUID migration = at(call.at()).spec().id();
-        Set<StandardAcl> wanted = call.acls().stream().map(AccessCodec::acl).collect(Collectors.toSet());
-        permissions.acls().forEach((id, acl) -> {
-            if (isAddedBy(migration, id) && !wanted.contains(acl)) {
-                batch.offer(
-                        List.of(new ApiMessageAndVersion(new RemoveAccessControlEntryRecord().setId(id), (short) 0)));
-            }
-        });
-        Map<String, String> refused = new TreeMap<>();
-        // Denials first, since a batch may not hold all.
-        for (AccessEntry acl : call.acls().stream()
-                .distinct()
-                .sorted(Comparator.comparing(entry -> !entry.denies()))
-                .toList()) {
-            try {
-                List<ApiMessageAndVersion> records =
-                        permissions.planAcl(AccessCodec.acl(acl).toBinding());
-                records.forEach(record -> ((AccessControlEntryRecord) record.message())
-                        .setId(new Uuid(
-                                migration.getMostSignificantBits(),
-                                Uuid.randomUuid().getLeastSignificantBits())));
-                if (!batch.offer(records)) {
-                    break;
-                }
-            } catch (ApiException e) {
-                refused.put(acl.toString(), Futures.message(e));
-            }
-        }
-        return refused;
+        return acls.take(at(call.at()).spec().id(), call.acls(), batch);
     }
 
     private Migration at(Migration.Version version) {

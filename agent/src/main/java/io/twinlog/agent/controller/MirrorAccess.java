@@ -1,5 +1,6 @@
 package io.twinlog.agent.controller;
 
+import java.util.Optional;
 import io.twinlog.core.Futures;
 import io.twinlog.core.permissions.Permission;
 import io.twinlog.core.permissions.Reach;
@@ -105,14 +106,15 @@ final class MirrorAccess {
             kafka.acls().forEach((id, acl) -> aclIds.put(acl, id));
         }
         Map<String, String> refused = new TreeMap<>();
-        for (List<Update> step : steps(updates)) {
+        for (List<Update> whole : steps(updates)) {
+            List<Update> step = whole.size() == 1 ? whole : acceptable(whole, refused);
             try {
                 List<ApiMessageAndVersion> records = new ArrayList<>();
                 step.stream()
                         .map(Update::next)
                         .filter(next -> !next.stamp().equals(stampOf(next)))
                         .forEach(next -> records.add(PermissionNotes.note(next)));
-                if (step.get(0).alters()) {
+                if (step.stream().anyMatch(Update::alters)) {
                     records.addAll(plan(step.stream().map(Update::next).toList(), aclIds));
                 }
                 batch.addAll(records);
@@ -121,6 +123,31 @@ final class MirrorAccess {
             }
         }
         return refused;
+    }
+
+    /** Of one group's settings. One that Kafka does not know must not keep the others out. */
+    private List<Update> acceptable(List<Update> settings, Map<String, String> refused) {
+        if (refusal(settings).isEmpty()) {
+            return settings;
+        }
+        List<Update> taken = new ArrayList<>();
+        for (Update setting : settings) {
+            taken.add(setting);
+            refusal(taken).ifPresent(why -> {
+                taken.remove(setting);
+                refused.put(setting.next().toString(), why);
+            });
+        }
+        return taken;
+    }
+
+    private Optional<String> refusal(List<Update> settings) {
+        try {
+            planSettings(settings.stream().map(Update::next).toList());
+            return Optional.empty();
+        } catch (ApiException e) {
+            return Optional.of(Futures.message(e));
+        }
     }
 
     /** A group's settings change together, since Kafka checks them against each other. */

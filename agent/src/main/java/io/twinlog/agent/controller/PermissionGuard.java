@@ -87,7 +87,8 @@ final class PermissionGuard {
         return AccessCodec.change(record.message(), kafka.acls());
     }
 
-    private List<ApiMessageAndVersion> stamped(Command command, String principal, List<ApiMessageAndVersion> records) {
+    /** For each change, the links that it crosses once these records apply. */
+    private Function<Permission, List<Link>> covering(List<ApiMessageAndVersion> records) {
         // One request may both make a login the link's own and give it its other rights.
         Stream<AccessEntry> added =
                 records.stream().map(this::changeIn).filter(Objects::nonNull).map(Permission::entry);
@@ -95,9 +96,21 @@ final class PermissionGuard {
                 AccessCodec.staying(kafka.nodeSettings(), kafka.acls().values());
         added.map(AccessEntry::admittedNode).filter(Objects::nonNull).forEach(staying::add);
         List<Link> links = log.links();
-        Function<Permission, List<Link>> covering = change -> links.stream()
+        return change -> links.stream()
                 .filter(link -> new AccessScope(link.spec(), links, staying).covers(change.entry()))
                 .toList();
+    }
+
+    /** For one of Twinlog's own operations: gives the note of each change that it makes as this cluster's. */
+    Function<Permission, List<ApiMessageAndVersion>> ownNotes() {
+        Function<Permission, List<Link>> covering = covering(List.of());
+        List<LinkSpec> written = narrowed.written();
+        long now = System.currentTimeMillis();
+        return change -> note(change, covering.apply(change), written, now);
+    }
+
+    private List<ApiMessageAndVersion> stamped(Command command, String principal, List<ApiMessageAndVersion> records) {
+        Function<Permission, List<Link>> covering = covering(records);
         checkDeletions(principal, records, covering);
         List<LinkSpec> written = narrowed.written();
         long now = System.currentTimeMillis();
@@ -193,9 +206,17 @@ final class PermissionGuard {
                 && written.stream().anyMatch(link -> new AccessScope(link, List.of(), Set.of()).covers(change.entry()));
     }
 
-    /** Its note. One that has left the links keeps a true one, in case it returns. */
     private List<ApiMessageAndVersion> admit(
             Permission change, List<Link> covering, List<LinkSpec> written, String principal, long now) {
+        List<ApiMessageAndVersion> note = note(change, covering, written, now);
+        if (!note.isEmpty() && !covering.isEmpty() && !change.restricts()) {
+            requireLease(change, covering, principal);
+        }
+        return note;
+    }
+
+    /** One that has left the links keeps a true note, in case it returns. */
+    private List<ApiMessageAndVersion> note(Permission change, List<Link> covering, List<LinkSpec> written, long now) {
         Stamp before = stampOf(change);
         if (covering.isEmpty() && before.equals(Stamp.NONE) && !revokesWhatCrossed(change, written)) {
             return List.of();
@@ -203,9 +224,6 @@ final class PermissionGuard {
         // What is left of a lifted denial is this cluster's alone.
         if (before.lifted() && !change.exists() && covering.stream().noneMatch(leases::holds)) {
             return List.of();
-        }
-        if (!covering.isEmpty() && !change.restricts()) {
-            requireLease(change, covering, principal);
         }
         Stamp after = before.after(
                 before.changedAgain(clusterId, now),

@@ -1,5 +1,6 @@
 package io.twinlog.agent.permissions;
 
+import java.util.Optional;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Component;
 import io.twinlog.agent.broker.Health;
@@ -78,6 +79,13 @@ public final class Permissions implements Component {
     /** Blocks until that revision of the other cluster's permissions, or a later one, is in force here. */
     public void reach(String clusterId, UUID revision) {
         peer(clusterId).reach(revision);
+    }
+
+    /** After {@link #reach}: what this cluster lacks all the same, since Kafka refused it or a denial before it. */
+    public Optional<String> unapplied(Link link) {
+        return Optional.of(peer(link.spec().peerClusterId()).unapplied(link))
+                .filter(left -> !left.isEmpty())
+                .map(left -> "the standby cannot apply " + Names.some(left));
     }
 
     /** Blocks until this broker has all that its controller had committed. */

@@ -1,5 +1,7 @@
 package org.apache.kafka.controller;
 
+import org.apache.kafka.controller.ConfigurationControlManager;
+import org.apache.kafka.controller.QuorumController;
 import io.twinlog.agent.broker.Private;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
@@ -22,8 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /** As {@link TwinlogQuorum}, for the controller's ACLs, quotas and credentials. For the controller's thread. */
 public final class TwinlogPermissions {
-    /** Kafka's limit on one batch. */
-    private static final int MAX_ATOMIC_RECORDS = 10_000;
+    private static final Field MAX_RECORDS_PER_BATCH = Private.field(QuorumController.class, "maxRecordsPerBatch");
 
     /** Kafka 4.3's lacks the last argument. */
     private static final Method CREATE_ACLS = Arrays.stream(AclControlManager.class.getDeclaredMethods())
@@ -39,6 +40,8 @@ public final class TwinlogPermissions {
     private static final Field CONFIG_DATA = Private.field(ConfigurationControlManager.class, "configData");
     private static final Field STATIC_CONFIG = Private.field(ConfigurationControlManager.class, "staticConfig");
 
+    private final QuorumController controller;
+    private final int kafkasBatchRecords;
     private final AclControlManager acls;
     private final ScramControlManager credentials;
     private final ClientQuotaControlManager quotas;
@@ -47,6 +50,8 @@ public final class TwinlogPermissions {
     private final Map<?, ?> nodeSettings;
 
     public TwinlogPermissions(QuorumController controller) {
+        this.controller = controller;
+        kafkasBatchRecords = Private.get(MAX_RECORDS_PER_BATCH, controller, Integer.class);
         acls = Private.get(ACL_CONTROL_MANAGER, controller, AclControlManager.class);
         credentials = Private.get(SCRAM_CONTROL_MANAGER, controller, ScramControlManager.class);
         quotas = Private.get(CLIENT_QUOTA_CONTROL_MANAGER, controller, ClientQuotaControlManager.class);
@@ -55,24 +60,25 @@ public final class TwinlogPermissions {
         nodeSettings = Private.get(STATIC_CONFIG, controller.configurationControl(), Map.class);
     }
 
-    /** Lets a function add to the records that one of Kafka's operations plans, or refuse them. For any thread. */
-    public static Object reviewed(Object operation, UnaryOperator<List<ApiMessageAndVersion>> review) {
+    /**
+     * Lets a function add to the records that one of Kafka's operations plans, or refuse them. They then make one batch,
+     * so the function must bound their bytes. For any thread.
+     */
+    public Object reviewed(Object operation, UnaryOperator<List<ApiMessageAndVersion>> review) {
         return reviewed((QuorumController.ControllerWriteOperation<?>) operation, review);
     }
 
-    private static <T> QuorumController.ControllerWriteOperation<T> reviewed(
+    private <T> QuorumController.ControllerWriteOperation<T> reviewed(
             QuorumController.ControllerWriteOperation<T> operation, UnaryOperator<List<ApiMessageAndVersion>> review) {
         return new QuorumController.ControllerWriteOperation<>() {
             @Override
             public ControllerResult<T> generateRecordsAndResult() throws Exception {
                 ControllerResult<T> planned = operation.generateRecordsAndResult();
                 List<ApiMessageAndVersion> records = review.apply(planned.records());
-                if (records.size() == planned.records().size()) {
-                    return planned;
-                }
-                return records.size() <= MAX_ATOMIC_RECORDS
-                        ? ControllerResult.atomicOf(records, planned.response())
-                        : ControllerResult.of(records, planned.response());
+                boolean noted = records.size() != planned.records().size();
+                // Kafka reads this right after the plan. Its log and its readers limit only a batch's bytes.
+                limitBatch(noted ? Math.max(kafkasBatchRecords, records.size()) : kafkasBatchRecords);
+                return noted ? ControllerResult.atomicOf(records, planned.response()) : planned;
             }
 
             @Override
@@ -80,6 +86,13 @@ public final class TwinlogPermissions {
                 operation.processBatchEndOffset(offset);
             }
         };
+    }
+
+    private void limitBatch(int records) {
+        Private.run(() -> {
+            MAX_RECORDS_PER_BATCH.setInt(controller, records);
+            return records;
+        });
     }
 
     public Map<Uuid, StandardAcl> acls() {

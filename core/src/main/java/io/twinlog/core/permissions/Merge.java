@@ -10,6 +10,8 @@ import java.util.Objects;
  * <ol>
  *   <li>A change wins over what it replaced, wherever it was made.
  *   <li>Of two changes that knew nothing of each other, a revocation wins, and otherwise the later.
+ *   <li>Where both know the same changes and yet differ, the cluster that made the last one is right. A release before
+ *       0.5.1 could store a stamp apart from its change.
  *   <li>What nobody has changed since the clusters were linked comes from the writer.
  * </ol>
  */
@@ -31,7 +33,7 @@ public final class Merge {
     }
 
     /** @param ledgered whether a release before 0.3.0 copied it, so that its absence at the writer is a revocation */
-    public static Permission of(Permission local, Permission peer, Standing standing, boolean ledgered) {
+    public static Permission of(Permission local, Permission peer, String peerCluster, Standing standing, boolean ledgered) {
         Stamp ours = local.stamp();
         Stamp theirs = peer.stamp();
         boolean peerKnows = theirs.includes(ours);
@@ -41,7 +43,7 @@ public final class Merge {
         }
         boolean takes;
         if (weKnow) {
-            takes = follows(local, peer, standing, ledgered);
+            takes = ours.lastChanger().map(peerCluster::equals).orElseGet(() -> follows(local, peer, standing, ledgered));
         } else {
             takes = peerKnows || STRONGER.compare(peer, local) > 0;
         }

@@ -52,13 +52,14 @@ public final class MergePlan {
     }
 
     private Permission merged(Permission ours, Permission theirs, boolean ledgered) {
-        List<Boolean> mirrored = mirrored(ours);
+        List<Link> covering = covering(ours.entry());
+        List<Boolean> mirrored = covering.stream().map(this::mirrors).toList();
         if (mirrored.isEmpty()) {
             Stamp stamp = ours.stamp();
             return ours.with(ours.value(), stamp.after(stamp.changed(), false));
         }
         Merge.Standing writing = mirrored.contains(true) ? Merge.Standing.BOTH : Merge.Standing.WRITER;
-        return Merge.of(ours, theirs, mirrored.get(0) ? Merge.Standing.STANDBY : writing, ledgered);
+        return Merge.of(ours, theirs, covering.get(0).spec().peerClusterId(), mirrored.get(0) ? Merge.Standing.STANDBY : writing, ledgered);
     }
 
     /** What the writer has never had, or lost before it was linked. */

@@ -1,5 +1,7 @@
 package io.twinlog.core.permissions;
 
+import java.util.Optional;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -55,6 +57,12 @@ public record Stamp(
         Map<String, Long> both = new TreeMap<>(changed);
         other.changed.forEach((cluster, time) -> both.merge(cluster, time, Math::max));
         return both;
+    }
+
+    /** Empty if nobody has changed it, or both did at the same time. */
+    Optional<String> lastChanger() {
+        List<String> last = changed.keySet().stream().filter(cluster -> changed.getOrDefault(cluster, 0L) == latest()).toList();
+        return last.size() == 1 ? Optional.of(last.get(0)) : Optional.empty();
     }
 
     long latest() {

@@ -13,4 +13,10 @@ public record Update(Map<String, Long> expected, Permission next, boolean alters
     public boolean widens() {
         return alters && !next.restricts();
     }
+
+    /** Whether a cluster with these permissions, by fingerprint, has taken the step or a later one. */
+    public boolean isTakenIn(Map<String, Permission> permissions) {
+        Permission now = permissions.get(next.entry().fingerprint());
+        return (now == null ? Stamp.NONE : now.stamp()).includes(next.stamp());
+    }
 }

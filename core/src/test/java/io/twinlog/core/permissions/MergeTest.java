@@ -20,12 +20,12 @@ class MergeTest {
     void whatNobodyChangedComesFromTheWriterAndNeverGoesToIt() {
         Permission other = USER.with("other", Stamp.NONE);
         Permission absent = USER.with(null, Stamp.NONE);
-        assertThat(Merge.of(other, USER, Standing.STANDBY, false)).isEqualTo(USER);
-        assertThat(Merge.of(other, USER, Standing.BOTH, false)).isEqualTo(other);
-        assertThat(Merge.of(absent, USER, Standing.BOTH, false)).isEqualTo(USER);
-        assertThat(Merge.of(absent, USER, Standing.WRITER, false)).isEqualTo(absent);
-        assertThat(Merge.of(USER, absent, Standing.STANDBY, false)).isEqualTo(USER);
-        assertThat(Merge.of(USER, absent, Standing.STANDBY, true)).isEqualTo(absent);
+        assertThat(Merge.of(other, USER, "east", Standing.STANDBY, false)).isEqualTo(USER);
+        assertThat(Merge.of(other, USER, "east", Standing.BOTH, false)).isEqualTo(other);
+        assertThat(Merge.of(absent, USER, "east", Standing.BOTH, false)).isEqualTo(USER);
+        assertThat(Merge.of(absent, USER, "east", Standing.WRITER, false)).isEqualTo(absent);
+        assertThat(Merge.of(USER, absent, "east", Standing.STANDBY, false)).isEqualTo(USER);
+        assertThat(Merge.of(USER, absent, "east", Standing.STANDBY, true)).isEqualTo(absent);
     }
 
     @Test
@@ -33,10 +33,23 @@ class MergeTest {
         for (Permission start : List.of(USER, GRANT, DENIAL)) {
             Permission revoked = changed(start, start.equals(DENIAL) ? "" : null, "west", 1);
             Permission granted = changed(start, start.equals(DENIAL) ? null : "second", "east", 99);
-            assertThat(Merge.of(revoked, granted, Standing.STANDBY, false).value())
+            assertThat(Merge.of(revoked, granted, "east", Standing.STANDBY, false).value())
                     .isEqualTo(revoked.value());
-            assertThat(Merge.of(granted, revoked, Standing.WRITER, false).value())
+            assertThat(Merge.of(granted, revoked, "east", Standing.WRITER, false).value())
                     .isEqualTo(revoked.value());
+        }
+    }
+
+    @Test
+    void aStampThatCrossedWithoutItsChangeIsMendedInAnyRole() {
+        Permission quota = new Permission(Kind.QUOTA, List.of("producer_byte_rate"), "1.0", Stamp.NONE);
+        for (Permission start : List.of(USER, GRANT, DENIAL, quota, DENIAL.with(null, Stamp.NONE))) {
+            Permission made = changed(start, start.exists() ? null : "", "east", 1);
+            Permission stuck = start.with(start.value(), made.stamp());
+            for (Standing standing : Standing.values()) {
+                assertThat(Merge.of(stuck, made, "east", standing, false).value()).isEqualTo(made.value());
+                assertThat(Merge.of(made, stuck, "west", standing, false).value()).isEqualTo(made.value());
+            }
         }
     }
 
@@ -44,19 +57,19 @@ class MergeTest {
     void anAclOnManyNamesIsLimitedOnlyWhereItWasNotMade() {
         Permission absent = GRANT.with(null, Stamp.NONE);
         Permission made = changed(absent, "", "east", 1);
-        assertThat(Merge.of(absent, made, Standing.STANDBY, false).stamp().imported())
+        assertThat(Merge.of(absent, made, "east", Standing.STANDBY, false).stamp().imported())
                 .isTrue();
-        assertThat(Merge.of(GRANT, made, Standing.STANDBY, false).stamp().imported())
+        assertThat(Merge.of(GRANT, made, "east", Standing.STANDBY, false).stamp().imported())
                 .isFalse();
     }
 
     @Test
     void aDeletionCrossesALineWithoutTlsAndAPasswordDoesNot() {
         Permission rotated = changed(USER, "second", "east", 1);
-        assertThat(Merge.of(USER, rotated.withoutSecret(), Standing.STANDBY, false))
+        assertThat(Merge.of(USER, rotated.withoutSecret(), "east", Standing.STANDBY, false))
                 .isEqualTo(USER);
         Permission deleted = changed(rotated, null, "east", 2);
-        assertThat(Merge.of(USER, deleted.withoutSecret(), Standing.STANDBY, false)
+        assertThat(Merge.of(USER, deleted.withoutSecret(), "east", Standing.STANDBY, false)
                         .exists())
                 .isFalse();
     }
@@ -80,7 +93,7 @@ class MergeTest {
                 } else {
                     List<Permission> other = past.get(1 - side);
                     next = Merge.of(
-                            now, other.get(random.nextInt(other.size())), Standing.values()[random.nextInt(3)], false);
+                            now, other.get(random.nextInt(other.size())), "c" + (1 - side),  Standing.values()[random.nextInt(3)], false);
                 }
                 past.get(side).add(next);
                 assertThat(next.exists() && revoked.get(side).contains(next.value()))
@@ -90,8 +103,8 @@ class MergeTest {
             Permission writer = last(past.get(0));
             Permission standby = last(past.get(1));
             for (int round = 0; round < 2; round++) {
-                writer = Merge.of(writer, standby, Standing.WRITER, false);
-                standby = Merge.of(standby, writer, Standing.STANDBY, false);
+                writer = Merge.of(writer, standby, "c1",  Standing.WRITER, false);
+                standby = Merge.of(standby, writer, "c0",  Standing.STANDBY, false);
             }
             assertThat(standby).as("seed %d", seed).isEqualTo(writer);
             assertThat(writer.stamp().pending()).isFalse();
