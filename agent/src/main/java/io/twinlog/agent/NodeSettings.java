@@ -1,5 +1,6 @@
 package io.twinlog.agent;
 
+import io.twinlog.core.readiness.SettingRule;
 import io.twinlog.client.Endpoint;
 import io.twinlog.client.SettingsFile;
 import io.twinlog.core.Refusal;
@@ -69,7 +70,7 @@ public final class NodeSettings {
                                 .flatMap(name -> LOGINS.stream().map(login -> login + name)),
                         Stream.concat(
                                 TlsSettings.NAMES.stream().map(name -> "witness." + name),
-                                Stream.of(INTERVAL, KEPT, LINK)))
+                                Stream.of(INTERVAL, KEPT, LINK, "source." + SettingRule.EVERYONE_ALLOWED)))
                 .sorted()
                 .toList();
         if (file != null) {
@@ -148,7 +149,11 @@ public final class NodeSettings {
         checkNames();
         checkProtocol("source.");
         Map<String, String> own = under("source.");
-        return own.isEmpty() ? peer() : own;
+        // The operator's word on the source's authorizer is no login.
+        if (own.keySet().stream().allMatch(SettingRule.EVERYONE_ALLOWED::equals)) {
+            own.putAll(peer());
+        }
+        return own;
     }
 
     public Map<String, String> witness() {

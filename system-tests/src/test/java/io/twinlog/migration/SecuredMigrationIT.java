@@ -79,6 +79,7 @@ class SecuredMigrationIT {
         superUser.put("bootstrap.servers", broker().address(Node.INTERNAL));
         west = new Stock(superUser);
         west.create("own", Map.of(), broker().id());
+ west.addAcls("ALLOW ANONYMOUS WRITE TRANSACTIONAL_ID *");
 
         old.ask(admin -> admin.alterUserScramCredentials(List.of(Security.credential("mover", SECRET)))
                 .all());
@@ -165,13 +166,12 @@ class SecuredMigrationIT {
             assertThat(west.describe(new TopicPartition("ledger", 1))).isNotNull();
             assertThat(west.committed("retired")).isEmpty();
             assertThat(west.topics()).containsExactlyInAnyOrder("own", "ledger", "later");
-            // The source's wildcard must not reach this cluster's own topic.
+            // The source's wildcards must not reach this cluster's own topics and groups.
             assertThat(west.acls())
                     .contains(
                             acl("ALLOW ANONYMOUS ALL TOPIC later"),
                             acl("DENY * DELETE TOPIC ledger"),
-                            acl("ALLOW ANONYMOUS READ GROUP *"))
-                    .doesNotContain(acl("ALLOW ANONYMOUS ALL TOPIC *"), acl("ALLOW leaver READ TOPIC ledger"))
+                            acl("ALLOW ANONYMOUS READ GROUP reader")).doesNotContain(acl("ALLOW ANONYMOUS READ GROUP *"),acl("ALLOW ANONYMOUS ALL TOPIC *"), acl("ALLOW leaver READ TOPIC ledger"))
                     .noneMatch(acl -> acl.entry().principal().equals("User:mover"));
             assertThat(west.read(later)).containsExactly("0:c=3");
         });
@@ -241,7 +241,7 @@ class SecuredMigrationIT {
         assertThat(old.acls()).isEqualTo(acls);
         assertThat(List.of(old.settingsOf("ledger"), old.settingsOf("later"))).isEqualTo(settings);
         assertThat(west.topics()).containsExactly("own");
-        assertThat(west.acls()).noneMatch(acl -> acl.entry().principal().equals("User:ANONYMOUS"));
+        assertThat(west.acls()).filteredOn(acl -> acl.entry().principal().equals("User:ANONYMOUS")).containsExactly(acl("ALLOW ANONYMOUS WRITE TRANSACTIONAL_ID *"));
     }
 
     @Test

@@ -1,5 +1,6 @@
 package io.twinlog.agent.migration;
 
+import io.twinlog.core.migration.MigratedAccess;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.controller.AccessCodec;
@@ -33,6 +34,7 @@ final class CopiedMetadata {
     private final Broker broker;
     private final Intake intake;
     private final SourceCluster source;
+ private final CopiedAcls acls;
 
     /**
      * @param problems sentences about what cannot be copied until somebody acts
@@ -40,7 +42,8 @@ final class CopiedMetadata {
      */
     record Result(Migration migration, List<String> problems, boolean settled) {}
 
-    CopiedMetadata(Broker broker, Intake intake, SourceCluster source) {
+    CopiedMetadata(Broker broker, Intake intake, SourceCluster source, CopiedAcls acls) {
+ this.acls = acls;
         this.broker = broker;
         this.intake = intake;
         this.source = source;
@@ -54,21 +57,18 @@ final class CopiedMetadata {
                 SourceSettings.read(source, layout.topics().keySet());
         Map<String, Migration.Topic> topics = members(before, layout, settings, problems);
         Migration now = topics.equals(before.topics()) ? before : before.withTopics(topics);
-        if (now != before) {
+        MigratedAccess.Plan access = acls.plan(now);
+ if (now != before) {
             intake.change(new MigrationStore.CommitMigration(before.at(), now));
         }
-        List<TopicSpec> differing = differing(now, layout, settings, problems);
+        // Before the copies, which could be read by anyone meanwhile.
+ problems.addAll(acls.apply(now, access));
+ List<TopicSpec> differing = differing(now, layout, settings, problems);
         if (!differing.isEmpty()) {
             intake.change(new MigrationStore.MakeCopies(now.at(), differing))
                     .forEach((topic, why) -> problems.add("This cluster refuses the copy of " + topic + ": " + why));
         }
-        Set<AccessEntry> acls = crossingAcls(now.spec().choice(), now.topics().keySet());
-        boolean hadAcls = hasAcls(now, acls);
-        if (!hadAcls) {
-            intake.change(new MigrationStore.TakeAcls(now.at(), List.copyOf(acls)))
-                    .forEach((acl, why) -> problems.add("This cluster refuses " + acl + ": " + why));
-        }
-        return new Result(now, problems, differing.isEmpty() && hadAcls);
+        return new Result(now, problems, differing.isEmpty());
     }
 
     private Map<String, Migration.Topic> members(
@@ -171,24 +171,6 @@ final class CopiedMetadata {
         return copy.partitions() >= wanted.partitions() && settings.equals(wanted.settings());
     }
 
-    Set<AccessEntry> crossingAcls(Migration.Choice choice, Set<String> copies) {
-        List<String> own = broker.view().image().topics().topicsByName().keySet().stream()
-                .filter(name -> !copies.contains(name) && !Internal.isInternal(name))
-                .toList();
-        return SourceAcls.read(source)
-                .map(acls -> acls.crossing(choice, copies, own))
-                .orElse(Set.of());
-    }
-
-    private boolean hasAcls(Migration migration, Set<AccessEntry> entries) {
-        Set<StandardAcl> wanted = entries.stream().map(AccessCodec::acl).collect(Collectors.toSet());
-        Map<Uuid, StandardAcl> present = broker.view().image().acls().acls();
-        return Set.copyOf(present.values()).containsAll(wanted)
-                && present.entrySet().stream()
-                        .filter(acl -> MigrationStore.isAddedBy(migration.spec().id(), acl.getKey()))
-                        .allMatch(acl -> wanted.contains(acl.getValue()));
-    }
-
     Set<String> compacted(Migration migration) {
         Catalog local = intake.catalog(migration::copies);
         String key = TopicConfig.CLEANUP_POLICY_CONFIG;
@@ -200,10 +182,5 @@ final class CopiedMetadata {
                 .collect(Collectors.toSet());
     }
 
-    /** For an abort. */
-    void dropAcls(Migration migration) {
-        while (!hasAcls(migration, Set.of())) {
-            intake.change(new MigrationStore.TakeAcls(migration.at(), List.of()));
-        }
-    }
+    
 }

@@ -49,6 +49,10 @@ final class FenceAcls {
                 .toList();
     }
 
+    static Stream<AclBinding> all(FencePlan fence) {
+        return Stream.concat(denials(fence, Level.EVERYTHING).stream(), grants(fence).stream());
+    }
+
     /** What any migration's fence may have put among a source's ACLs. */
     static Set<AclBinding> within(Set<AclBinding> acls) {
         return acls.stream()
@@ -60,10 +64,11 @@ final class FenceAcls {
                 .collect(Collectors.toSet());
     }
 
-    /** On a topic that does not exist: it shows whether the source takes ACLs, and what a first one does there. */
-    static AclBinding trial(Migration migration) {
-        return mark(new ResourcePattern(
-                ResourceType.TOPIC, "twinlog-trial-" + migration.spec().id(), PatternType.LITERAL));
+    /** On a topic and a group that do not exist: they show whether the source takes ACLs, and what a first one does there. */
+    static List<AclBinding> trials(Migration migration) {
+        return Stream.of(ResourceType.TOPIC, ResourceType.GROUP)
+                .map(type -> mark(new ResourcePattern(type, "twinlog-trial-" + migration.spec().id(), PatternType.LITERAL)))
+                .toList();
     }
 
     private static Stream<ResourcePattern> resources(FencePlan fence, Level level) {

@@ -30,10 +30,11 @@ record FenceProof(SourceCluster source, FencePlan fence, Level level) {
 
     /** @param everyBroker whether a silent broker counts as one without the fence */
     void require(boolean everyBroker) {
-        SourceLayout layout = source.layout(fence.limits().keySet());
-        if (everyBroker && !layout.silentBrokers().isEmpty()) {
-            throw new NoAnswer(
-                    "the source's brokers " + layout.silentBrokers() + " are silent, and may lack the fence");
+        Set<String> topics = fence.limits().keySet();
+        SourceLayout layout = level == Level.NONE ? source.layout(topics) : source.whole(topics);
+        Set<Integer> silent = everyBroker ? source.silentBrokers(topics) : Set.of();
+        if (!silent.isEmpty()) {
+            throw new NoAnswer("the source's brokers " + silent + " are silent, and may lack the fence");
         }
         Attempts.untilNone(() -> source.onEach(layout.brokers().values(), broker -> lack(broker, layout)).stream()
                 .flatMap(Optional::stream)
@@ -55,7 +56,7 @@ record FenceProof(SourceCluster source, FencePlan fence, Level level) {
     private Optional<String> lackOfAcls(DescribeAclsResponse answer) {
         Set<AclBinding> enforced = SourceAcls.parse(answer).map(SourceAcls::all).orElse(Set.of());
         Stream<AclBinding> wrong = level == Level.NONE
-                ? Stream.concat(FenceAcls.denials(fence, Level.EVERYTHING).stream(), FenceAcls.grants(fence).stream())
+                ? FenceAcls.all(fence)
                         .filter(enforced::contains)
                 : FenceAcls.denials(fence, level).stream().filter(acl -> !enforced.contains(acl));
         return wrong.findFirst().map(acl -> "the ACLs of " + acl.pattern().name());

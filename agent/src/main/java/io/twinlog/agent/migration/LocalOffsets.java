@@ -1,5 +1,10 @@
 package io.twinlog.agent.migration;
 
+import java.util.HashSet;
+import io.twinlog.core.migration.MigratedAccess;
+import io.twinlog.agent.groups.coordinator.Leftovers;
+import java.util.function.Function;
+import org.apache.kafka.common.message.ListGroupsResponseData.ListedGroup;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.call.Access;
@@ -47,16 +52,24 @@ final class LocalOffsets {
 
     private final Broker broker;
 
-    /** @param logs the partitions of the offsets topic that the broker must lead */
+    /**
+     * @param logs the partitions of the offsets topic that the broker must lead
+     * @param groups one that is not named is left alone
+     * @param renew whether to commit unchanged offsets too, since their retention runs from the commit
+     */
     record TakeOffsets(
-            Migration.Version at, long metadataOffset, Set<Integer> logs, Map<String, List<GroupOffset>> groups)
+            Migration.Version at, long metadataOffset, Set<Integer> logs, Map<String, List<GroupOffset>> groups, boolean renew)
             implements Call<Untaken> {}
 
     /** @param live the groups that were left alone, since they have members here */
     record Untaken(Set<String> live) {}
 
+    /** Its answer has, as migrated, the groups with an offset for one of these topics. */
+    record SortGroups(Set<Integer> logs, Set<String> topics) implements Call<MigratedAccess.Split> {}
+
     LocalOffsets(Broker broker, Intake intake) {
         this.broker = broker;
+        broker.calls().serve(SortGroups.class, Access.NODE, (call, caller) -> sort(call));
         broker.calls().serve(TakeOffsets.class, Access.NODE, (call, caller) -> {
             intake.reach(call.metadataOffset());
             return take(call);
@@ -64,72 +77,106 @@ final class LocalOffsets {
     }
 
     /** On the driver. Blocks, and returns the groups that have members here. */
-    Set<String> spread(Migration migration, Map<String, List<GroupOffset>> groups) {
-        LinkView view = broker.view();
-        Map<Integer, TakeOffsets> calls = new TreeMap<>();
-        Map<Integer, TakeOffsets> byLog = new HashMap<>();
-        view.partitions(Topic.GROUP_METADATA_TOPIC_NAME).forEach((log, partition) -> {
-            TakeOffsets call = calls.computeIfAbsent(
-                    partition.leader,
-                    leader -> new TakeOffsets(migration.at(), view.image().offset(), new TreeSet<>(), new TreeMap<>()));
-            call.logs().add(log);
-            byLog.put(log, call);
-        });
-        if (calls.isEmpty() || calls.containsKey(-1)) {
-            throw new NoAnswer("a partition of this cluster's " + Topic.GROUP_METADATA_TOPIC_NAME + " has no leader");
-        }
-        groups.forEach((group, offsets) -> Objects.requireNonNull(
-                        byLog.get(coordinator().partitionFor(group)))
-                .groups()
-                .put(group, offsets));
-        return Futures.await(Futures.all(calls.entrySet().stream()
-                        .map(call -> broker.network().call(new Address.Broker(call.getKey()), call.getValue(), TIMEOUT))
-                        .toList()))
+    Set<String> spread(Migration migration, Map<String, List<GroupOffset>> groups, boolean renew) {
+        long offset = broker.view().image().offset();
+        return onCoordinators(logs -> {
+                    Map<String, List<GroupOffset>> its = new TreeMap<>(groups);
+                    its.keySet().removeIf(group -> !logs.contains(coordinator().partitionFor(group)));
+                    return new TakeOffsets(migration.at(), offset, logs, its, renew);
+                })
                 .stream()
                 .flatMap(untaken -> untaken.live().stream())
                 .collect(Collectors.toSet());
     }
 
-    /** One at a time, and only for the present state, so that a late call cannot undo a newer one. */
-    private synchronized Untaken take(TakeOffsets call) {
-        LinkView view = broker.view();
-        Migration migration = view.migration();
-        if (migration == null
-                || !migration.at().equals(call.at())
-                || !view.ledBy(broker.brokerId(), Topic.GROUP_METADATA_TOPIC_NAME)
-                        .keySet()
-                        .containsAll(call.logs())) {
-            throw new NoAnswer("broker " + broker.brokerId() + " has moved on");
+    /** On the driver. Blocks, and returns all of this cluster's groups. */
+    MigratedAccess.Split groups(Set<String> copies) {
+        MigratedAccess.Split all = new MigratedAccess.Split(new HashSet<>(), new HashSet<>());
+        for (MigratedAccess.Split some : Attempts.briefly(() -> onCoordinators(logs -> new SortGroups(logs, copies)))) {
+            all.migrated().addAll(some.migrated());
+            all.own().addAll(some.own());
+        }
+        return all;
+    }
+
+    /** @param call for the leader of some partitions of the offsets topic */
+    private <R> List<R> onCoordinators(Function<Set<Integer>, Call<R>> call) {
+        Map<Integer, Set<Integer>> logs = new TreeMap<>();
+        broker.view().partitions(Topic.GROUP_METADATA_TOPIC_NAME)
+                .forEach((log, partition) -> logs.computeIfAbsent(partition.leader, leader -> new TreeSet<>()).add(log));
+        if (logs.isEmpty() || logs.containsKey(-1)) {
+            throw new NoAnswer("a partition of this cluster's " + Topic.GROUP_METADATA_TOPIC_NAME + " has no leader");
+        }
+        return Futures.await(Futures.all(logs.entrySet().stream()
+                .map(led -> broker.network().call(new Address.Broker(led.getKey()), call.apply(led.getValue()), TIMEOUT))
+                .toList()));
+    }
+
+    /** Without Twinlog's own. */
+    private List<ListedGroup> list(Set<Integer> logs) {
+        if (!broker.view().ledBy(broker.brokerId(), Topic.GROUP_METADATA_TOPIC_NAME).keySet().containsAll(logs)) {
+            throw movedOn();
         }
         var listed = Futures.await(coordinator().listGroups(context(ApiKeys.LIST_GROUPS), new ListGroupsRequestData()));
         check("its groups", listed.errorCode());
-        Set<String> groups = new TreeSet<>(call.groups().keySet());
-        Set<String> live = new TreeSet<>();
-        for (var group : listed.groups()) {
-            if (!Set.of(GroupState.EMPTY, GroupState.DEAD).contains(GroupState.parse(group.groupState()))) {
-                live.add(group.groupId());
-            } else if (migration.spec().choice().groups().matches(group.groupId())
-                    && GroupType.parse(group.groupType()) != GroupType.SHARE
-                    && call.logs().contains(coordinator().partitionFor(group.groupId()))) {
-                groups.add(group.groupId());
-            }
+        return listed.groups().stream()
+                .filter(group -> !Leftovers.isReserved(group.groupId()) && logs.contains(coordinator().partitionFor(group.groupId())))
+                .toList();
+    }
+
+    private NoAnswer movedOn() {
+        return new NoAnswer("broker " + broker.brokerId() + " has moved on");
+    }
+
+    private MigratedAccess.Split sort(SortGroups call) {
+        Map<String, CompletableFuture<List<GroupOffset>>> offsets = new HashMap<>();
+        for (ListedGroup group : list(call.logs())) {
+            offsets.put(group.groupId(), GroupType.parse(group.groupType()) == GroupType.SHARE
+                    ? CompletableFuture.completedFuture(List.of()) : committed(group.groupId()));
         }
-        live.retainAll(groups);
-        groups.removeAll(live);
-        Futures.await(Futures.all(groups.stream()
-                .map(group -> match(migration, group, call.groups().getOrDefault(group, List.of())))
+        MigratedAccess.Split groups = new MigratedAccess.Split(new HashSet<>(), new HashSet<>());
+        offsets.forEach((group, committed) -> {
+            boolean migrated = Futures.await(committed).stream().anyMatch(offset -> call.topics().contains(offset.topic()));
+            (migrated ? groups.migrated() : groups.own()).add(group);
+        });
+        return groups;
+    }
+
+    private CompletableFuture<List<GroupOffset>> committed(String group) {
+        return coordinator()
+                .fetchOffsets(context(ApiKeys.OFFSET_FETCH), SourceGroups.everyTopic(group), false)
+                .thenApply(answer -> {
+                    check("group " + group, answer.errorCode());
+                    return GroupOffset.in(answer);
+                });
+    }
+
+    /** One at a time, and only for the present state, so that a late call cannot undo a newer one. */
+    private synchronized Untaken take(TakeOffsets call) {
+        Migration migration = broker.view().migration();
+        if (migration == null || !migration.at().equals(call.at())) {
+            throw movedOn();
+        }
+        Set<String> live = list(call.logs()).stream()
+                .filter(group -> !Set.of(GroupState.EMPTY, GroupState.DEAD).contains(GroupState.parse(group.groupState())))
+                .map(ListedGroup::groupId)
+                .collect(Collectors.toCollection(TreeSet::new));
+        Map<String, CompletableFuture<List<GroupOffset>>> present = call.groups().keySet().stream()
+                .filter(group -> !live.contains(group))
+                .collect(Collectors.toMap(group -> group, this::committed));
+        Futures.await(Futures.all(List.copyOf(present.values())));
+        Futures.await(Futures.all(present.entrySet().stream()
+                .map(group -> match(migration, call, group.getKey(), Set.copyOf(group.getValue().join())))
                 .toList()));
+        live.removeIf(group -> call.groups().getOrDefault(group, List.of()).isEmpty());
         return new Untaken(live);
     }
 
-    private CompletableFuture<Void> match(Migration migration, String group, List<GroupOffset> wanted) {
-        var answer = Futures.await(
-                coordinator().fetchOffsets(context(ApiKeys.OFFSET_FETCH), SourceGroups.everyTopic(group), false));
-        check("group " + group, answer.errorCode());
-        Set<GroupOffset> present = Set.copyOf(GroupOffset.in(answer));
+    private CompletableFuture<Void> match(Migration migration, TakeOffsets call, String group, Set<GroupOffset> present) {
+        List<GroupOffset> wanted = call.groups().getOrDefault(group, List.of());
         Set<TopicPartition> named = wanted.stream().map(GroupOffset::name).collect(Collectors.toSet());
         List<GroupOffset> changed =
-                wanted.stream().filter(offset -> !present.contains(offset)).toList();
+                wanted.stream().filter(offset -> call.renew() || !present.contains(offset)).toList();
         List<GroupOffset> gone = present.stream()
                 .filter(offset -> migration.copies(offset.topic()) && !named.contains(offset.name()))
                 .toList();

@@ -109,7 +109,7 @@ final class MigrationDriver {
             CopiedMetadata.Result result = destination.metadata().follow(migration);
             problems = result.problems();
             Migration followed = noteLevel(result.migration());
-            destination.takeOffsets(followed, false);
+            destination.followOffsets(followed);
             lag(followed);
         } else if (migration.step() == Step.OPEN) {
             watch(migration);
@@ -167,7 +167,7 @@ final class MigrationDriver {
     /** Blocks. What it finds is stored, and so is still reported once the source has gone. */
     Migration watch(Migration migration) {
         Migration.Outcome outcome = Objects.requireNonNull(migration.outcome());
-        SourceLayout all = cluster.layout(migration.topics().keySet());
+        SourceLayout all = cluster.whole(migration.topics().keySet());
         SourceLayout layout = all.only(name -> all.has(name, migration.topics().get(name)));
         Map<PartitionId, Position> grown = new TreeMap<>();
         PlainSource.byLocalId(migration, cluster.rangesWithLeaders(layout)).forEach((partition, range) -> {

@@ -22,7 +22,7 @@ import org.apache.kafka.common.KafkaException;
 
 /** Serves the operator's calls. An order is only stored here, and {@link MigrationDriver} carries it out. */
 record MigrationOrders(
-        StoredMigration state,
+        StoredMigration state, LocalOffsets offsets,
         Function<List<String>, SourceCluster> sources,
         Function<Migration, MigrationDriver> drivers) {
 
@@ -81,7 +81,7 @@ record MigrationOrders(
 
     private Preflight.Findings inspect(Migration.Choice choice) {
         try (SourceCluster source = sources.apply(choice.source())) {
-            return Attempts.briefly(() -> new Preflight(state.broker(), state.intake(), source, choice).run());
+            return Attempts.briefly(() -> new Preflight(state.broker(), state.intake(), offsets, source, choice).run());
         } catch (NoAnswer | KafkaException e) {
             throw new Refusal(
                     "The source at " + String.join(",", choice.source()) + " cannot be read (" + e.getMessage()

@@ -1,5 +1,6 @@
 package io.twinlog.agent.migration;
 
+import java.util.stream.Stream;
 import io.twinlog.core.NoAnswer;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.link.Position;
@@ -52,7 +53,7 @@ final class MigrationStatus {
                 step.hasEnded() ? null : driver.obstacle(step),
                 migration.failure(),
                 problems,
-                migration.spec().notices(),
+                Stream.concat(migration.spec().notices().stream(), driver.destination.acls().notices().stream()).distinct().toList(),
                 outcome == null ? List.of() : cuts(migration.names(), outcome),
                 order == null ? Set.of() : order.aborted(),
                 outcome == null ? null : outcome.pauseMs(),

@@ -67,7 +67,7 @@ public final class Migrations implements Component {
                     : new CopyReport(List.of(), Set.of(), List.of());
         });
         SyncedCopies.serve(broker);
-        new MigrationOrders(state, source -> connect(source, null), this::driverOf).register(broker.calls());
+        new MigrationOrders(state, offsets, source -> connect(source, null), this::driverOf).register(broker.calls());
     }
 
     @Override
@@ -93,8 +93,8 @@ public final class Migrations implements Component {
         if (parts == null && migration != null) {
             Migration.Spec spec = migration.spec();
             SourceCluster source = connect(spec.choice().source(), spec.sourceClusterId());
-            var destination = new OwnDestination(
-                    broker, intake, state, source, new CopiedMetadata(broker, intake, source), offsets);
+            CopiedAcls acls = new CopiedAcls(broker, intake, source, offsets);
+ var destination = new OwnDestination(broker, intake, state, source, new CopiedMetadata(broker, intake, source, acls), acls, offsets);
             parts = new Parts(
                     spec.id(),
                     source,

@@ -1,5 +1,7 @@
 package io.twinlog.agent.migration;
 
+import java.util.stream.Collectors;
+import io.twinlog.core.migration.MigratedAccess;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.sync.Intake;
 import io.twinlog.core.NoAnswer;
@@ -24,7 +26,7 @@ record OwnDestination(
         Intake intake,
         StoredMigration state,
         SourceCluster source,
-        CopiedMetadata metadata,
+        CopiedMetadata metadata, CopiedAcls acls,
         LocalOffsets offsets)
         implements Cutover.Destination {
 
@@ -36,7 +38,7 @@ record OwnDestination(
     @Override
     public void store(Migration current, Migration next) {
         if (next.step() == Migration.Step.ABORTED) {
-            metadata.dropAcls(current);
+            acls.apply(current, MigratedAccess.Plan.NONE);
         }
         if (next.step() == Migration.Step.FENCING) {
             // For lifting it by hand, should this cluster be lost.
@@ -56,7 +58,7 @@ record OwnDestination(
             throw new Refusal(Names.first(result.problems()));
         }
         if (!result.settled()) {
-            throw new NoAnswer("topics, settings or ACLs are still being copied");
+            throw new NoAnswer("topics or settings are still being copied");
         }
         return migration;
     }
@@ -91,13 +93,50 @@ record OwnDestination(
     }
 
     @Override
+    public void takeAccess(Migration migration) {
+        List<String> problems = acls.apply(migration, acls.plan(migration));
+        if (!problems.isEmpty()) {
+            throw new Refusal(Names.first(problems));
+        }
+    }
+
+    /** Each answer must be whole, since a group that is missed here skips records. */
+    @Override
     public void takeOffsets(Migration migration, boolean last) {
+        SourceGroups theirs = new SourceGroups(source);
+        Set<SourceLayout.Route> coordinators = theirs.requireCoordinators();
+        Map<String, List<GroupOffset>> groups = read(migration, copiedGroups(migration), last);
+        // A group that moves from one coordinator to another may be listed by neither.
+        if (!theirs.requireCoordinators().equals(coordinators)) {
+            throw new NoAnswer(SourceGroups.MOVING);
+        }
+        spread(migration, groups, !last);
+    }
+
+    /** While copying. A group keeps its offsets until its own coordinator says that they are gone. */
+    void followOffsets(Migration migration) {
+        spread(migration, read(migration, copiedGroups(migration), false), false);
+    }
+
+    private Set<String> copiedGroups(Migration migration) {
+        return offsets.groups(migration.topics().keySet()).migrated().stream()
+                .filter(migration.spec().choice().groups()::matches)
+                .collect(Collectors.toSet());
+    }
+
+    private Map<String, List<GroupOffset>> read(Migration migration, Set<String> copied, boolean stable) {
         Map<String, List<GroupOffset>> groups =
-                new SourceGroups(source).read(migration.spec().choice().groups(), migration::copies, last);
+                new SourceGroups(source).read(migration.spec().choice().groups(), copied, migration::copies, stable);
+        // The offsets of a hidden topic are left out, as if they had been deleted.
+        source.whole(migration.topics().keySet());
         groups.replaceAll((group, all) ->
                 all.stream().filter(offset -> migration.copies(offset.topic())).toList());
-        groups.values().removeIf(List::isEmpty);
-        Set<String> live = offsets.spread(migration, groups);
+        groups.entrySet().removeIf(group -> group.getValue().isEmpty() && !copied.contains(group.getKey()));
+        return groups;
+    }
+
+    private void spread(Migration migration, Map<String, List<GroupOffset>> groups, boolean renew) {
+        Set<String> live = offsets.spread(migration, groups, renew);
         if (!live.isEmpty()) {
             throw new Refusal("These groups have members on this cluster, so their offsets cannot be copied: "
                     + Names.some(live) + "; stop those members until the cut-over has ended.");

@@ -35,7 +35,7 @@ final class PlainSource implements Cutover.Source, AutoCloseable {
     public FencePlan plan(Migration migration) {
         transactions.refuseHanging(migration.topics().keySet());
         Set<String> groups = new SourceGroups(cluster)
-                .read(migration.spec().choice().groups(), migration::copies, false).entrySet().stream()
+                .read(migration.spec().choice().groups(), Set.of(), migration::copies, false).entrySet().stream()
                         // As the name of an ACL's resource, one would mean every group, and Kafka refuses the other.
                         .filter(group ->
                                 !Set.of(ResourcePattern.WILDCARD_RESOURCE, "").contains(group.getKey()))

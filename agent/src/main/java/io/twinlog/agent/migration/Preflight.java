@@ -1,5 +1,8 @@
 package io.twinlog.agent.migration;
 
+import io.twinlog.core.migration.MigratedAccess;
+import org.apache.kafka.common.internals.Topic;
+import io.twinlog.agent.permissions.LocalAccess;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.migration.SourceLayout.Route;
 import io.twinlog.agent.sync.Intake;
@@ -37,7 +40,7 @@ import org.apache.kafka.common.requests.ListOffsetsResponse;
 import org.apache.kafka.server.config.ServerConfigs;
 
 /** Looks at a source before anything is stored, refuses what cannot be migrated, and says what will not cross. */
-record Preflight(Broker broker, Intake intake, SourceCluster source, Migration.Choice choice) {
+record Preflight(Broker broker, Intake intake, LocalOffsets local, SourceCluster source, Migration.Choice choice) {
     private static final List<String> ALWAYS = List.of(
             "There is no way back after the cut-over, and the applications must then be restarted with this cluster's address.",
             "Nothing is promised if the source is lost before the cut-over: the copies then stay closed.",
@@ -59,7 +62,8 @@ record Preflight(Broker broker, Intake intake, SourceCluster source, Migration.C
         if (topics.size() > Migration.MOST_TOPICS) {
             throw new Refusal(CopiedMetadata.tooMany());
         }
-        CopiedMetadata metadata = new CopiedMetadata(broker, intake, source);
+        CopiedAcls acls = new CopiedAcls(broker, intake, source, local);
+ CopiedMetadata metadata = new CopiedMetadata(broker, intake, source, acls);
         Map<String, SourceSettings> settings = SourceSettings.read(source, topics);
         List<String> obstacles = layout.topics().values().stream()
                 .flatMap(topic -> metadata.obstacle(topic, Objects.requireNonNull(settings.get(topic.name()))).stream())
@@ -75,9 +79,14 @@ record Preflight(Broker broker, Intake intake, SourceCluster source, Migration.C
                     ranges.putAll(source.ranges(layout));
                     refuseOldFormats(layout, ranges);
                 },
-                () -> groups.putAll(new SourceGroups(source).read(choice.groups(), topics::contains, false)),
+                () -> groups.putAll(new SourceGroups(source).read(choice.groups(), Set.of(), topics::contains, false)),
                 () -> notices.addAll(aboutAccess()));
         groups.values().removeIf(offsets -> offsets.stream().noneMatch(offset -> topics.contains(offset.topic())));
+        MigratedAccess.Plan access = acls.preview(choice, topics, groups.keySet());
+        if (!access.unplaced().isEmpty()) {
+            throw new Refusal(Names.first(access.unplaced()));
+        }
+        notices.addAll(access.notices());
         notices.addAll(aboutTopics(layout, settings));
         note(
                 notices,
@@ -97,7 +106,7 @@ record Preflight(Broker broker, Intake intake, SourceCluster source, Migration.C
                                 .mapToLong(range -> range.end() - range.start())
                                 .sum(),
                         groups.size(),
-                        metadata.crossingAcls(choice, topics).size(),
+                        access.acls().size(),
                         notices));
     }
 
@@ -162,13 +171,15 @@ record Preflight(Broker broker, Intake intake, SourceCluster source, Migration.C
         } catch (Refusal notOffered) {
             notices.add("The source does not list its SCRAM users; create them on this cluster before the cut-over.");
         }
+        if (source.layout(List.of(Topic.GROUP_METADATA_TOPIC_NAME)).errors().containsValue(Errors.TOPIC_AUTHORIZATION_FAILED)) {
+            notices.add("For the cut-over, the login needs Describe on every topic of the source, " + Topic.GROUP_METADATA_TOPIC_NAME + " included.");
+        }
+        boolean enforced = new LocalAccess(broker).enforced();
         if (SourceAcls.read(source).isEmpty()) {
             notices.add(
-                    "The source has no authorizer, so the cut-over needs --producers-stopped, and fences no commits of offsets.");
-        } else if (broker.server()
-                .config()
-                .getString(ServerConfigs.AUTHORIZER_CLASS_NAME_CONFIG)
-                .isBlank()) {
+                    "The source has no authorizer, so the cut-over needs --producers-stopped, and fences no commits of offsets."
+                            + (enforced ? " This cluster has one, so give the applications their ACLs here first." : ""));
+        } else if (!enforced) {
             notices.add("This cluster has no authorizer, so it stores the source's ACLs but does not enforce them.");
         }
         return notices;

@@ -1,5 +1,10 @@
 package io.twinlog.agent.migration;
 
+import io.twinlog.core.migration.MigratedNames;
+import java.util.HashSet;
+import io.twinlog.core.link.Internal;
+import org.apache.kafka.common.internals.Topic;
+import io.twinlog.core.migration.FencePlan;
 import io.twinlog.agent.controller.AccessCodec;
 import io.twinlog.core.migration.Migration;
 import io.twinlog.core.sync.AccessEntry;
@@ -22,7 +27,7 @@ import org.apache.kafka.common.resource.ResourceType;
 import org.apache.kafka.metadata.authorizer.StandardAcl;
 import org.jspecify.annotations.Nullable;
 
-/** The source's ACLs, and which of them cross. */
+/** The source's ACLs. */
 record SourceAcls(Set<AclBinding> all) {
     /** Empty if it has no authorizer. */
     static Optional<SourceAcls> read(SourceCluster source) {
@@ -44,62 +49,35 @@ record SourceAcls(Set<AclBinding> all) {
 
     /** Tells whether any ACL applies to a name. */
     Predicate<String> guards(ResourceType type) {
-        Set<ResourcePattern> patterns = all.stream()
-                .map(AclBinding::pattern)
-                .filter(pattern -> pattern.resourceType() == type)
-                .collect(Collectors.toSet());
-        List<ResourcePattern> wide =
-                patterns.stream().filter(pattern -> prefix(pattern) != null).toList();
-        return name -> patterns.contains(new ResourcePattern(type, name, PatternType.LITERAL))
-                || wide.stream().anyMatch(pattern -> matches(pattern, name));
+        return MigratedNames.guardedBy(type.name(), entries(all));
     }
 
-    /**
-     * @param copies the topics that are migrated
-     * @param own this cluster's other topics, to which the source's ACLs must not reach
-     */
-    Set<AccessEntry> crossing(Migration.Choice choice, Set<String> copies, Collection<String> own) {
-        Set<AclBinding> fences = FenceAcls.within(all);
-        AccessScope.Chosen scope = new AccessScope.Chosen(
-                choice.topics(),
-                choice.groups(),
-                choice.principals(),
-                copies::contains,
-                choice.groups()::matches,
-                Set.of());
-        return all.stream()
-                .filter(acl -> !acl.isUnknown() && !fences.contains(acl) && scope.coversAcl(entry(acl)))
-                .flatMap(acl -> narrowed(acl, copies, own))
-                .map(SourceAcls::entry)
+    /** Without this fence, and without those of earlier migrations. */
+    Set<AccessEntry> unfenced(@Nullable FencePlan fence) {
+        Set<AclBinding> own = new HashSet<>(all);
+        if (fence != null) {
+            FenceAcls.all(fence).forEach(own::remove);
+        }
+        own.removeAll(FenceAcls.within(own));
+        return entries(own);
+    }
+
+    /** A name for each way in which they can judge a topic: one for every name and prefix, and one that has none. */
+    Set<String> kindsOfTopics() {
+        String madeUp = "twinlog-trial";
+        return Stream.concat(
+                        Stream.of(madeUp),
+                        entries(all).stream()
+                                .filter(acl -> acl.key().get(3).equals(ResourceType.TOPIC.name()))
+                                .map(acl -> acl.prefix() == null ? acl.key().get(5) : acl.prefix() + madeUp))
+                .filter(name -> Topic.isValid(name) && !Internal.isInternal(name))
                 .collect(Collectors.toSet());
     }
 
-    private static Stream<AclBinding> narrowed(AclBinding acl, Set<String> copies, Collection<String> own) {
-        ResourcePattern pattern = acl.pattern();
-        if (pattern.resourceType() != ResourceType.TOPIC
-                || prefix(pattern) == null
-                || own.stream().noneMatch(topic -> matches(pattern, topic))) {
-            return Stream.of(acl);
-        }
-        return copies.stream()
-                .filter(topic -> matches(pattern, topic))
-                .map(topic -> new AclBinding(
-                        new ResourcePattern(ResourceType.TOPIC, topic, PatternType.LITERAL), acl.entry()));
-    }
-
-    private static AccessEntry entry(AclBinding acl) {
-        return AccessCodec.of(StandardAcl.fromAclBinding(acl));
-    }
-
-    private static @Nullable String prefix(ResourcePattern pattern) {
-        if (pattern.patternType() == PatternType.PREFIXED) {
-            return pattern.name();
-        }
-        return pattern.name().equals(ResourcePattern.WILDCARD_RESOURCE) ? "" : null;
-    }
-
-    private static boolean matches(ResourcePattern pattern, String name) {
-        String prefix = prefix(pattern);
-        return prefix == null ? name.equals(pattern.name()) : name.startsWith(prefix);
+    private static Set<AccessEntry> entries(Set<AclBinding> acls) {
+        return acls.stream()
+                .filter(acl -> !acl.isUnknown())
+                .map(acl -> AccessCodec.of(StandardAcl.fromAclBinding(acl)))
+                .collect(Collectors.toSet());
     }
 }

@@ -1,5 +1,10 @@
 package io.twinlog.agent.migration;
 
+import java.util.ArrayList;
+import java.util.Optional;
+import org.apache.kafka.common.internals.Topic;
+import io.twinlog.core.readiness.SettingRule;
+import java.util.Set;
 import io.twinlog.agent.migration.SourceLayout.Route;
 import io.twinlog.client.ClusterClient;
 import io.twinlog.client.Connections;
@@ -47,6 +52,8 @@ import org.jspecify.annotations.Nullable;
 final class SourceCluster implements AutoCloseable {
     static final Duration TIMEOUT = Duration.ofSeconds(10);
 
+    private static final int MOST_UNANSWERED = 250;
+
     private final List<String> bootstrap;
     private final @Nullable String clusterId;
     private final Supplier<Map<String, String>> login;
@@ -73,6 +80,30 @@ final class SourceCluster implements AutoCloseable {
 
     SourceLayout layout(Collection<String> topics) {
         return layout(describe(topics));
+    }
+
+    /** Fails unless each topic is shown, or said not to exist. */
+    SourceLayout whole(Collection<String> topics) {
+        SourceLayout layout = layout(topics);
+        layout.errors().forEach((topic, error) -> {
+            if (error != Errors.UNKNOWN_TOPIC_OR_PARTITION) {
+                check("describe " + topic, error.code());
+            }
+        });
+        return layout;
+    }
+
+    /** Of those that hold these topics, or may coordinate a group. */
+    Set<Integer> silentBrokers(Set<String> topics) {
+        return whole(Stream.concat(topics.stream(), Stream.of(Topic.GROUP_METADATA_TOPIC_NAME)).toList()).silentBrokers();
+    }
+
+    /** What the operator says of its {@code allow.everyone.if.no.acl.found}. */
+    Optional<Boolean> saidToOpenUnguarded() {
+        return Optional.ofNullable(login.get().get(SettingRule.EVERYONE_ALLOWED))
+                .map(String::trim)
+                .filter(word -> word.matches("(?i)true|false"))
+                .map(Boolean::valueOf);
     }
 
     private SourceLayout layout(MetadataRequest.Builder request) {
@@ -127,14 +158,21 @@ final class SourceCluster implements AutoCloseable {
                 .toList()));
     }
 
-    /** Many requests in one round trip. */
+    /** Many requests in a round trip. A broker stops reading once its unread answers have filled the line. */
     static List<AbstractResponse> pipeline(
             KafkaConnection connection, List<? extends AbstractRequest.Builder<?>> requests) {
         List<AbstractRequest> built = requests.stream()
                 .<AbstractRequest>map(request -> connection.build(request, TIMEOUT))
                 .toList();
-        built.forEach(request -> connection.send(request, TIMEOUT));
-        return built.stream().map(request -> connection.receive(TIMEOUT)).toList();
+        List<AbstractResponse> answers = new ArrayList<>();
+        for (int sent = 0; answers.size() < built.size(); ) {
+            if (sent < built.size() && sent - answers.size() < MOST_UNANSWERED) {
+                connection.send(built.get(sent++), TIMEOUT);
+            } else {
+                answers.add(connection.receive(TIMEOUT));
+            }
+        }
+        return answers;
     }
 
     /** Fails unless each leader answers for all of its partitions. */

@@ -1,5 +1,9 @@
 package io.twinlog.agent.migration;
 
+import java.util.concurrent.atomic.AtomicBoolean;
+import io.twinlog.core.sync.Names;
+import java.util.regex.Pattern;
+import org.apache.kafka.common.protocol.ApiKeys;
 import io.twinlog.core.NoAnswer;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.migration.FencePlan;
@@ -40,6 +44,9 @@ final class SourceFence {
     /** A KRaft controller takes 10,000 changes at once, and ZooKeeper must get through them in time. */
     private static final int CHANGES_A_REQUEST = 1_000;
 
+    /** ZooKeeper's authorizer makes a resource's name a node of a path. */
+    private static final Pattern NO_ZNODE = Pattern.compile("^\\.\\.?$|[/\\p{Cc}\\x{d800}-\\x{f8ff}\\x{fff0}-\\x{10ffff}]");
+
     private final SourceCluster source;
 
     SourceFence(SourceCluster source) {
@@ -68,11 +75,11 @@ final class SourceFence {
                 + ". Stop its producers and consumers, and repeat the command with --producers-stopped.");
     }
 
-    /** @param groups those that read nothing but migrated topics */
-    FencePlan plan(Migration migration, Set<String> groups) {
+    /** @param readers the groups that the source shows to read nothing but migrated topics */
+    FencePlan plan(Migration migration, Set<String> readers) {
         boolean stopped = Objects.requireNonNull(migration.order()).terms().producersStopped();
         Set<String> topics = migration.topics().keySet();
-        Set<Integer> silent = source.layout(topics).silentBrokers();
+        Set<Integer> silent = source.silentBrokers(topics);
         if (!silent.isEmpty() && !stopped) {
             throw cannotFence("its brokers " + silent + " are down or cut off, and would not learn of the fence");
         }
@@ -89,17 +96,19 @@ final class SourceFence {
             throw cannotFence("it has no authorizer");
         }
         boolean sizes = isAllowed(stopped, () -> setLimits(bare, topics, Level.EVERYTHING, true));
-        if (acls.isEmpty() || !isAllowed(stopped, () -> create(List.of(FenceAcls.trial(migration))))) {
+        AtomicBoolean shutsOut = new AtomicBoolean();
+        if (acls.isEmpty() || !isAllowed(stopped, () -> shutsOut.set(new UnguardedNames(source).firstAclShutsOut(migration)))) {
             return new FencePlan(limits, sizes, false, Set.of(), Set.of(), Set.of());
         }
         Set<String> unguarded = new TreeSet<>();
-        if (firstAclShutsOut(FenceAcls.trial(migration))) {
+        Set<String> groups = fenceable(readers, acls.get(), stopped);
+        // Only on proof: where names without ACLs are closed, these grants would open them to all.
+        if (shutsOut.get()) {
             Map.of(ResourceType.TOPIC, topics, ResourceType.GROUP, groups)
                     .forEach((type, names) -> names.stream()
                             .filter(acls.get().guards(type).negate())
                             .forEach(name -> unguarded.add(FenceAcls.key(type, name))));
         }
-        delete(List.of(FenceAcls.trial(migration)));
         FencePlan whole = new FencePlan(limits, sizes, true, groups, unguarded, Set.of());
         Set<String> present = FenceAcls.denials(whole, Level.EVERYTHING).stream()
                 .filter(acls.get().all()::contains)
@@ -122,27 +131,28 @@ final class SourceFence {
         }
     }
 
-    /** No request shows {@code allow.everyone.if.no.acl.found}, and a grant where it is off would open the topics to all. */
-    private boolean firstAclShutsOut(AclBinding trial) {
-        String with = trial.pattern().name();
-        String without = with + "-bare";
-        return Attempts.briefly(() -> source.onAny(connection -> {
-                    DescribeAclsResponse known =
-                            connection.call(new DescribeAclsRequest.Builder(trial.toFilter()), SourceCluster.TIMEOUT);
-                    Map<String, Errors> errors =
-                            source.layout(connection, List.of(with, without)).errors();
-                    return Optional.of(errors.get(with) == Errors.TOPIC_AUTHORIZATION_FAILED
-                                    && errors.get(without) == Errors.UNKNOWN_TOPIC_OR_PARTITION)
-                            .filter(answer -> !known.acls().isEmpty());
-                })
-                .orElseThrow(() -> new NoAnswer("the source's brokers have yet to learn of a new ACL")));
+    /** Kafka leaves out a group's offsets for the topics that the login may not describe, and says nothing of it. */
+    private Set<String> fenceable(Set<String> readers, SourceAcls acls, boolean stopped) {
+        Map<String, Errors> hidden = new TreeMap<>(readers.isEmpty() ? Map.of() : source.layout(acls.kindsOfTopics()).errors());
+        hidden.values().removeIf(error -> error != Errors.TOPIC_AUTHORIZATION_FAILED);
+        if (!hidden.isEmpty() && !stopped) {
+            throw cannotFence("the login needs Describe on every topic to tell whether " + Names.some(readers)
+                    + " also read one that stays, and lacks it for names such as " + Names.some(hidden.keySet()));
+        }
+        Set<String> groups = new TreeSet<>(hidden.isEmpty() ? readers : Set.of());
+        List<String> odd = groups.stream().filter(NO_ZNODE.asPredicate()).toList();
+        if (!odd.isEmpty() && !source.onAny(broker -> broker.serves(ApiKeys.DESCRIBE_QUORUM, SourceCluster.TIMEOUT))) {
+            if (!stopped) {
+                throw cannotFence("ZooKeeper cannot store an ACL for the groups " + Names.some(odd));
+            }
+            odd.forEach(groups::remove);
+        }
+        return groups;
     }
 
     void impose(Migration migration, @Nullable FencePlan fence, Level level) {
         Set<AclBinding> acls = SourceAcls.read(source).map(SourceAcls::all).orElse(Set.of());
-        if (acls.contains(FenceAcls.trial(migration))) {
-            delete(List.of(FenceAcls.trial(migration)));
-        }
+        delete(FenceAcls.trials(migration).stream().filter(acls::contains).toList());
         if (fence == null) {
             return;
         }
@@ -167,14 +177,14 @@ final class SourceFence {
         }
     }
 
-    private void create(List<AclBinding> acls) {
+    void create(List<AclBinding> acls) {
         inParts(
                 acls,
                 some -> source.admin(
                         "create ACLs", admin -> admin.createAcls(some).all()));
     }
 
-    private void delete(List<AclBinding> acls) {
+    void delete(List<AclBinding> acls) {
         inParts(
                 acls.stream().map(AclBinding::toFilter).toList(),
                 some -> source.admin(

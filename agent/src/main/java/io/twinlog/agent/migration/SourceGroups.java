@@ -1,5 +1,9 @@
 package io.twinlog.agent.migration;
 
+import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponseGroup;
+import java.util.HashSet;
+import org.apache.kafka.common.protocol.Errors;
+import java.util.function.Consumer;
 import io.twinlog.client.KafkaConnection;
 import io.twinlog.core.NoAnswer;
 import io.twinlog.core.link.NameFilter;
@@ -24,56 +28,84 @@ import org.apache.kafka.common.requests.OffsetFetchResponse;
 
 /** Reads the committed offsets of the source's groups. The Admin client would silently leave out those that are not stable. */
 record SourceGroups(SourceCluster source) {
+
+    static final String MOVING = "the source's group coordinators are moving";
     /**
+     * Without {@link #requireCoordinators}, a group whose coordinator is down may be left out.
+     *
+     * @param known groups to ask for even if no broker lists them; one that its coordinator says is gone has no offsets
      * @param stable whether to fail while an open transaction may change an offset
      * @return by group, the offsets for all topics
      */
-    Map<String, List<GroupOffset>> read(NameFilter wanted, Predicate<String> topics, boolean stable) {
-        SourceLayout layout = coordinators();
-        if (!layout.routes().stream().allMatch(layout::hasLeader)) {
-            throw new NoAnswer("some of the source's groups have no coordinator");
-        }
+    Map<String, List<GroupOffset>> read(NameFilter wanted, Set<String> known, Predicate<String> topics, boolean stable) {
+        SourceLayout layout = led(source.layout(List.of(Topic.GROUP_METADATA_TOPIC_NAME)));
         Map<String, List<GroupOffset>> offsets = new TreeMap<>();
-        source.onEach(layout.brokers().values(), broker -> read(broker, wanted, topics, stable))
-                .forEach(offsets::putAll);
-        // A group that moves from one coordinator to another may be listed by neither.
-        if (stable && !Set.copyOf(coordinators().routes()).equals(Set.copyOf(layout.routes()))) {
-            throw new NoAnswer("the source's group coordinators are moving");
+        Consumer<OffsetFetchResponseGroup> take = answer -> offsets.put(answer.groupId(), checked(answer, topics));
+        source.onEach(layout.brokers().values(), broker -> fetch(broker, list(broker, wanted), stable))
+                .forEach(answers -> answers.forEach(take));
+        Set<String> unanswered = new HashSet<>();
+        List<String> unlisted = known.stream().filter(group -> !offsets.containsKey(group)).toList();
+        List<OffsetFetchResponseGroup> answers = source.onEach(layout.brokers().values(), broker -> fetch(broker, unlisted, stable)).stream()
+                .flatMap(List::stream)
+                .toList();
+        for (OffsetFetchResponseGroup answer : answers) {
+            if (answer.errorCode() == Errors.NONE.code()) {
+                take.accept(answer);
+            } else if (answer.errorCode() != Errors.GROUP_AUTHORIZATION_FAILED.code() && !layout.routes().isEmpty()) {
+                unanswered.add(answer.groupId());
+            }
+        }
+        if (!offsets.keySet().containsAll(unanswered)) {
+            throw new NoAnswer(MOVING);
         }
         return offsets;
     }
 
-    private SourceLayout coordinators() {
-        return source.layout(List.of(Topic.GROUP_METADATA_TOPIC_NAME));
+    /** Fails unless every group has a coordinator. Equal answers show that none has moved in between. */
+    Set<SourceLayout.Route> requireCoordinators() {
+        return Set.copyOf(led(source.whole(List.of(Topic.GROUP_METADATA_TOPIC_NAME))).routes());
     }
 
-    private static Map<String, List<GroupOffset>> read(
-            KafkaConnection broker, NameFilter wanted, Predicate<String> topics, boolean stable) {
+    private static SourceLayout led(SourceLayout layout) {
+        if (!layout.routes().stream().allMatch(layout::hasLeader)) {
+            throw new NoAnswer("some of the source's groups have no coordinator");
+        }
+        return layout;
+    }
+
+    private static List<String> list(KafkaConnection broker, NameFilter wanted) {
         ListGroupsResponse listed =
                 broker.call(new ListGroupsRequest.Builder(new ListGroupsRequestData()), SourceCluster.TIMEOUT);
         SourceCluster.check("list its groups", listed.data().errorCode());
-        List<String> groups = listed.data().groups().stream()
+        return listed.data().groups().stream()
                 .filter(group -> !group.groupType().equalsIgnoreCase(GroupType.SHARE.toString()))
                 .map(ListGroupsResponseData.ListedGroup::groupId)
                 .filter(wanted::matches)
                 .toList();
-        // Kafka 2.8 takes one group in a request.
+    }
+
+    /** Kafka 2.8 takes one group in a request. */
+    static List<OffsetFetchResponseGroup> fetch(KafkaConnection broker, List<String> groups, boolean stable) {
         Iterator<AbstractResponse> answers = SourceCluster.pipeline(
                         broker,
                         groups.stream().map(group -> request(group, stable)).toList())
                 .iterator();
-        Map<String, List<GroupOffset>> offsets = new HashMap<>();
-        for (String group : groups) {
-            var answer = ((OffsetFetchResponse) answers.next()).group(group);
-            String what = "give the offsets of group " + group;
-            SourceCluster.check(what, answer.errorCode());
-            answer.topics().stream()
-                    .filter(topic -> topics.test(topic.name()))
-                    .flatMap(topic -> topic.partitions().stream())
-                    .forEach(partition -> SourceCluster.check(what, partition.errorCode()));
-            offsets.put(group, GroupOffset.in(answer));
-        }
-        return offsets;
+        return groups.stream().map(group -> ((OffsetFetchResponse) answers.next()).group(group)).toList();
+    }
+
+    private static List<GroupOffset> checked(OffsetFetchResponseGroup answer, Predicate<String> topics) {
+        String what = "give the offsets of group " + answer.groupId();
+        SourceCluster.check(what, answer.errorCode());
+        errors(answer, topics).forEach(error -> SourceCluster.check(what, error));
+        return GroupOffset.in(answer);
+    }
+
+    private static List<Short> errors(OffsetFetchResponseGroup answer, Predicate<String> topics) {
+        return answer.topics().stream()
+                .filter(topic -> topics.test(topic.name()))
+                .flatMap(topic -> topic.partitions().stream())
+                .map(partition -> partition.errorCode())
+                .toList();
     }
 
     private static OffsetFetchRequest.Builder request(String group, boolean stable) {

@@ -27,11 +27,13 @@ record SourceSettings(Map<String, String> own, Map<String, String> effective) {
 
     /** @param keys null for all */
     static DescribeConfigsRequest.Builder request(Collection<String> topics, @Nullable List<String> keys) {
+        return request(ConfigResource.Type.TOPIC, topics, keys);
+    }
+
+    static DescribeConfigsRequest.Builder request(ConfigResource.Type type, Collection<String> names, @Nullable List<String> keys) {
         return new DescribeConfigsRequest.Builder(new DescribeConfigsRequestData()
-                .setResources(topics.stream()
-                        .map(topic -> new DescribeConfigsResource()
-                                .setResourceType(ConfigResource.Type.TOPIC.id())
-                                .setResourceName(topic)
+                .setResources(names.stream()
+                        .map(name -> new DescribeConfigsResource().setResourceType(type.id()).setResourceName(name)
                                 .setConfigurationKeys(keys))
                         .toList()));
     }

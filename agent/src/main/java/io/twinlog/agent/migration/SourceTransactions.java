@@ -113,7 +113,7 @@ final class SourceTransactions implements AutoCloseable {
     }
 
     private Set<InLog> inLogs(Set<String> topics) {
-        List<TopicPartition> partitions = source.layout(topics).routes().stream()
+        List<TopicPartition> partitions = source.whole(topics).routes().stream()
                 .map(SourceLayout.Route::name)
                 .toList();
         Set<InLog> open = new HashSet<>();

@@ -73,6 +73,9 @@ public final class Cutover {
         /** @param last whether they must be final, with no transaction about to change one */
         void takeOffsets(Migration migration, boolean last);
 
+        /** Gives the topics, and the groups whose offsets are here, the access that they have on the source but for its fence. */
+        void takeAccess(Migration migration);
+
         /** Puts the copies and the offsets on the replicas' disks. */
         void sync(Migration migration);
     }
@@ -145,6 +148,7 @@ public final class Cutover {
         destination.reach(now, ranges, false);
         FencePlan fence = source.plan(now);
         destination.takeOffsets(now, false);
+ destination.takeAccess(now);
         destination.sync(now);
         return now.withLevel(new Migration.Level(askedMs, SourceRange.ends(ranges)))
                 .to(Step.FENCING, new Order(order.terms(), fence, wallMillis.getAsLong(), Set.of()));
@@ -180,6 +184,7 @@ public final class Cutover {
     private Migration compare(Migration now, Order order) {
         Map<PartitionId, SourceRange> ranges = source.ranges(now);
         destination.takeOffsets(now, true);
+ destination.takeAccess(now);
         destination.reach(now, ranges, true);
         destination.sync(now);
         // A tool that manages the source's settings may have taken the fence away.

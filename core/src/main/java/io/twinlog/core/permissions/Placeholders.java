@@ -126,7 +126,8 @@ public final class Placeholders {
                 && covering.stream().allMatch(link -> link.state().inOffice());
     }
 
-    private static AccessEntry beside(List<String> acl) {
+    /** A denial for nobody, on the names of the ACL with this key. */
+    public static AccessEntry beside(List<String> acl) {
         return new AccessEntry(
                 AccessEntry.Kind.ACL,
                 List.of(NOBODY, "DENY", "DESCRIBE", acl.get(3), acl.get(4), acl.get(5), "*"),

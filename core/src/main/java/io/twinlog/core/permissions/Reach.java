@@ -127,7 +127,7 @@ public record Reach(List<LinkSpec> links, Departures departures) {
                 && (!ofTopics(acl) || !mayNameInternal(prefix) || hasAllGroups(link));
     }
 
-    private static boolean mayNameInternal(String prefix) {
+    public static boolean mayNameInternal(String prefix) {
         return "__".startsWith(prefix) || prefix.startsWith("__");
     }
 

@@ -221,6 +221,11 @@ class CutoverTest {
         }
 
         @Override
+        public void takeAccess(Migration migration) {
+            meanwhile();
+        }
+
+        @Override
         public void takeOffsets(Migration migration, boolean last) {
             meanwhile();
         }
