@@ -155,13 +155,6 @@ class Node:
         """Any grant on a topic lets its user describe it."""
         return topic in AdminClient(self.login(user)).list_topics(timeout=30).topics
 
-    def takes(self, topic, user="admin"):
-        errors = []
-        producer = Producer({**self.login(user), "message.timeout.ms": 20000})
-        producer.produce(topic, b"x" * 100, partition=0, on_delivery=lambda error, _: errors.append(error))
-        producer.flush(30)
-        return errors == [None]
-
     def transaction(self, name, topic):
         """A producer that has written its name in a transaction that is still open."""
         producer = Producer({**self.login(), "transactional.id": name, "transaction.timeout.ms": 600000})
@@ -192,9 +185,12 @@ class Node:
         asked = ConsumerGroupTopicPartitions(group, [TopicPartition(topic, partition)])
         return patiently(lambda: self.admin.list_consumer_group_offsets([asked])[group].result(30)).topic_partitions[0].offset
 
-    def grant(self, *texts):
+    def add(self, *texts):
         for made in self.admin.create_acls([acl(text) for text in texts]).values():
             made.result(30)
+
+    def grant(self, *texts):
+        self.add(*texts)
         until(lambda: set(texts) <= self.acls(), "the ACLs apply")
 
     def revoke(self, text):

@@ -50,7 +50,7 @@ final class MigrateCommands {
 
     @Command(
             name = "start",
-            description = "Begin to copy the source's topics, settings, ACLs and offsets. The source is only read.",
+            description = "Begin to copy the source's topics, settings, ACLs and offsets. The source's clients go on.",
             footer = "  twinlog migrate start --bootstrap-server new-1:9092 --source old-1:9092 --topics 'orders.*'")
     static final class Start extends ClusterCommand {
         @Option(
@@ -87,7 +87,7 @@ final class MigrateCommands {
         protected void run(Remote cluster) {
             Status status = cluster.ask(new DescribeMigration(true));
             output.result(status, () -> MigrationText.status(status));
-            failIf(!status.grown().isEmpty());
+            failIf(!status.grown().isEmpty() || status.fenceMissing());
         }
     }
 

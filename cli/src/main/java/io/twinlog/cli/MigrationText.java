@@ -64,7 +64,7 @@ final class MigrationText {
             more.add("The last cut-over was given up. " + status.failure());
         }
         if (!status.abortedTransactions().isEmpty()) {
-            more.add("These transactions outlasted the wait, so the source was told to abort them: "
+            more.add("These transactions outlasted the wait, and were aborted: "
                     + Text.some(status.abortedTransactions().stream().sorted().toList(), ROWS) + ".");
         }
         return head + list(more) + growth(status);

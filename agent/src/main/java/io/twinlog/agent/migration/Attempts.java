@@ -1,5 +1,6 @@
 package io.twinlog.agent.migration;
 
+import java.util.function.BooleanSupplier;
 import io.twinlog.core.NoAnswer;
 import io.twinlog.core.call.Done;
 import java.util.Optional;
@@ -37,5 +38,13 @@ final class Attempts {
             }
             return Done.DONE;
         });
+    }
+
+    /** Returns as soon as it holds, and after a moment in any case. */
+    static void awaitBriefly(BooleanSupplier condition) {
+        long startNanos = System.nanoTime();
+        while (!condition.getAsBoolean() && System.nanoTime() - startNanos < PATIENCE_NANOS) {
+            LockSupport.parkNanos(PAUSE_NANOS);
+        }
     }
 }

@@ -1,5 +1,7 @@
 package io.twinlog.agent.migration;
 
+import java.util.Map;
+import java.util.ArrayList;
 import io.twinlog.core.migration.FencePlan;
 import io.twinlog.core.migration.FencePlan.Level;
 import io.twinlog.core.migration.Migration;
@@ -51,6 +53,31 @@ final class FenceAcls {
 
     static Stream<AclBinding> all(FencePlan fence) {
         return Stream.concat(denials(fence, Level.EVERYTHING).stream(), grants(fence).stream());
+    }
+
+    /** The denials to add, in requests of about a size. Each comes with its resource's mark, so a late one can be told. */
+    static List<List<AclBinding>> missing(FencePlan fence, Level level, Set<AclBinding> acls, int size) {
+        List<List<AclBinding>> requests = new ArrayList<>();
+        for (List<AclBinding> together : denials(fence, level).stream().collect(Collectors.groupingBy(AclBinding::pattern)).values()) {
+            if (acls.containsAll(together)) {
+                continue;
+            }
+            if (requests.isEmpty() || requests.get(requests.size() - 1).size() + together.size() > size) {
+                requests.add(new ArrayList<>());
+            }
+            requests.get(requests.size() - 1).addAll(together);
+        }
+        return requests;
+    }
+
+    /** What a late request has put back. An operator's denial has no mark, and its grant has other ACLs beside it. */
+    static List<AclBinding> returned(FencePlan lifted, Set<AclBinding> acls) {
+        Map<ResourcePattern, Long> counts = acls.stream().collect(Collectors.groupingBy(AclBinding::pattern, Collectors.counting()));
+        return all(lifted)
+                .filter(acls::contains)
+                .filter(acl -> acls.contains(mark(acl.pattern()))
+                        || (acl.entry().permissionType() == AclPermissionType.ALLOW && counts.getOrDefault(acl.pattern(), 0L) == 1))
+                .toList();
     }
 
     /** What any migration's fence may have put among a source's ACLs. */

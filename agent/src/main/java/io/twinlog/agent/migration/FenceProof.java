@@ -64,11 +64,10 @@ record FenceProof(SourceCluster source, FencePlan fence, Level level) {
 
     private Optional<String> lackOfLimits(DescribeConfigsResponse answer) {
         return SourceSettings.parse(answer).entrySet().stream()
-                .filter(topic -> fence.sizes()
-                        && !topic.getValue()
-                                .own()
-                                .getOrDefault(SourceFence.LIMIT, "")
-                                .equals(SourceFence.limit(fence, topic.getKey(), level)))
+                .filter(topic -> {
+                    String limit = topic.getValue().own().getOrDefault(SourceFence.LIMIT, "");
+                    return fence.sizes() && (level == Level.NONE ? SourceFence.isOwn(limit) : !limit.equals(SourceFence.limit(fence, topic.getKey(), level)));
+                })
                 .findFirst()
                 .map(topic -> "the settings of " + topic.getKey());
     }

@@ -139,6 +139,10 @@ final class Inflow {
         return false;
     }
 
+    synchronized void starve() {
+        trouble = "the source gives no records from offset " + from() + ", as when its remote storage is too slow";
+    }
+
     private boolean spoil(String why) {
         LOG.warn(
                 "The migration must copy topic {} again: in {}, {}",
@@ -268,7 +272,7 @@ final class Inflow {
             previous = batch;
         }
         if (bytes == 0 && next < answer.highWatermark()) {
-            // Other partitions have filled the answer.
+            // Other partitions have filled the answer, or its wait was too short.
             return true;
         }
         append(records.slice(0, bytes), base);

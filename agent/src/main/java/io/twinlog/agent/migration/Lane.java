@@ -32,6 +32,7 @@ final class Lane implements Runnable {
     private static final int MOST_BYTES = 32 << 20;
     private static final int GATHERED_BYTES = 64 << 10;
     private static final int WAIT_MS = 200;
+ private static final int LONGEST_WAIT_MS = 12_800;
     private static final Duration REST = Duration.ofMillis(20);
 
     /** Longer than a quota on the source delays an answer. */
@@ -44,6 +45,9 @@ final class Lane implements Runnable {
 
     /** In the order in which they last had records, so that a full answer starves none. */
     private final Set<Inflow> inflows = new LinkedHashSet<>();
+
+    /** Some brokers cancel a read of their remote tier when the fetch's wait ends. Zero while no copy needs more time. */
+    private int longWaitMs;
 
     private boolean ended;
     private volatile long backlog;
@@ -128,11 +132,15 @@ final class Lane implements Runnable {
             wanted.put(inflow.leader.name(), inflow.request(bytes));
             names.put(inflow.route().topicId(), inflow.leader.name().topic());
         }
+        if (asked.stream().allMatch(inflow -> inflow.isAligned() && inflow.backlog() == 0)) {
+            longWaitMs = 0;
+        }
+        int waitMs = asked.stream().allMatch(Inflow::isAligned) ? WAIT_MS : (int) REST.toMillis();
         FetchRequest request = connection.build(
                 FetchRequest.Builder.forConsumer(
                                 ApiKeys.FETCH.latestVersion(false),
-                                asked.stream().allMatch(Inflow::isAligned) ? WAIT_MS : (int) REST.toMillis(),
-                                asked.stream().allMatch(Inflow::isPatient) ? GATHERED_BYTES : 1,
+                                Math.max(waitMs, longWaitMs),
+                                longWaitMs == 0 && asked.stream().allMatch(Inflow::isPatient) ? GATHERED_BYTES : 1,
                                 wanted)
                         .setMaxBytes(bytes),
                 SILENCE);
@@ -146,6 +154,20 @@ final class Lane implements Runnable {
                 deliver(inflow, answer, askedNanos);
             }
         }
+        long received = answers.values().stream().mapToLong(FetchResponse::recordsSize).sum();
+        List<Inflow> starved = asked.stream()
+                .filter(inflow -> isWithheld(wanted.get(inflow.leader.name()), answers.get(inflow.leader.name())))
+                .toList();
+        if (received == 0 && longWaitMs == LONGEST_WAIT_MS) {
+            starved.forEach(Inflow::starve);
+        }
+        if (!starved.isEmpty() && received < bytes / 2) {
+            longWaitMs = Math.min(LONGEST_WAIT_MS, 2 * Math.max(WAIT_MS, longWaitMs));
+        }
+    }
+
+    private static boolean isWithheld(FetchRequest.@Nullable PartitionData asked, FetchResponseData.@Nullable PartitionData answer) {
+        return asked != null && answer != null && FetchResponse.recordsSize(answer) == 0 && !FetchResponse.isDivergingEpoch(answer) && asked.fetchOffset < answer.highWatermark();
     }
 
     /** Under the lane's lock, so that a copy is never handed the answer to another attachment's request. */

@@ -1,5 +1,9 @@
 package io.twinlog.agent.migration;
 
+import io.twinlog.core.migration.FencePlan;
+import io.twinlog.core.migration.MigrationCalls;
+import java.util.HashMap;
+import org.apache.kafka.common.TopicPartition;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.core.Futures;
 import io.twinlog.core.NoAnswer;
@@ -70,6 +74,9 @@ final class MigrationDriver {
     /** Blocks, and returns whether there is more to do. A broker that no longer drives may still have a fence to mend. */
     boolean tend() {
         Migration migration = broker.view().migration();
+        if (!drives(migration)) {
+            cutover.stepAside();
+        }
         try {
             cutover.mend();
             while (drives(migration) && migration != null && migration.step().isUnderWay()) {
@@ -97,7 +104,7 @@ final class MigrationDriver {
     private boolean drives(@Nullable Migration migration) {
         return migration != null
                 && migration.spec().id().equals(id)
-                && migration.step() != Step.ABORTED
+                && (migration.step() != Step.ABORTED || migration.lifted() != null)
                 && broker.isDriver()
                 && broker.isCurrent(broker.view());
     }
@@ -106,14 +113,16 @@ final class MigrationDriver {
         long startNanos = nanos.getAsLong();
         dueNanos = startNanos + ROUND_NANOS;
         if (migration.step() == Step.COPYING) {
-            CopiedMetadata.Result result = destination.metadata().follow(migration);
+            CopiedMetadata.Result result = destination.metadata().follow(cutover.tidy(migration));
             problems = result.problems();
             Migration followed = noteLevel(result.migration());
             destination.followOffsets(followed);
             lag(followed);
         } else if (migration.step() == Step.OPEN) {
             watch(migration);
-        }
+ } else {
+ cutover.tidy(migration);
+ }
         long now = nanos.getAsLong();
         dueNanos = now + Math.max(ROUND_NANOS, Math.min(LONGEST_REST_NANOS, REST_FACTOR * (now - startNanos)));
     }
@@ -177,9 +186,10 @@ final class MigrationDriver {
             }
         });
         Positions seen = outcome.grown().with(new Positions(grown));
-        Migration next = migration.opened(new Migration.Outcome(outcome.cuts(), outcome.pauseMs(), seen));
+        List<MigrationCalls.Growth> strays = strays(migration, outcome.strays());
+        Migration next = migration.opened(new Migration.Outcome(outcome.cuts(), outcome.pauseMs(), seen, strays));
         // A source that goes on growing must not fill the metadata log.
-        if (seen.byPartition().size() > outcome.grown().byPartition().size()) {
+        if (seen.byPartition().size() > outcome.grown().byPartition().size() || strays.size() > outcome.strays().size()) {
             LOG.warn(
                     "The source has taken records since the cut-over, which this cluster lacks; see 'twinlog migrate status'");
             try {
@@ -189,6 +199,26 @@ final class MigrationDriver {
             }
         }
         return next;
+    }
+
+    /** The fence has only the topics that there were, and Kafka makes others for any producer. */
+    private List<MigrationCalls.Growth> strays(Migration migration, List<MigrationCalls.Growth> known) {
+        SourceLayout all = cluster.layout().only(migration.spec().choice()::coversTopic);
+        Map<TopicPartition, MigrationCalls.Growth> strays = new HashMap<>();
+        known.forEach(one -> strays.put(new TopicPartition(one.topic(), one.partition()), one));
+        cluster.rangesWithLeaders(all.only(name -> !all.has(name, migration.topics().get(name)))).forEach((log, range) -> {
+            if (range.end() > 0 && (strays.size() < Migration.MOST_TOPICS || strays.containsKey(log))) {
+                strays.put(log, new MigrationCalls.Growth(log.topic(), log.partition(), 0, range.end()));
+            }
+        });
+        return List.copyOf(strays.values());
+    }
+
+    /** Blocks. The opened topics that the source still has, without all of their fence. */
+    Set<String> unfenced(Migration migration) {
+        FencePlan fence = migration.fence();
+        Set<String> topics = cluster.whole(migration.topics().keySet()).topics().keySet();
+        return fence == null ? Set.of() : new SourceFence(cluster).unfenced(fence, topics);
     }
 
     void close() {

@@ -56,7 +56,7 @@ record MigrationOrders(
         if (!call.dryRun()) {
             state.intake().prepare();
             broker.network().await(Address.CONTROLLER, new Serving.OpenCluster(), SourceCluster.TIMEOUT);
-            Migration migration = Migration.begin(found.spec());
+            Migration migration = Migration.begin(found.spec(), before);
             state.replace(before == null ? null : before.at(), migration);
             awaitCopies(found.preview().topics());
         }

@@ -28,22 +28,37 @@ final class MigrationStatus {
         if (step == Step.ABORTED && stored.fence() != null) {
             problems.add("The source may still be fenced; if it returns, run 'twinlog migrate abort' again.");
         }
+        if (step == Step.ABORTED && stored.lifted() != null) {
+            problems.add("The source may yet carry out a request for the fence, so this cluster lifts any that it sees on those topics;"
+                    + " run 'twinlog migrate forget' once all of its brokers answer, and before another cluster migrates them.");
+        }
+        Migration.Order order = stored.order();
+        if (order != null && !order.unsettled().isEmpty()) {
+            problems.add("The source was told to abort the transactions of " + Names.some(order.unsettled().keySet())
+                    + ", and has not shown whether they committed first.");
+        }
+        Set<String> unfenced = Set.of();
         MigrationDriver.Lag lag = null;
         try {
             if (measure && step == Step.OPEN) {
                 migration = driver.watch(stored);
+ unfenced = driver.unfenced(stored);
             } else if (measure && step != Step.ABORTED) {
                 lag = driver.lag(stored);
             }
         } catch (NoAnswer | Refusal | KafkaException e) {
             problems.add("The source cannot be measured: " + e.getMessage());
         }
+        if (!unfenced.isEmpty()) {
+            problems.add("The source has lost part of its fence on " + Names.some(unfenced)
+                    + ", and may take records again; stop their producers there, or if that was meant, run 'twinlog migrate forget'.");
+        }
         if (lag != null && !lag.troubles().isEmpty()) {
             problems.add("Copying is held up at " + Names.first(lag.troubles()));
         }
         lag = step == Step.OPEN ? new MigrationDriver.Lag(0, 0L, List.of()) : lag;
         Migration.Outcome outcome = migration.outcome();
-        Migration.Order order = migration.order();
+        
         return new MigrationCalls.Status(
                 step,
                 migration.spec().choice().source(),
@@ -57,7 +72,7 @@ final class MigrationStatus {
                 outcome == null ? List.of() : cuts(migration.names(), outcome),
                 order == null ? Set.of() : order.aborted(),
                 outcome == null ? null : outcome.pauseMs(),
-                outcome == null ? List.of() : growth(migration.names(), outcome));
+                outcome == null ? List.of() : growth(migration.names(), outcome), !unfenced.isEmpty());
     }
 
     private static List<MigrationCalls.Cut> cuts(Map<UUID, String> names, Migration.Outcome outcome) {
@@ -71,7 +86,7 @@ final class MigrationStatus {
     }
 
     private static List<MigrationCalls.Growth> growth(Map<UUID, String> names, Migration.Outcome outcome) {
-        List<MigrationCalls.Growth> grown = new ArrayList<>();
+        List<MigrationCalls.Growth> grown = new ArrayList<>(outcome.strays());
         outcome.grown().byPartition().forEach((id, end) -> {
             Position cut = outcome.cuts().get(id);
             grown.add(new MigrationCalls.Growth(

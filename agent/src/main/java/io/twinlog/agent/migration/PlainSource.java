@@ -1,5 +1,8 @@
 package io.twinlog.agent.migration;
 
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.UUID;
 import io.twinlog.core.NoAnswer;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.link.PartitionId;
@@ -63,8 +66,37 @@ final class PlainSource implements Cutover.Source, AutoCloseable {
     }
 
     @Override
-    public Set<String> openTransactions(Migration migration) {
-        return transactions.open(migration.topics().keySet());
+    public boolean hasReturned(FencePlan lifted) {
+        return fence.hasReturned(lifted);
+    }
+
+    @Override
+    public void liftAgain(FencePlan lifted) {
+        fence.liftAgain(lifted);
+    }
+
+    @Override
+    public Map<String, Migration.Undecided> openTransactions(Migration migration, Map<PartitionId, SourceRange> before) {
+        Map<String, Migration.Undecided> open = new TreeMap<>();
+        transactions.open(migration.topics().keySet()).forEach((id, transaction) -> {
+            TopicPartition log = transaction.partitions().stream().filter(one -> migration.copies(one.topic())).findFirst().orElseThrow();
+            UUID localId = Objects.requireNonNull(migration.topics().get(log.topic())).localId();
+            SourceRange range = before.get(new PartitionId(localId, log.partition()));
+            open.put(id, new Migration.Undecided(log.topic(), log.partition(), transaction.producerId(), range == null ? 0 : range.end()));
+        });
+        return open;
+    }
+
+    @Override
+    public Map<String, Boolean> outcomes(Map<String, Migration.Undecided> undecided) {
+        return new SourceMarkers(cluster).outcomes(undecided);
+    }
+
+    @Override
+    public Set<String> offsetHolders(Migration migration) {
+        return transactions.lastingOutside(
+                migration.topics().keySet(),
+                () -> new SourceGroups(cluster).unstableLogs(migration.spec().choice().groups(), migration::copies));
     }
 
     @Override

@@ -143,19 +143,8 @@ record Preflight(Broker broker, Intake intake, LocalOffsets local, SourceCluster
     }
 
     private static boolean isOld(KafkaConnection leader, SourceLayout.Topic topic, int partition, long offset) {
-        var first = new FetchRequest.PartitionData(
-                topic.id(), offset, FetchRequest.INVALID_LOG_START_OFFSET, 1, Optional.empty());
-        FetchResponse answer = leader.call(
-                FetchRequest.Builder.forConsumer(
-                        ApiKeys.FETCH.latestVersion(false),
-                        0,
-                        1,
-                        Map.of(new TopicPartition(topic.name(), partition), first)),
-                SourceCluster.TIMEOUT);
-        return answer.data().responses().stream()
-                .flatMap(one -> one.partitions().stream())
-                .map(read -> FetchResponse.recordsOrFail(read).batches().iterator())
-                .anyMatch(batches -> batches.hasNext() && batches.next().magic() < RecordBatch.MAGIC_VALUE_V2);
+        return SourceCluster.batches(leader, topic.id(), new TopicPartition(topic.name(), partition), offset, 1).stream()
+                .anyMatch(batch -> batch.magic() < RecordBatch.MAGIC_VALUE_V2);
     }
 
     private List<String> aboutAccess() {

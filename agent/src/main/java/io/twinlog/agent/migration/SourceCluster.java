@@ -1,5 +1,9 @@
 package io.twinlog.agent.migration;
 
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.requests.FetchRequest;
+import org.apache.kafka.common.requests.FetchResponse;
+import org.apache.kafka.common.Uuid;
 import java.util.ArrayList;
 import java.util.Optional;
 import org.apache.kafka.common.internals.Topic;
@@ -236,6 +240,16 @@ final class SourceCluster implements AutoCloseable {
                         .forEach(partition -> offsets.put(
                                 new TopicPartition(topic.name(), partition.partitionIndex()), partition.offset())));
         return offsets;
+    }
+
+    /** What one fetch gives; nothing if it fails. */
+    static List<RecordBatch> batches(KafkaConnection leader, Uuid topicId, TopicPartition log, long offset, int bytes) {
+        var wanted = new FetchRequest.PartitionData(topicId, offset, FetchRequest.INVALID_LOG_START_OFFSET, bytes, Optional.empty());
+        FetchResponse answer = leader.call(
+                FetchRequest.Builder.forConsumer(ApiKeys.FETCH.latestVersion(false), 0, 1, Map.of(log, wanted)), TIMEOUT);
+        List<RecordBatch> batches = new ArrayList<>();
+        answer.data().responses().forEach(topic -> topic.partitions().forEach(read -> FetchResponse.recordsOrFail(read).batches().forEach(batches::add)));
+        return batches;
     }
 
     /** For one of Kafka's own clients. */

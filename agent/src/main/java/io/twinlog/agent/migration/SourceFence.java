@@ -1,5 +1,8 @@
 package io.twinlog.agent.migration;
 
+import org.slf4j.LoggerFactory;
+import java.util.function.BiPredicate;
+import org.apache.kafka.common.acl.AclPermissionType;
 import java.util.concurrent.atomic.AtomicBoolean;
 import io.twinlog.core.sync.Names;
 import java.util.regex.Pattern;
@@ -151,30 +154,72 @@ final class SourceFence {
     }
 
     void impose(Migration migration, @Nullable FencePlan fence, Level level) {
-        Set<AclBinding> acls = SourceAcls.read(source).map(SourceAcls::all).orElse(Set.of());
+        Set<AclBinding> acls = acls();
         delete(FenceAcls.trials(migration).stream().filter(acls::contains).toList());
         if (fence == null) {
             return;
         }
         if (level == Level.NONE) {
-            Set<String> topics = new TreeSet<>(fence.limits().keySet());
-            Map<String, Errors> errors = source.layout(topics).errors();
-            topics.removeIf(topic -> errors.get(topic) == Errors.UNKNOWN_TOPIC_OR_PARTITION);
+            // A broker that shows the old limit may be behind, and any third value is an operator's.
+            BiPredicate<String, String> ours = (topic, limit) -> isOwn(limit) || limit.equals(limit(fence, topic, level));
             // One topic's refused setting must not leave the denials on all.
-            source.together(() -> setLimits(fence, topics, level, false), () -> {
-                delete(FenceAcls.denials(fence, Level.EVERYTHING));
-                delete(FenceAcls.grants(fence));
-            });
+            source.together(() -> setLimits(fence, withLimit(fence, ours), level, false), () -> lift(FenceAcls.all(fence).toList()));
         } else {
             create(FenceAcls.grants(fence).stream()
                     .filter(acl -> !acls.contains(acl))
                     .toList());
             source.together(
-                    () -> create(FenceAcls.denials(fence, level).stream()
-                            .filter(acl -> !acls.contains(acl))
-                            .toList()),
+                    () -> FenceAcls.missing(fence, level, acls, CHANGES_A_REQUEST).forEach(this::create),
                     () -> setLimits(fence, fence.limits().keySet(), level, false));
         }
+    }
+
+    private Set<AclBinding> acls() {
+        return SourceAcls.read(source).map(SourceAcls::all).orElse(Set.of());
+    }
+
+    static boolean isOwn(String limit) {
+        return limit.equals("0") || limit.equals(String.valueOf(MARKER_BYTES));
+    }
+
+    /** Of the fence's topics that still exist. The test takes a topic and its own limit, which is empty for none. */
+    private Set<String> withLimit(FencePlan fence, BiPredicate<String, String> test) {
+        Set<String> existing = fence.sizes() ? source.layout(fence.limits().keySet()).topics().keySet() : Set.of();
+        return SourceSettings.read(source, existing).entrySet().stream()
+                .filter(topic -> test.test(topic.getKey(), topic.getValue().own().getOrDefault(LIMIT, "")))
+                .map(Map.Entry::getKey)
+                .collect(Collectors.toSet());
+    }
+
+    boolean hasReturned(FencePlan lifted) {
+        return !returnedAcls(lifted).isEmpty() || !withLimit(lifted, (topic, limit) -> isOwn(limit)).isEmpty();
+    }
+
+    void liftAgain(FencePlan lifted) {
+        LoggerFactory.getLogger(SourceFence.class).warn("Part of a lifted fence has returned on the source, and is lifted again");
+        source.together(
+                () -> setLimits(lifted, withLimit(lifted, (topic, limit) -> isOwn(limit)), Level.NONE, false),
+                () -> lift(returnedAcls(lifted)));
+    }
+
+    private List<AclBinding> returnedAcls(FencePlan lifted) {
+        return FenceAcls.returned(lifted, acls());
+    }
+
+    /** The grants go last, since they keep the denials from shutting out readers. */
+    private void lift(List<AclBinding> acls) {
+        for (AclPermissionType type : List.of(AclPermissionType.DENY, AclPermissionType.ALLOW)) {
+            delete(acls.stream().filter(acl -> acl.entry().permissionType() == type).toList());
+        }
+    }
+
+    /** Those of these topics that lack part of the whole fence. */
+    Set<String> unfenced(FencePlan fence, Set<String> topics) {
+        Set<String> open = new TreeSet<>(withLimit(fence, (topic, limit) -> !limit.equals(limit(fence, topic, Level.EVERYTHING))));
+        Set<AclBinding> acls = acls();
+        FenceAcls.denials(fence, Level.RECORDS).stream().filter(acl -> !acls.contains(acl)).forEach(acl -> open.add(acl.pattern().name()));
+        open.retainAll(topics);
+        return open;
     }
 
     void create(List<AclBinding> acls) {

@@ -1,5 +1,8 @@
 package io.twinlog.agent.migration;
 
+import java.util.stream.Collectors;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.utils.Utils;
 import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponseGroup;
 import java.util.HashSet;
 import org.apache.kafka.common.protocol.Errors;
@@ -59,6 +62,16 @@ record SourceGroups(SourceCluster source) {
             throw new NoAnswer(MOVING);
         }
         return offsets;
+    }
+
+    /** The partitions of the offsets topic in which a transaction is about to change an offset for these topics. */
+    Set<TopicPartition> unstableLogs(NameFilter wanted, Predicate<String> topics) {
+        SourceLayout layout = source.whole(List.of(Topic.GROUP_METADATA_TOPIC_NAME));
+        return source.onEach(layout.brokers().values(), broker -> fetch(broker, list(broker, wanted), true)).stream()
+                .flatMap(List::stream)
+                .filter(answer -> errors(answer, topics).contains(Errors.UNSTABLE_OFFSET_COMMIT.code()))
+                .map(answer -> new TopicPartition(Topic.GROUP_METADATA_TOPIC_NAME, Utils.abs(answer.groupId().hashCode()) % layout.routes().size()))
+                .collect(Collectors.toSet());
     }
 
     /** Fails unless every group has a coordinator. Equal answers show that none has moved in between. */

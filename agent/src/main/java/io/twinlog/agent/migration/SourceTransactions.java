@@ -1,5 +1,7 @@
 package io.twinlog.agent.migration;
 
+import java.util.function.Supplier;
+import org.apache.kafka.common.internals.Topic;
 import io.twinlog.core.NoAnswer;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.sync.Names;
@@ -32,7 +34,11 @@ final class SourceTransactions implements AutoCloseable {
     private final TransactionLogTail tail;
 
     /** @param undecided false once only its markers are missing */
-    record Unfinished(long producerId, Set<String> topics, boolean undecided) {}
+    record Unfinished(long producerId, long startMs, Set<TopicPartition> partitions, boolean undecided) {
+        boolean isIn(Set<String> topics) {
+            return partitions.stream().anyMatch(partition -> topics.contains(partition.topic()));
+        }
+    }
 
     private record InLog(TopicPartition partition, long producerId, long firstOffset) {
         @Override
@@ -50,11 +56,11 @@ final class SourceTransactions implements AutoCloseable {
      * The coordinators are asked as well as the logs: a transaction whose writes were all refused shows in no log, and still
      * has markers to write.
      */
-    Set<String> open(Set<String> topics) {
+    Map<String, Unfinished> open(Set<String> topics) {
         Map<String, Unfinished> unfinished = new TreeMap<>(ofCoordinators());
-        unfinished.values().removeIf(transaction -> Collections.disjoint(transaction.topics(), topics));
-        Set<String> undecided = new TreeSet<>(unfinished.keySet());
-        undecided.removeIf(id -> !Objects.requireNonNull(unfinished.get(id)).undecided());
+        unfinished.values().removeIf(transaction -> !transaction.isIn(topics));
+        Map<String, Unfinished> undecided = new TreeMap<>(unfinished);
+        undecided.values().removeIf(transaction -> !transaction.undecided());
         if (undecided.isEmpty() && !unfinished.isEmpty()) {
             throw new NoAnswer("the markers of " + Names.some(unfinished.keySet()) + " have yet to land");
         }
@@ -64,6 +70,21 @@ final class SourceTransactions implements AutoCloseable {
                     + unlisted.iterator().next());
         }
         return undecided;
+    }
+
+    /** The IDs of those that are in none of the topics, and stay in one of these logs of offsets for longer than a moment. */
+    Set<String> lastingOutside(Set<String> topics, Supplier<Set<TopicPartition>> logs) {
+        Map<String, Unfinished> lasting = new TreeMap<>(ofCoordinators());
+        lasting.values().removeIf(one -> one.isIn(topics) || !one.isIn(Set.of(Topic.GROUP_METADATA_TOPIC_NAME)));
+        Set<TopicPartition> held = lasting.isEmpty() ? Set.of() : logs.get();
+        lasting.values().removeIf(one -> Collections.disjoint(one.partitions(), held));
+        if (!lasting.isEmpty()) {
+            Attempts.awaitBriefly(() -> {
+                lasting.entrySet().retainAll(ofCoordinators().entrySet());
+                return lasting.isEmpty();
+            });
+        }
+        return lasting.keySet();
     }
 
     /** Before the fence, since such a transaction would keep the source fenced until the time ran out. */
@@ -103,9 +124,7 @@ final class SourceTransactions implements AutoCloseable {
                                 id,
                                 new Unfinished(
                                         now.producerId(),
-                                        now.topicPartitions().stream()
-                                                .map(TopicPartition::topic)
-                                                .collect(Collectors.toSet()),
+                                        now.transactionStartTimeMs().orElse(-1), now.topicPartitions(),
                                         now.state() == TransactionState.ONGOING));
                     }
                 });

@@ -91,9 +91,8 @@ final class TransactionLogTail implements AutoCloseable {
             unfinished.put(
                     id,
                     new Unfinished(
-                            value.producerId(),
-                            value.transactionPartitions().stream()
-                                    .map(TransactionLogValue.PartitionsSchema::topic)
+                            value.producerId(), value.transactionStartTimestampMs(), value.transactionPartitions().stream()
+  .flatMap(topic -> topic.partitionIds().stream().map(index -> new TopicPartition(topic.topic(), index)))
                                     .collect(Collectors.toSet()),
                             value.transactionStatus() == TransactionState.ONGOING.id()));
         }

@@ -1,5 +1,6 @@
 package io.twinlog.core.migration;
 
+import java.util.List;
 import io.twinlog.core.Futures;
 import io.twinlog.core.NoAnswer;
 import io.twinlog.core.Refusal;
@@ -34,6 +35,9 @@ public final class Cutover {
     private Migration.@Nullable Version followed;
     private @Nullable Imposed unconfirmed;
 
+    /** The state up to which this driver alone has fenced the source, with an answer to each request. */
+    private Migration.@Nullable Version answered;
+
     public interface Source {
         /** Finds out how the source can be fenced. It stops nobody. */
         FencePlan plan(Migration migration);
@@ -43,8 +47,24 @@ public final class Cutover {
         /** Returns if each of its brokers shows the fence that the step calls for. */
         void prove(Migration migration);
 
-        /** The transactional IDs with an undecided transaction in the topics; empty only if every marker has landed. */
-        Set<String> openTransactions(Migration migration);
+        /** Whether any part of a lifted fence is in force again. */
+        boolean hasReturned(FencePlan lifted);
+
+        /** Lifts just those parts. */
+        void liftAgain(FencePlan lifted);
+
+        /**
+         * By transactional ID, the undecided transactions in the topics; empty only if every marker has landed.
+         *
+         * @param before the logs as they were just before
+         */
+        Map<String, Migration.Undecided> openTransactions(Migration migration, Map<PartitionId, SourceRange> before);
+
+        /** Whether each has committed. Those that have not ended are left out. */
+        Map<String, Boolean> outcomes(Map<String, Migration.Undecided> transactions);
+
+        /** The IDs of lasting transactions outside the topics, one of which keeps an offset for them from being final. */
+        Set<String> offsetHolders(Migration migration);
 
         void abort(Set<String> transactionalIds);
 
@@ -98,6 +118,9 @@ public final class Cutover {
         }
         Migration next;
         try {
+            if (now.step() == Step.PREPARING || now.step() == Step.ABORTING) {
+                keepLifted(now);
+            }
             Migration prepared = now.step() == Step.PREPARING ? destination.prepare(now) : now;
             if (prepared.version() != now.version()) {
                 followed = prepared.at();
@@ -109,8 +132,43 @@ public final class Cutover {
             next = giveUp(now, obstacle);
         }
         destination.store(now, next);
+        answered = next.step() == Step.FENCING || now.at().equals(answered) ? next.at() : null;
         unconfirmed = null;
         followed = next.step() == Step.FENCING || !next.step().isUnderWay() ? null : next.at();
+    }
+
+    /** For each round without an order: undoes what is left of those that were given up. Returns the state after that. */
+    public Migration tidy(Migration now) {
+        keepLifted(now);
+        Order order = now.order();
+        Order settled = order == null ? null : settled(order);
+        if (now.step() != Step.COPYING || Objects.equals(settled, order)) {
+            return now;
+        }
+        Migration next = now.to(Step.COPYING, settled);
+        destination.store(now, next);
+        return next;
+    }
+
+    private void keepLifted(Migration now) {
+        FencePlan lifted = now.lifted();
+        if (lifted != null && source.hasReturned(lifted)) {
+            // Only now is it certain that what was seen is no later order's fence.
+            confirm(now);
+            unconfirmed = new Imposed(now.at(), null);
+            source.liftAgain(lifted);
+            confirm(now);
+            unconfirmed = null;
+        }
+    }
+
+    private Order settled(Order order) {
+        return order.unsettled().isEmpty() ? order : order.settled(source.outcomes(order.unsettled()));
+    }
+
+    /** Another broker may drive from now on. */
+    public void stepAside() {
+        answered = null;
     }
 
     private Migration step(Migration now) {
@@ -120,8 +178,9 @@ public final class Cutover {
             case DRAINING -> drain(now, Objects.requireNonNull(now.order()));
             case SEALING -> fence(now).to(Step.COMPARING);
             case COMPARING -> compare(now, Objects.requireNonNull(now.order()));
-            case LIFTING -> fence(now).to(Step.COPYING, null);
-            case ABORTING -> fence(now).to(Step.ABORTED, null);
+            case LIFTING -> fence(now).unfenced(Step.COPYING, !now.at().equals(answered));
+            // The operator's order is one more change.
+            case ABORTING -> fence(now).unfenced(Step.ABORTED, answered == null || answered.version() + 1 != now.version());
             case COPYING, OPEN, ABORTED -> throw new IllegalArgumentException("No order is under way");
         };
     }
@@ -134,7 +193,7 @@ public final class Cutover {
         if (obstacle instanceof Refusal) {
             return now.givenUp(Futures.message(obstacle));
         }
-        if (elapsedMs() < order.terms().timeoutMs()) {
+        if (elapsedMs(order) < order.terms().timeoutMs()) {
             throw obstacle;
         }
         return now.givenUp("Its time ran out while " + now.step() + " (" + obstacle.getMessage()
@@ -147,43 +206,63 @@ public final class Cutover {
         Map<PartitionId, SourceRange> ranges = source.ranges(now);
         destination.reach(now, ranges, false);
         FencePlan fence = source.plan(now);
+ awaitOffsetHolders(now, order);
         destination.takeOffsets(now, false);
  destination.takeAccess(now);
         destination.sync(now);
         return now.withLevel(new Migration.Level(askedMs, SourceRange.ends(ranges)))
-                .to(Step.FENCING, new Order(order.terms(), fence, wallMillis.getAsLong(), Set.of()));
+                .to(Step.FENCING, order.fenced(fence, wallMillis.getAsLong()));
+    }
+
+    /** They are not aborted, since Kafka does not say which of them it is, and the others are bystanders. */
+    private void awaitOffsetHolders(Migration now, Order order) {
+        Set<String> holders = source.offsetHolders(now);
+        if (holders.isEmpty()) {
+            return;
+        }
+        String what = "open transaction holds a migrated offset, and it is among those of " + Names.some(holders);
+        throw elapsedMs(order) < order.terms().transactionWaitMs()
+                ? new NoAnswer("an " + what)
+                : new Refusal("An " + what + "; restart its producer, or wait for its timeout.");
     }
 
     private Migration fence(Migration now) {
         confirm(now);
         unconfirmed = new Imposed(now.at(), now.fence());
+        Migration.Version before = answered;
+        answered = null;
         source.impose(now, now.fence(), now.step().fence);
+        answered = before;
         source.prove(now);
         return now;
     }
 
     private Migration drain(Migration now, Order order) {
         Map<PartitionId, SourceRange> before = source.ranges(now);
-        Set<String> open = source.openTransactions(now);
+        Map<String, Migration.Undecided> open = source.openTransactions(now, before);
         if (open.isEmpty()) {
             // A super user's smallest records still pass, and the next step would tear its next transaction.
             requireStill(now, before);
-            return now.to(Step.SEALING);
+            return now.to(Step.SEALING, settled(order));
         }
-        if (elapsedMs() >= order.terms().transactionWaitMs()) {
-            Set<String> aborted = new TreeSet<>(order.aborted());
-            if (aborted.addAll(open)) {
-                return now.to(Step.DRAINING, new Order(order.terms(), order.fence(), order.fencedAtMs(), aborted));
+        if (elapsedMs(order) >= order.terms().transactionWaitMs()) {
+            if (!order.unsettled().keySet().containsAll(open.keySet())) {
+                return now.to(Step.DRAINING, order.aborting(open));
             }
             confirm(now);
-            source.abort(open);
+            source.abort(open.keySet());
         }
-        throw new NoAnswer("the transactions of " + Names.some(open) + " are open");
+        throw new NoAnswer("the transactions of " + Names.some(open.keySet()) + " are open");
     }
 
     private Migration compare(Migration now, Order order) {
         Map<PartitionId, SourceRange> ranges = source.ranges(now);
-        destination.takeOffsets(now, true);
+        try {
+            destination.takeOffsets(now, true);
+        } catch (NoAnswer notYet) {
+            awaitOffsetHolders(now, order);
+            throw notYet;
+        }
  destination.takeAccess(now);
         destination.reach(now, ranges, true);
         destination.sync(now);
@@ -191,7 +270,7 @@ public final class Cutover {
         source.prove(now);
         requireStill(now, ranges);
         long pauseMs = Math.max(0, wallMillis.getAsLong() - order.fencedAtMs());
-        return now.opened(new Migration.Outcome(SourceRange.ends(ranges), pauseMs, Positions.NONE));
+        return now.opened(new Migration.Outcome(SourceRange.ends(ranges), pauseMs, Positions.NONE, List.of()));
     }
 
     private void requireStill(Migration now, Map<PartitionId, SourceRange> before) {
@@ -200,8 +279,10 @@ public final class Cutover {
         }
     }
 
-    private long elapsedMs() {
-        return TimeUnit.NANOSECONDS.toMillis(nanos.getAsLong() - sinceNanos);
+    /** Behind the fence, earlier drivers' time counts too. A clock that is behind theirs cannot lengthen this one's. */
+    private long elapsedMs(Order order) {
+        long own = TimeUnit.NANOSECONDS.toMillis(nanos.getAsLong() - sinceNanos);
+        return order.fence() == null ? own : Math.max(own, wallMillis.getAsLong() - order.fencedAtMs());
     }
 
     private void confirm(Migration now) {

@@ -1,5 +1,6 @@
 package io.twinlog.core.migration;
 
+import org.jspecify.annotations.Nullable;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -35,5 +36,18 @@ public record FencePlan(
         groups = new TreeSet<>(groups);
         unguarded = new TreeSet<>(unguarded);
         present = new TreeSet<>(present);
+    }
+
+    /** All that either changes. What was there before is as this one found it. */
+    FencePlan and(@Nullable FencePlan earlier) {
+        if (earlier == null) {
+            return this;
+        }
+        FencePlan both = new FencePlan(earlier.limits, sizes || earlier.sizes, acls || earlier.acls, groups, unguarded, present);
+        both.limits.putAll(limits);
+        both.groups.addAll(earlier.groups);
+        both.unguarded.addAll(earlier.unguarded);
+        both.present.addAll(earlier.present);
+        return both;
     }
 }

@@ -1,5 +1,7 @@
 package io.twinlog.core.migration;
 
+import java.util.Objects;
+import java.util.TreeSet;
 import com.fasterxml.jackson.annotation.JsonValue;
 import io.twinlog.core.link.Internal;
 import io.twinlog.core.link.NameFilter;
@@ -24,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param level null while no topic is compacted
  * @param order the cut-over that is under way, or being undone, or done
  * @param failure why the last cut-over was given up
+ * @param lifted a fence that may yet return, since the source may still carry out a request that it never answered
  */
 public record Migration(
         Spec spec,
@@ -33,7 +36,7 @@ public record Migration(
         Step step,
         @Nullable Order order,
         @Nullable String failure,
-        @Nullable Outcome outcome) {
+        @Nullable Outcome outcome, @Nullable FencePlan lifted) {
     public static final String OWNER = StateCodec.CLUSTER;
     public static final String KEY = "migration";
 
@@ -104,23 +107,67 @@ public record Migration(
 
     /**
      * @param fence null until the source is about to be fenced
-     * @param aborted the transactional IDs whose transactions did not end in time
+     * @param aborted the transactional IDs whose transactions did not end in time, but for those seen to have committed
+     * @param unsettled those of them whose outcome has not been seen
      */
     public record Order(
-            MigrationCalls.OrderCutover terms, @Nullable FencePlan fence, long fencedAtMs, Set<String> aborted) {
-        public Order(MigrationCalls.OrderCutover terms) {
-            this(terms, null, 0, Set.of());
+            MigrationCalls.OrderCutover terms, @Nullable FencePlan fence, long fencedAtMs, Set<String> aborted, Map<String, Undecided> unsettled) {
+
+        public Order {
+            unsettled = Objects.requireNonNullElse(unsettled, Map.of());
         }
+
+        public Order(MigrationCalls.OrderCutover terms) {
+            this(terms, null, 0, Set.of(), Map.of());
+        }
+
+        Order fenced(@Nullable FencePlan with, long atMs) {
+            return new Order(terms, with, atMs, aborted, unsettled);
+        }
+
+        Order aborting(Map<String, Undecided> open) {
+            Map<String, Undecided> all = new TreeMap<>(open);
+            all.putAll(unsettled);
+            Set<String> named = new TreeSet<>(aborted);
+            named.addAll(open.keySet());
+            return new Order(terms, fence, fencedAtMs, named, all);
+        }
+
+        /** @param committed by transactional ID, for those that have ended */
+        Order settled(Map<String, Boolean> committed) {
+            Map<String, Undecided> left = new TreeMap<>(unsettled);
+            left.keySet().removeAll(committed.keySet());
+            Set<String> named = new TreeSet<>(aborted);
+            named.removeIf(id -> committed.getOrDefault(id, false));
+            return new Order(terms, fence, fencedAtMs, named, left);
+        }
+
+        public Set<String> seenAborted() {
+            Set<String> seen = new TreeSet<>(aborted);
+            seen.removeAll(unsettled.keySet());
+            return seen;
+        }
+    }
+
+    /** An open transaction. Its producer's first marker in that log, from that offset on, is its outcome. */
+    public record Undecided(String topic, int partition, long producerId, long fromOffset) {
     }
 
     /**
      * @param cuts where each log ended, by local topic ID
      * @param grown the later ends that the source has been seen with
+     * @param strays what it has taken in chosen topics that it has made since
      */
-    public record Outcome(Positions cuts, long pauseMs, Positions grown) {}
+    public record Outcome(Positions cuts, long pauseMs, Positions grown, List<MigrationCalls.Growth> strays) {
+        public Outcome {
+            strays = Objects.requireNonNullElse(strays, List.of());
+        }
+    }
 
-    public static Migration begin(Spec spec) {
-        return new Migration(spec, 1, Map.of(), null, Step.COPYING, null, null, null);
+    /** @param before the migration that it replaces */
+    public static Migration begin(Spec spec, @Nullable Migration before) {
+        FencePlan lifted = before != null && before.spec.sourceClusterId().equals(spec.sourceClusterId()) ? before.lifted : null;
+        return new Migration(spec, 1, Map.of(), null, Step.COPYING, null, null, null, lifted);
     }
 
     public Version at() {
@@ -143,11 +190,11 @@ public record Migration(
     }
 
     public Migration withTopics(Map<String, Topic> next) {
-        return new Migration(spec, version + 1, next, level, step, order, failure, outcome);
+        return new Migration(spec, version + 1, next, level, step, order, failure, outcome, lifted);
     }
 
     public Migration withLevel(Level next) {
-        return new Migration(spec, version + 1, topics, next, step, order, failure, outcome);
+        return new Migration(spec, version + 1, topics, next, step, order, failure, outcome, lifted);
     }
 
     public Migration to(Step next) {
@@ -162,15 +209,27 @@ public record Migration(
                 level,
                 next,
                 under,
-                next == Step.COPYING ? failure : null,
-                null);
+                next == Step.COPYING ? failure : null, null, lifted);
+    }
+
+    /**
+     * Once the order's fence has been lifted. The order stays only to name what it aborted.
+     *
+     * @param mayReturn whether a request for that fence may still be on its way
+     */
+    Migration unfenced(Step next, boolean mayReturn) {
+        Migration after = to(next, order == null || order.aborted().isEmpty() ? null : order.fenced(null, 0));
+        FencePlan fence = fence();
+        return fence == null || !mayReturn
+                ? after
+                : new Migration(spec, after.version, after.topics, level, next, after.order, after.failure, null, fence.and(lifted));
     }
 
     public Migration givenUp(String why) {
-        return new Migration(spec, version + 1, topics, level, Step.LIFTING, order, why, null);
+        return new Migration(spec, version + 1, topics, level, Step.LIFTING, order, why, null, lifted);
     }
 
     public Migration opened(Outcome with) {
-        return new Migration(spec, version + 1, topics, null, Step.OPEN, order, null, with);
+        return new Migration(spec, version + 1, topics, null, Step.OPEN, order, null, with, null);
     }
 }

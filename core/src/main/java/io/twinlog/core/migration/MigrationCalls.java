@@ -23,6 +23,7 @@ public interface MigrationCalls {
      * @param failure why the last cut-over was given up
      * @param partitions empty until the topics are open
      * @param grown what the source has taken since
+     * @param fenceMissing whether it could take more
      */
     record Status(
             Migration.Step state,
@@ -37,7 +38,7 @@ public interface MigrationCalls {
             List<Cut> partitions,
             Set<String> abortedTransactions,
             @Nullable Long writePauseMs,
-            List<Growth> grown) {}
+            List<Growth> grown, boolean fenceMissing) {}
 
     record Cut(String topic, int partition, long cutOffset) {}
 
@@ -46,7 +47,7 @@ public interface MigrationCalls {
     /**
      * @param producersStopped the operator's word, in place of the part of the fence that the source does not allow
      * @param transactionWaitMs how long open transactions get to end by themselves
-     * @param timeoutMs how long one driver tries before the fence, and again behind it
+     * @param timeoutMs how long one driver tries before the fence, and all together behind it
      */
     record OrderCutover(boolean producersStopped, long transactionWaitMs, long timeoutMs) implements Call<Done> {}
 

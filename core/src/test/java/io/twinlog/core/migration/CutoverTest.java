@@ -1,5 +1,6 @@
 package io.twinlog.core.migration;
 
+import java.util.TreeMap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -27,8 +28,11 @@ class CutoverTest {
         NO_DRAIN,
         NO_COMPARISON,
         NO_SYNC,
-        NO_MENDING
-    }
+        NO_MENDING,
+ NO_SECOND_LIFTING,
+ NO_OUTCOMES,
+ NO_WALL_CLOCK
+ }
 
     @Test
     void everyOrderEndsWithOneWriterAndNothingLostOrTorn() {
@@ -75,26 +79,55 @@ class CutoverTest {
         private boolean overtaken;
         private long nanos;
 
+        /** A request for the fence that timed out, and that the source carries out once the order has ended. */
+        private Level late;
+
+        /** By offset, whether each marker is a commit's. */
+        private final TreeMap<Long, Boolean> markers = new TreeMap<>();
+
+        private long abortedFrom = -1;
+ private long fencedNanos;
+
         World(int seed, Set<Weakening> weakened) {
             this.seed = seed;
             this.weakened = weakened;
             random = new SplittableRandom(seed);
             var choice = new Migration.Choice(List.of(), NameFilter.ALL, NameFilter.ALL, NameFilter.ALL);
-            stored = Migration.begin(new Migration.Spec(new UUID(0, 2), choice, "old", 1, List.of()))
+            stored = Migration.begin(new Migration.Spec(new UUID(0, 2), choice, "old", 1, List.of()), null)
                     .to(Step.PREPARING, new Migration.Order(new MigrationCalls.OrderCutover(false, 1_000, 6_000)));
         }
 
         Step run() {
             drive();
-            assertThat(ordered).as("the fence of seed %d", seed).isEqualTo(stored.step().fence);
             assertThat(torn && !overtaken)
                     .as("seed %d tore a transaction", seed)
                     .isFalse();
+ if (stored.step() != Step.OPEN) {
+                ordered = late == null ? ordered : late;
+                tidy();
+            }
+            if (stored.order() != null && !stored.order().seenAborted().isEmpty()) {
+                assertThat(markers.ceilingEntry(abortedFrom).getValue()).as("seed %d names a commit as aborted", seed).isFalse();
+            }
+            assertThat(ordered).as("the fence of seed %d", seed).isEqualTo(stored.step().fence);
+            
             return stored.step();
         }
 
+        private Cutover newDriver() {
+            return new Cutover(this, this, () -> nanos, () -> weakened.contains(Weakening.NO_WALL_CLOCK) ? 0 : nanos / 1_000_000);
+        }
+
+        private void tidy() {
+            try {
+                newDriver().tidy(stored);
+            } catch (Killed | NoAnswer e) {
+                tidy();
+            }
+        }
+
         private void drive() {
-            Cutover driver = new Cutover(this, this, () -> nanos, () -> 0);
+            Cutover driver = newDriver();
             for (int turn = 0; turn < 10_000; turn++) {
                 try {
                     if (!weakened.contains(Weakening.NO_MENDING)) {
@@ -103,9 +136,15 @@ class CutoverTest {
                     if (!stored.step().isUnderWay()) {
                         return;
                     }
-                    driver.advance(stored);
+                    boolean overdue = stored.step() == Step.DRAINING && nanos - fencedNanos > 6_000_000_000L;
+                    try {
+                        driver.advance(stored);
+                    } catch (IllegalStateException e) {
+                        assertThat(overdue).as("seed %d keeps the fence beyond its timeout", seed).isFalse();
+                        throw e;
+                    }
                 } catch (Killed e) {
-                    driver = new Cutover(this, this, () -> nanos, () -> 0);
+                    driver = newDriver();
                 } catch (NoAnswer | IllegalStateException e) {
                     nanos += 50_000_000;
                 }
@@ -119,6 +158,9 @@ class CutoverTest {
             enforced = random.nextBoolean() ? ordered : enforced;
             torn |= transactionOpen && enforced == Level.EVERYTHING;
             if (enforced == Level.NONE || (transactionOpen && enforced == Level.RECORDS && random.nextInt(20) == 0)) {
+                if (transactionOpen) {
+                    markers.put(end, true);
+                }
                 end++;
                 transactionOpen = enforced == Level.NONE && random.nextBoolean();
             }
@@ -146,7 +188,23 @@ class CutoverTest {
         @Override
         public void impose(Migration migration, FencePlan fence, Level level) {
             meanwhile();
+            if (fence != null && level != Level.NONE && random.nextInt(10) == 0) {
+                late = level;
+                throw new NoAnswer("timed out");
+            }
             ordered = fence == null ? ordered : level;
+        }
+
+        @Override
+        public boolean hasReturned(FencePlan lifted) {
+            meanwhile();
+            return ordered != Level.NONE && !weakened.contains(Weakening.NO_SECOND_LIFTING);
+        }
+
+        @Override
+        public void liftAgain(FencePlan lifted) {
+            meanwhile();
+            ordered = Level.NONE;
         }
 
         @Override
@@ -158,12 +216,25 @@ class CutoverTest {
         }
 
         @Override
-        public Set<String> openTransactions(Migration migration) {
+        public Map<String, Migration.Undecided> openTransactions(Migration migration, Map<PartitionId, SourceRange> before) {
             meanwhile();
             if (broken) {
                 throw new IllegalStateException("unforeseen");
             }
-            return transactionOpen && !weakened.contains(Weakening.NO_DRAIN) ? Set.of("open") : Set.of();
+            return transactionOpen && !weakened.contains(Weakening.NO_DRAIN) ? Map.of("open", new Migration.Undecided("log", 0, 1, before.get(LOG).end())) : Map.of();
+        }
+
+        @Override
+        public Map<String, Boolean> outcomes(Map<String, Migration.Undecided> transactions) {
+            meanwhile();
+            abortedFrom = transactions.get("open").fromOffset();
+            var marker = markers.ceilingEntry(abortedFrom);
+            return marker == null ? Map.of() : Map.of("open", marker.getValue() && !weakened.contains(Weakening.NO_OUTCOMES));
+        }
+
+        @Override
+        public Set<String> offsetHolders(Migration migration) {
+            return Set.of();
         }
 
         @Override
@@ -196,7 +267,8 @@ class CutoverTest {
                         .as("seed %d", seed)
                         .isEqualTo(List.of(end, Level.EVERYTHING, false));
             }
-            stored = next;
+            fencedNanos = next.step() == Step.FENCING ? nanos : fencedNanos;
+ stored = next;
             meanwhile();
         }
 
