@@ -19,6 +19,14 @@ public interface Levels {
     CompletableFuture<Done> endLevel(Link link, String why);
 
     /**
+     * On the writer that a lossless failover made: puts the doubt in that failover's report, and leaves the link's
+     * protection as it is. It fails if it must be asked again, as during a flip.
+     *
+     * @param why completes "since ...", for the history
+     */
+    CompletableFuture<Done> retractVerdict(Link link, String why);
+
+    /**
      * Adds a reason for which the copies that this broker leads may lack what they had receipted. While any broker has one,
      * the standby does not become level and no failover is lossless. It must be quick, and completes "since ...".
      */

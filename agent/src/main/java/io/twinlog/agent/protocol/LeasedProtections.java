@@ -66,6 +66,11 @@ final class LeasedProtections implements Protections, Levels {
     }
 
     @Override
+    public CompletableFuture<Done> retractVerdict(Link link, String why) {
+        return driver.retractVerdict(link, why);
+    }
+
+    @Override
     public void doubtCopies(Function<Link, Optional<String>> doubt) {
         logs.add(doubt);
     }

@@ -55,17 +55,9 @@ final class Degrading {
 
     /** On the standby, or for a log that its promotion has yet to take over. This broker's view may lack a LEVEL that is stored. */
     CompletableFuture<Done> endLevel(Link seen, String why) {
-        return site.read(seen.spec().id()).thenCompose(found -> {
-            Link link = found.orElseThrow(() -> new NoAnswer("the link is gone"));
-            Order order = link.state().order();
-            if (link.state().awaited() != null || (order != null && order.lossless())) {
-                throw new NoAnswer("a lossless failover is under way");
-            }
-            if (link.phase().writerSide() != seen.phase().writerSide()) {
-                throw new NoAnswer("the link has flipped");
-            }
+        return readSettled(seen).thenCompose(link -> {
             if (link.state().inOffice()) {
-                return retractVerdict(link, why);
+                return retract(link, why);
             }
             if (!link.phase().mirrors() || link.state().protection().degraded()) {
                 return completedFuture(Done.DONE);
@@ -76,7 +68,27 @@ final class Degrading {
         });
     }
 
-    private CompletableFuture<Done> retractVerdict(Link writer, String why) {
+    /** On the writer that a failover made. The loss is in the past, so writes go on waiting for the standby. */
+    CompletableFuture<Done> retractVerdict(Link seen, String why) {
+        return readSettled(seen)
+                .thenCompose(link -> link.state().inOffice() ? retract(link, why) : completedFuture(Done.DONE));
+    }
+
+    private CompletableFuture<Link> readSettled(Link seen) {
+        return site.read(seen.spec().id()).thenApply(found -> {
+            Link link = found.orElseThrow(() -> new NoAnswer("the link is gone"));
+            Order order = link.state().order();
+            if (link.state().awaited() != null || (order != null && order.lossless())) {
+                throw new NoAnswer("a lossless failover is under way");
+            }
+            if (link.phase().writerSide() != seen.phase().writerSide()) {
+                throw new NoAnswer("the link has flipped");
+            }
+            return link;
+        });
+    }
+
+    private CompletableFuture<Done> retract(Link writer, String why) {
         FlipReport report = Logbook.lastReport(site, writer).orElse(null);
         if (report == null || !report.lossless() || report.generation() != writer.generation()) {
             return completedFuture(Done.DONE);
@@ -85,7 +97,7 @@ final class Degrading {
             throw new NoAnswer("a switchover is under way");
         }
         Logbook doubted = new Logbook(site, writer).abridged(report.doubted(why));
-        return site.commit(Transitions.degrade(writer, why), doubted.attachments())
+        return site.commit(Transitions.retractVerdict(writer, why), doubted.attachments())
                 .thenApply(stored -> Done.DONE);
     }
 }
