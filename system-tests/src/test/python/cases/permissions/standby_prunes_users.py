@@ -1,6 +1,6 @@
 """A tool that reconciles the standby with its own files keeps deleting a user, its grant and a topic there. None of that
 may reach production, not even once the line is cut and the controller has restarted, and `check` and a switchover's dry
-run must name it. A deletion that is first asked for behind the cut line is taken, and crosses."""
+run must name it. Nor may a deletion that is first asked for behind the cut line. A denial is taken there, and crosses."""
 
 import json
 
@@ -11,10 +11,10 @@ from rights import PASSWORD, reads, topic
 from secured import Keys
 
 
-def prune(keys, when):
+def prune(keys, when, user="shop"):
     for what, change in (
-        ("grant", lambda: keys.revoke("west", "shop")),
-        ("user", lambda: keys.delete_user("west", "shop")),
+        ("grant", lambda: keys.revoke("west", user)),
+        ("user", lambda: keys.delete_user("west", user)),
         ("topic", lambda: keys.root["west"].delete_topics(["pay"])["pay"].result(30)),
     ):
         try:
@@ -47,14 +47,14 @@ def check():
         need(named(p, keys, "switchover", "--dry-run"), "the dry run does not name the refused changes")
 
         p.lag()
-        keys.revoke("west", "thief")
+        prune(keys, "at a first try behind a cut line", "thief")
         controller = f"west/{p.layout['clusters']['west']['controllers'][0]['id']}"
         p.act("stop", controller)
         p.act("start", controller)
-        keys.delete_user("west", "thief")
+        keys.grant("west", "thief", "TOPIC", "pay", permission="DENY")
         prune(keys, "behind a cut line")
         p.act("heal", "east")
-        until(lambda: not keys.grants("east", "thief"), "the acknowledged revocation crosses")
+        until(lambda: not reads(keys, "east", "thief", "pay"), "the acknowledged revocation crosses")
         need(reads(keys, "east", "shop", "pay") == "payment", "the pruned user lost its access on the writer")
         return "the writer keeps its user, and an urgent revocation still counts"
 

@@ -57,7 +57,8 @@ final class ApplyCommand extends ClusterCommand {
             plan.check(unmatched.remove(entry.link()));
             plan.changes.forEach(change -> result.changes().add(new Line(entry.link(), change)));
             plan.notes.forEach(note -> result.notes().add(new Line(entry.link(), note)));
-            if (!dryRun && !plan.changes.isEmpty()) {
+            if (!plan.changes.isEmpty()) {
+ plans.values().forEach(plan::checkApart);
                 plans.put(entry.link(), plan);
             }
         }
@@ -65,10 +66,12 @@ final class ApplyCommand extends ClusterCommand {
                 .keySet()
                 .forEach(link ->
                         result.notes().add(new Line(link, "it is not in the file, and stays until 'link delete'")));
-        plans.forEach((link, plan) -> {
+        if (!dryRun) {
+ plans.forEach((link, plan) -> {
             plan.carryOut();
             output.progress("Applied link '" + link + "'.");
         });
+ }
         output.result(result, () -> lines(result.changes()) + lines(result.notes()) + ending(result));
     }
 

@@ -87,11 +87,15 @@ record LinkEntry(String link, Map<String, Object> settings, Map<String, Map<Stri
     List<String> flags() {
         return settings.entrySet().stream()
                 .flatMap(setting -> {
-                    List<?> values = setting.getValue() instanceof List<?> list ? list : List.of(setting.getValue());
+                    List<String> values = values(setting.getValue());
                     return (values.isEmpty() ? List.of("") : values)
                             .stream().map(value -> "--" + setting.getKey() + "=" + value);
                 })
                 .toList();
+    }
+
+    static List<String> values(Object setting) {
+        return (setting instanceof List<?> list ? list : List.of(setting)).stream().map(String::valueOf).toList();
     }
 
     Map<String, String> cluster(String id) {

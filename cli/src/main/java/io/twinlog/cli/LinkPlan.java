@@ -1,5 +1,10 @@
 package io.twinlog.cli;
 
+import java.util.HashMap;
+import java.util.Collections;
+import io.twinlog.core.link.NameFilter;
+import java.util.stream.Stream;
+import io.twinlog.core.sync.LinkRules;
 import static io.twinlog.cli.LinkEntry.ADDRESS;
 import static io.twinlog.cli.LinkEntry.NAME;
 import static io.twinlog.cli.LinkEntry.WITNESS;
@@ -26,6 +31,8 @@ final class LinkPlan {
     private final LinkEntry wanted;
     private final String here;
     private final List<String> flags;
+    private final List<String> gainedTopics = new ArrayList<>();
+    private final Map<String, Object> settings = new HashMap<>();
     private Runnable order = () -> {};
 
     /** @param common the flags that both commands take from the operator */
@@ -40,6 +47,8 @@ final class LinkPlan {
 
     /** Changes nothing, and throws what the command would refuse. */
     void check(@Nullable LinkEntry now) {
+ settings.putAll(now == null ? Map.of() : now.settings());
+ settings.putAll(wanted.settings());
         try {
             if (now == null) {
                 checkCreation();
@@ -49,6 +58,29 @@ final class LinkPlan {
         } catch (ParameterException | TypeConversionException e) {
             throw unfit(e.getMessage() + "; correct it");
         }
+    }
+
+    /** After {@link #check} of both. The cluster has checked each only against the links as they are. */
+    void checkApart(LinkPlan other) {
+        List<String> topics = Stream.concat(gainedTopics.stream(), other.gainedTopics.stream()).toList();
+        String shares = "it shares %s with link '" + other.wanted.link() + "'; leave them to one of the two";
+        if (LinkRules.overlap(filter("topics"), other.filter("topics"), topics)) {
+            throw unfit(shares.formatted("topics"));
+        }
+        if (LinkRules.overlap(filter("groups"), other.filter("groups"), List.of())) {
+            throw unfit(shares.formatted("groups"));
+        }
+        if (!Collections.disjoint(list("follow-listener", ""), other.list("follow-listener", ""))) {
+            throw unfit(shares.formatted("listeners"));
+        }
+    }
+
+    private NameFilter filter(String flag) {
+        return new NameFilter(list(flag, ".*"), list("exclude-" + flag, ""));
+    }
+
+    private List<String> list(String flag, String atFirst) {
+        return LinkEntry.values(settings.getOrDefault(flag, atFirst)).stream().filter(value -> !value.isEmpty()).toList();
     }
 
     void carryOut() {
@@ -72,9 +104,9 @@ final class LinkPlan {
         add("name", own.get(NAME));
         add("standby-name", other.get(NAME));
         LinkCommands.Create create = Twinlog.parsed(new LinkCommands.Create(), flags);
-        int topics = create.create(cluster, true).topics().size();
+        create.create(cluster, true).topics().forEach(topic -> gainedTopics.add(topic.name()));
         changes.add("create it with %d topics, and %s as its writer"
-                .formatted(topics, own.getOrDefault(NAME, cluster.name())));
+                .formatted(gainedTopics.size(), own.getOrDefault(NAME, cluster.name())));
         order = () -> create.create(cluster, false);
     }
 
@@ -117,6 +149,7 @@ final class LinkPlan {
     }
 
     private void describe(Preview preview) {
+ gainedTopics.addAll(preview.addedTopics());
         preview.changes().forEach(change -> changes.add("change " + change));
         preview.addedTopics().forEach(topic -> changes.add("add topic " + topic));
         preview.droppedTopics().forEach(topic -> changes.add("stop mirroring topic " + topic));

@@ -139,15 +139,17 @@ class PermissionsIT {
         eventually(() -> assertThat(acls(WEST)).contains(grant));
 
         sandbox.isolate(WEST);
-        remove(WEST, grant);
+        assertThatThrownBy(() -> remove(WEST, grant)).hasCauseInstanceOf(PolicyViolationException.class);
+        AclBinding denial = acl("stayer", DENY, "pay-prod");
+        add(WEST, denial);
         eventually(() -> assertThat(pending(WEST)).contains("User:stayer"));
         sandbox.heal(WEST);
 
-        eventually(() -> assertThat(acls(EAST)).doesNotContain(grant));
+        eventually(() -> assertThat(acls(EAST)).contains(grant, denial));
         eventually(() -> assertThat(pending(WEST)).isEmpty());
-        assertThat(acls(WEST)).doesNotContain(grant);
-        add(EAST, grant);
-        eventually(() -> assertThat(acls(WEST)).contains(grant));
+        assertThat(acls(WEST)).contains(denial);
+        remove(EAST, denial);
+        eventually(() -> assertThat(acls(WEST)).doesNotContain(denial));
     }
 
     @Test

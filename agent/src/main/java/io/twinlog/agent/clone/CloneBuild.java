@@ -259,7 +259,7 @@ final class CloneBuild {
         }
         requireTerms();
         folder().write(origin);
-        new CloneSettings(broker.server().config(), image, plan).write(folder(), logDirs.values());
+        new CloneSettings(broker.server().config(), image, link().spec(), plan).write(folder(), logDirs.values());
         return Done.DONE;
     }
 

@@ -1,5 +1,8 @@
 package io.twinlog.agent.clone;
 
+import io.twinlog.core.link.LinkSpec;
+import io.twinlog.agent.permissions.ImportedAcls;
+import org.apache.kafka.metadata.authorizer.StandardAclWithId;
 import io.twinlog.agent.broker.AgentFeature;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.clone.CloneCalls.FinishClone;
@@ -45,11 +48,13 @@ final class CloneMetadata {
             Pattern.compile("remote\\..*|local\\.retention\\..*|min\\.insync\\.replicas|.*\\.throttled\\.replicas");
 
     private final MetadataImage standby;
-    private final FinishClone plan;
+    private final LinkSpec link;
+ private final FinishClone plan;
     private final Set<String> topics = new HashSet<>();
     private final List<ApiMessageAndVersion> logs = new ArrayList<>();
 
-    CloneMetadata(MetadataImage standby, FinishClone plan) {
+    CloneMetadata(MetadataImage standby, LinkSpec link, FinishClone plan) {
+ this.link = link;
         this.standby = standby;
         this.plan = plan;
         plan.logs()
@@ -108,7 +113,9 @@ final class CloneMetadata {
             all.records().stream()
                     .filter(record -> isOfCluster(record.message()))
                     .forEach(file::append);
-            logs.forEach(file::append);
+            ImportedAcls.plain(standby, link)
+   .forEach((id, acl) -> file.append(new ApiMessageAndVersion(new StandardAclWithId(id, acl).toRecord(), (short) 0)));
+ logs.forEach(file::append);
             all.records().stream()
                     .filter(record -> record.message() instanceof ConfigRecord setting && isKept(setting))
                     .forEach(file::append);
@@ -125,8 +132,7 @@ final class CloneMetadata {
     private static boolean isOfCluster(ApiMessage record) {
         return record instanceof FeatureLevelRecord feature
                 ? !DROPPED_FEATURES.contains(feature.name())
-                : record instanceof AccessControlEntryRecord
-                        || record instanceof UserScramCredentialRecord
+                :  record instanceof UserScramCredentialRecord
                         || record instanceof ClientQuotaRecord;
     }
 

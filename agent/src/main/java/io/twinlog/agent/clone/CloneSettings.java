@@ -1,5 +1,6 @@
 package io.twinlog.agent.clone;
 
+import io.twinlog.core.link.LinkSpec;
 import io.twinlog.agent.clone.CloneCalls.FinishClone;
 import io.twinlog.agent.hook.SharedSegments;
 import io.twinlog.client.CloneFolder;
@@ -66,9 +67,11 @@ final class CloneSettings {
 
     private final KafkaConfig broker;
     private final MetadataImage image;
-    private final FinishClone plan;
+    private final LinkSpec link;
+ private final FinishClone plan;
 
-    CloneSettings(KafkaConfig broker, MetadataImage image, FinishClone plan) {
+    CloneSettings(KafkaConfig broker, MetadataImage image, LinkSpec link, FinishClone plan) {
+ this.link = link;
         this.broker = broker;
         this.image = image;
         this.plan = plan;
@@ -101,7 +104,7 @@ final class CloneSettings {
                             Uuid.randomUuid().toString()));
         }
         if (hasController()) {
-            new CloneMetadata(image, plan).write(metadata);
+            new CloneMetadata(image, link, plan).write(metadata);
         }
         Map<String, String> settings = inherited();
         settings.putAll(FIXED);

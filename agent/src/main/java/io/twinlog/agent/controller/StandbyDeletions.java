@@ -1,5 +1,6 @@
 package io.twinlog.agent.controller;
 
+import io.twinlog.core.link.Phase;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.permissions.Permission;
 import io.twinlog.core.permissions.WriterPresence;
@@ -15,7 +16,7 @@ import org.apache.kafka.common.errors.PolicyViolationException;
 
 /**
  * A deletion of a user or grant crosses from the standby too, so a tool that prunes the standby would lock production out.
- * Only while the writer is silent may it be made here, and then not by a client that was told to make it there.
+ * Only an old writer takes one, while the new one is silent, and then not from a client that was told to make it there.
  */
 final class StandbyDeletions {
     private static final String DENY_INSTEAD = " To end the access at once, add a denial, which any cluster takes.";
@@ -64,6 +65,10 @@ final class StandbyDeletions {
         WriterPresence.Verdict verdict = again
                 ? WriterPresence.Verdict.ANSWERS
                 : presence.judge(link.spec().id(), List.of(principal, names), nanos.getAsLong());
+        if (verdict == WriterPresence.Verdict.SILENT && link.phase() == Phase.FOLLOWING) {
+            // Behind a cut line, nothing tells a tool from an operator, and production goes on.
+            verdict = WriterPresence.Verdict.ANSWERS;
+        }
         switch (verdict) {
             case SILENT -> {}
             case PENDING -> throw new NotControllerException(what + " yet: the writer is being asked.");

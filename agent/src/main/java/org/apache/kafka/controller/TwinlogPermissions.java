@@ -114,10 +114,14 @@ public final class TwinlogPermissions {
                 .isSuccess();
     }
 
+    /** Kafka 4.3 stores a subnet as an ACL's host, and compares it as text. For any thread. */
+    public static boolean neverMatches(String host) {
+        return CREATE_ACLS.getParameterCount() == 1 && host.contains("/");
+    }
+
     /** Empty if it exists. */
     public List<ApiMessageAndVersion> planAcl(AclBinding acl) {
-        if (CREATE_ACLS.getParameterCount() == 1 && acl.entry().host().contains("/")) {
-            // It would store the host, and never match it.
+        if (neverMatches(acl.entry().host())) {
             throw new UnsupportedVersionException("Kafka 4.3 does not apply an ACL whose host is a subnet.");
         }
         Object[] arguments = {List.of(acl), features.metadataVersionOrThrow()};

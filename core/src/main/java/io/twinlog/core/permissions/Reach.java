@@ -54,6 +54,21 @@ public record Reach(List<LinkSpec> links, Departures departures) {
         return !stamp.imported() ? Verdict.APPLIES : wasLinked ? Verdict.ENDED : Verdict.ABSENT;
     }
 
+    /** For the names that one link has now, taken together. */
+    public Verdict within(LinkSpec link, Permission permission) {
+        AccessEntry acl = permission.entry();
+        if (crosses(link, acl) || !permission.stamp().imported()) {
+            return permission.stamp().lifted() ? Verdict.ABSENT : Verdict.APPLIES;
+        }
+        for (int era = departures.era() - 1; era >= permission.stamp().since(); era--) {
+            Departures.Departure left = departures.all().get(era);
+            if (left.link().id().equals(link.id()) && crosses(left.link(), acl)) {
+                return left.keepsGrants() ? Verdict.APPLIES : Verdict.ENDED;
+            }
+        }
+        return Verdict.ENDED;
+    }
+
     /**
      * What this cluster stores when the other's change of an ACL arrives. A lifted denial stays for unlinked names.
      *

@@ -133,6 +133,11 @@ public final class LinkRules {
         }
     }
 
+    /** For two links that are not stored yet. */
+    public static boolean overlap(NameFilter one, NameFilter other, Collection<String> names) {
+        return overlap(one, other) || names.stream().anyMatch(name -> one.matches(name) && other.matches(name));
+    }
+
     /** Tries a name made from each include pattern, which finds the overlaps of literals, prefixes and suffixes. */
     private static boolean overlap(NameFilter one, NameFilter other) {
         return Stream.concat(one.include().stream(), other.include().stream())

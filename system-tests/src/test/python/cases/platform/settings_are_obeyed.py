@@ -1,0 +1,48 @@
+"""`link apply` must refuse a file whose two new links overlap, before it makes either. The webhook must not send its secret
+over a TLS version that its settings leave out."""
+
+import json
+import ssl
+
+from lib import attempt, main, pair, until
+from nodes import checked, configure, nodes
+from stock import need_all
+from webhooks import Receiver, receive
+
+
+def apply(p, links, *more):
+    clusters = [
+        {"id": one["cluster_id"], "bootstrap-server": one["peer"], "witness": one["witness_url"]}
+        for one in p.layout["clusters"].values()
+    ]
+    with open(f"{p.folder}/links.yaml", "w") as file:
+        json.dump({"links": [{**link, "clusters": clusters} for link in links]}, file)
+    return attempt("link", "apply", "--bootstrap-server", p.east, "-f", file.name, *more).returncode
+
+
+def check():
+    with pair("--no-link", "--combined") as p:
+        links = [{"link": "bulk", "exclude-groups": ["pay.*"]}, {"link": "pay", "topics": ["pay.*"], "groups": ["pay.*"]}]
+        codes = apply(p, links, "--dry-run"), apply(p, links)
+        made = p.command("link export", p.east)["links"]
+        apply(p, links[:1])
+
+        def allow(version):
+            configure(nodes(p, "east")[0], {"webhook.ssl.enabled.protocols": version}, "twinlog.properties")
+            configure(nodes(p, "west")[0], {"webhook.ssl.enabled.protocols": version}, "twinlog.properties")
+
+        allow("TLSv1.3")
+        Receiver.status = 200
+        receive(p, ssl.TLSVersion.TLSv1_2)
+        p.command("link alter", p.east, "--degrade-after", "2s")
+        until(lambda: Receiver.events or "webhook" in checked(p.east)[1], "a call, or a problem of the webhook")
+        need_all({
+            f"a file of overlapping links exits {codes}, and makes {len(made)}": codes == (1, 1) and not made,
+            "the webhook was called over TLS 1.2": not Receiver.events,
+        })
+        allow("TLSv1.2")
+        until(lambda: Receiver.events, "the call, once its version is allowed")
+        return "the file was refused whole, and the webhook kept to its TLS version"
+
+
+main(check)
