@@ -1,5 +1,6 @@
 # A tool that managed the standby deleted users in production
 
+IDs: 0.5.0 K69
 State: fixed
 Found by: a model running Strimzi's operators against a standby
 
@@ -25,6 +26,8 @@ A cluster that writes no covering link refuses to delete a user or grant while t
 So the controller has the broker forward the request again until the driver's word is later than the request (`WriterPresence`), and stores each refusal (`RefusedChanges`).
 The same notes give `refused-changes`. The driver also tells the controller what only the standby has, since `access-differs` advises deleting that there.
 
+At first a deletion was taken once the writer was silent. But a tool that first asks then cannot be told from an operator, and its deletion crossed into production. So a standby now refuses then too. Only an old writer that has yet to rejoin still takes one.
+
 ## Test
 
 `cases/permissions/standby_prunes_users.py`, which fails on 0.3.1 at the first deletion, and `WriterPresenceTest`.
@@ -32,4 +35,4 @@ The same notes give `refused-changes`. The driver also tells the controller what
 ## Cost
 
 A first refusal takes about half a second, and a deletion just after the line is cut 2 s. The broker's other forwarded requests may wait behind it.
-A tool that first asks while the writer is silent cannot be told from an operator, and its deletion crosses.
+Behind a cut line, a standby locks a user out only by a denial.

@@ -1,6 +1,6 @@
 # A subnet's denial crossed to Kafka 4.3, and did not apply
 
-IDs: op-4
+IDs: op-4, 0.5.0 K71
 State: fixed
 Found by: a model testing the operator's tools
 
@@ -14,7 +14,7 @@ The standby's Kafka was trusted to refuse what it cannot apply. 4.3 stores any h
 
 ## Fix
 
-On 4.3 such an ACL is refused, so `check` blocks on `access-refused`, and no grant crosses while such a denial is missing. One that 0.3.0 has copied stays listed, and is not named.
+On 4.3 such an ACL is refused, so `check` blocks on `access-refused`, and no grant crosses while such a denial is missing. One that the standby lists already, because 0.3.0 copied it or an operator added it there, counts as refused too, unless the writer cannot apply it either.
 
 ## Test
 

@@ -4,7 +4,7 @@ the dead driver may still reach the source, which this case stands in for: that 
 import threading
 import time
 
-from confluent_kafka.admin import AlterConfigOpType, ConfigEntry, ConfigResource
+from confluent_kafka.admin import ConfigResource
 
 from lib import main, need, until
 from stock import source_and_destination
@@ -17,11 +17,6 @@ FENCE = {"deny twinlog-fence describe topic orders", "deny * write topic orders"
 def limit(node):
     resource = ConfigResource("topic", "orders")
     return node.admin.describe_configs([resource])[resource].result(30)[LIMIT].value
-
-
-def set_limit(node, value):
-    resource = ConfigResource("topic", "orders", incremental_configs=[ConfigEntry(LIMIT, value, incremental_operation=AlterConfigOpType.SET)])
-    node.admin.incremental_alter_configs([resource])[resource].result(30)
 
 
 def is_lifted(node, seconds):
@@ -47,11 +42,11 @@ def check():
         until(lambda: new.migrate("status")[1].get("state") == "copying", "copying goes on")
 
         for state in "copying", "aborted":
-            set_limit(old, "78")
+            old.configure("topic", "orders", LIMIT, "78")
             old.add(*FENCE)
             need(is_lifted(old, 40), f"a fence that returned while the migration is {state} stays")
             need(new.migrate("abort")[0] == 0, "inconclusive: the abort failed")
-        set_limit(old, "3000000")
+        old.configure("topic", "orders", LIMIT, "3000000")
         old.grant("deny * write topic orders")
         time.sleep(6)
         need(limit(old) == "3000000" and FENCE & old.acls(), "an operator's own changes were undone")

@@ -14,8 +14,8 @@ import time
 import uuid
 from contextlib import contextmanager
 
-from confluent_kafka import Consumer, ConsumerGroupTopicPartitions, KafkaException, Producer, TopicPartition
-from confluent_kafka.admin import (AclBinding, AclBindingFilter, AclOperation, AclPermissionType, AdminClient, NewTopic,
+from confluent_kafka import ConsumerGroupTopicPartitions, KafkaException, Producer, TopicPartition
+from confluent_kafka.admin import (AclBinding, AclBindingFilter, AclOperation, AclPermissionType, AdminClient, AlterConfigOpType, ConfigEntry, ConfigResource, NewTopic,
                                    ResourcePatternType, ResourceType)
 
 import lib
@@ -30,7 +30,7 @@ MODULE = "org.apache.kafka.common.security.plain.PlainLoginModule required"
 
 def jars(version):
     kafka = os.path.abspath(f"{lib.PROGRAMS}/../../../../../kafka-{version}/target/libs") if version else f"{RELEASE}/kafka"
-    return f"{kafka}/*:{RELEASE}/lib/slf4j-simple-1.7.36.jar"
+    return f"{RELEASE}/lib/slf4j-simple-1.7.36.jar:{kafka}/*"
 
 
 def movers_rights(topic):
@@ -145,6 +145,11 @@ class Node:
     def topic(self, name, partitions=1, settings=None):
         lib.create_topic(self.admin, NewTopic(name, partitions, 1, config=settings or {}))
 
+    def configure(self, kind, name, key, value):
+        change = ConfigEntry(key, value, incremental_operation=AlterConfigOpType.SET)
+        resource = ConfigResource(kind, name, incremental_configs=[change])
+        self.admin.incremental_alter_configs([resource])[resource].result(30)
+
     def write(self, topic, values, user="admin", partition=0, **more):
         lib.write(self.address, topic, values, partition, **self.login(user), **more)
 
@@ -166,20 +171,18 @@ class Node:
 
     def commit(self, group, topic, offset, user="admin"):
         """Returns the name of the error, or None."""
-        consumer = Consumer({**self.login(user), "group.id": group, "enable.auto.commit": False})
+        client = AdminClient(self.login(user))
+        offsets = ConsumerGroupTopicPartitions(group, [TopicPartition(topic, 0, offset)])
+
+        def attempt():
+            if error := client.alter_consumer_group_offsets([offsets])[group].result(60).topic_partitions[0].error:
+                raise KafkaException(error)
+
         try:
-            for _ in range(40):
-                try:
-                    consumer.commit(offsets=[TopicPartition(topic, 0, offset)], asynchronous=False)
-                    return None
-                except KafkaException as failure:
-                    name = failure.args[0].name()
-                    if "AUTHORIZATION" in name:
-                        break
-                    time.sleep(0.5)
-            return name
-        finally:
-            consumer.close()
+            return patiently(attempt, 60)
+        except KafkaException as failure:
+            need("AUTHORIZATION" in failure.args[0].name(), f"inconclusive: {failure}")
+            return failure.args[0].name()
 
     def committed(self, group, topic, partition=0):
         asked = ConsumerGroupTopicPartitions(group, [TopicPartition(topic, partition)])

@@ -70,7 +70,7 @@ final class MigrationStatus {
                 problems,
                 Stream.concat(migration.spec().notices().stream(), driver.destination.acls().notices().stream()).distinct().toList(),
                 outcome == null ? List.of() : cuts(migration.names(), outcome),
-                order == null ? Set.of() : order.aborted(),
+                order == null ? Set.of() : order.seenAborted(),
                 outcome == null ? null : outcome.pauseMs(),
                 outcome == null ? List.of() : growth(migration.names(), outcome), !unfenced.isEmpty());
     }
