@@ -1,5 +1,7 @@
 package io.twinlog.cli;
 
+import io.twinlog.core.link.FailoverPolicy;
+
 import io.twinlog.core.call.ClusterNames;
 import io.twinlog.core.call.Operator.AlterLink;
 import io.twinlog.core.call.Operator.CreateLink;
@@ -123,7 +125,7 @@ final class LinkCommands {
         }
 
         LinkInfo create(Remote cluster, boolean onlyCheck) {
-            policy.checkForNewLink();
+            FailoverPolicy wanted = policy.ofNewLink();
             String link = Objects.requireNonNullElse(options.link(), "main");
             var naming = new ClusterNames.NameClusters(link, name, standbyName);
             boolean existed = cluster.ask(new ListLinks()).links().stream()
@@ -142,7 +144,8 @@ final class LinkCommands {
                     throttle,
                     filters.discardDifferences,
                     dropInUse,
-                    producersRestarted));
+                    producersRestarted,
+                    wanted));
             if (!onlyCheck && (name != null || standbyName != null)) {
                 cluster.name(naming);
             }

@@ -18,8 +18,8 @@ import picocli.CommandLine.Option;
 
 /** The flags of a link's {@link FailoverPolicy}. */
 final class PolicyOptions {
-    /** A link is stored as asynchronous first, since only then do the clusters learn each other's releases. */
-    private static final LinkMode MODE_OF_NEW_LINKS = LinkMode.SYNC;
+    private static final FailoverPolicy OF_NEW_LINKS =
+            new SetFailoverPolicy(null, null, null, null, LinkMode.SYNC, null).appliedTo(FailoverPolicy.DEFAULT);
 
     @Option(
             names = "--auto-failover",
@@ -73,13 +73,20 @@ final class PolicyOptions {
         change(null).appliedTo(now);
     }
 
-    void checkForNewLink() {
-        check(new SetFailoverPolicy(null, null, null, null, MODE_OF_NEW_LINKS, null).appliedTo(FailoverPolicy.DEFAULT));
+    FailoverPolicy ofNewLink() {
+        return change(null).appliedTo(OF_NEW_LINKS);
     }
 
-    /** @param existed whether the command was only repeated, which changes no mode unasked */
+    /**
+     * For a link that lacks the policy: it existed, or a release before 0.5.1 made it.
+     *
+     * @param existed whether the command was only repeated, which changes no mode unasked
+     */
     LinkInfo applyToCreated(Remote cluster, Addresses servers, LinkInfo created, boolean existed, boolean dryRun) {
-        mode = mode != null || existed ? mode : MODE_OF_NEW_LINKS;
+        if (created.link().spec().failover().equals(ofNewLink())) {
+            return created;
+        }
+        mode = mode != null || existed ? mode : OF_NEW_LINKS.mode();
         try {
             return apply(cluster, created, dryRun);
         } catch (Refusal | NoAnswer e) {

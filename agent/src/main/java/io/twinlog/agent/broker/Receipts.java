@@ -1,5 +1,7 @@
 package io.twinlog.agent.broker;
 
+import java.util.Optional;
+
 import io.twinlog.core.link.Link;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.TopicPartition;
@@ -24,4 +26,7 @@ public interface Receipts {
 
     /** Whether some log that this broker leads has not kept up lately, so that the link must not yet hold them all. */
     boolean lagsBehind(Link link);
+
+    /** Why some log of this cluster may lack what the standby holds, so that the link must not degrade. */
+    Optional<String> mayBeShort(Link link);
 }

@@ -1,5 +1,9 @@
 package io.twinlog.agent.protocol;
 
+import io.twinlog.agent.broker.Receipts;
+
+import java.util.function.Supplier;
+
 import io.twinlog.core.flip.Driver;
 import io.twinlog.core.link.Link;
 import java.util.List;
@@ -10,12 +14,12 @@ import java.util.function.Predicate;
 
 /** Gathers for the driver what this broker's parts know of the logs that it leads. */
 final class LedLogs implements Driver.Logs {
-    private final Predicate<Link> lagging;
+    private final Supplier<Receipts> receipts;
     private final List<Function<Link, Optional<String>>> doubts = new CopyOnWriteArrayList<>();
     private volatile Predicate<Link> shortWriter = link -> false;
 
-    LedLogs(Predicate<Link> lagging) {
-        this.lagging = lagging;
+    LedLogs(Supplier<Receipts> receipts) {
+        this.receipts = receipts;
     }
 
     void add(Function<Link, Optional<String>> doubt) {
@@ -33,7 +37,12 @@ final class LedLogs implements Driver.Logs {
 
     @Override
     public boolean lagBehind(Link link) {
-        return lagging.test(link);
+        return receipts.get().lagsBehind(link);
+    }
+
+    @Override
+    public Optional<String> mayBeShort(Link link) {
+        return receipts.get().mayBeShort(link);
     }
 
     @Override

@@ -31,6 +31,7 @@ final class Ledger {
     private Progress.@Nullable Sender observedSender;
     private boolean abandoned;
     private boolean inVain;
+    private boolean disarmed;
 
     private record Waiter(long end, CompletableFuture<Void> crossed) {}
 
@@ -137,7 +138,7 @@ final class Ledger {
         observedSender = leader;
         lateness.othersMoved(progress.movedNanos(leader));
         lateness.observe(awaited, receipt, holding == Holding.UNLESS_LATE, patience, nowNanos);
-        passable = lateness.passable();
+        passable = disarmed ? Long.MAX_VALUE : lateness.passable();
         lagsBehind = lateness.lagsBehind();
         return lateness.isOverdue();
     }
@@ -166,6 +167,11 @@ final class Ledger {
     /** For the same thread, before it observes. */
     void closed(long nowNanos) {
         lateness.closed(nowNanos);
+    }
+
+    /** Likewise. A disarmed link cannot return by itself, so nothing is gained by keeping its standby close. */
+    void disarmed(boolean now) {
+        disarmed = now;
     }
 
     /** Likewise. */

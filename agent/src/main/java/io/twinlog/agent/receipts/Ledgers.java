@@ -73,7 +73,7 @@ final class Ledgers {
         Leader.of(broker, view -> mirrored(view, link)).forEach(leader -> open(link, leader.partition()));
     }
 
-    private static List<TopicImage> mirrored(LinkView view, Link link) {
+    static List<TopicImage> mirrored(LinkView view, Link link) {
         List<TopicImage> topics = new ArrayList<>(view.topics(link));
         for (Shadow shadow : Shadow.values()) {
             Optional.ofNullable(view.image().topics().getTopic(shadow.sourceTopic()))

@@ -1,5 +1,9 @@
 package io.twinlog.agent.receipts;
 
+import io.twinlog.core.report.Problem;
+
+import io.twinlog.agent.broker.Health;
+
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Component;
 import io.twinlog.agent.broker.Doubts;
@@ -52,11 +56,14 @@ public final class ReceiptKeeper implements Component, Receipts {
     private final Ledgers ledgers;
     private final SlowMetadata metadata;
     private final Brakes brakes;
+    private final ShortLogs shortLogs;
     private final BoundedWatermarks watermarks;
     private final AtomicBoolean leadersChanged = new AtomicBoolean(true);
 
     /** Stands still while this broker is frozen, since the receipts that have queued meanwhile are not late. */
     private volatile long awakeNanos;
+
+    private volatile List<String> overdueLinks = List.of();
 
     private long reviewedNanos;
 
@@ -74,6 +81,8 @@ public final class ReceiptKeeper implements Component, Receipts {
         broker.calls().serve(SendReceipts.class, Access.NODE, (call, caller) -> receive(call, caller.context()));
         broker.provide(Receipts.class, this);
         brakes = new Brakes(broker, ledgers, loop);
+        shortLogs = new ShortLogs(broker, doubts);
+        broker.health().register(this::report);
         metadata = new SlowMetadata(loop::nanos);
         broker.provide(SlowMetadata.class, metadata);
     }
@@ -149,6 +158,25 @@ public final class ReceiptKeeper implements Component, Receipts {
     @Override
     public boolean lagsBehind(Link link) {
         return ledgers.all().stream().anyMatch(ledger -> ledger.lagsBehind() && ledger.serves(link));
+    }
+
+    @Override
+    public Optional<String> mayBeShort(Link link) {
+        return shortLogs.find(link);
+    }
+
+    private void report(Link link, Health.Report report) {
+        if (!overdueLinks.contains(link.name()) || link.state().protection().degraded()) {
+            return;
+        }
+        Optional<String> cause =
+                link.spec().failover().degrades() ? mayBeShort(link) : Optional.of("it has --degrade-after never");
+        cause.ifPresent(why -> report.problems()
+                .add(new Problem(
+                        "writes-wait",
+                        true,
+                        "Writes and commits wait for a standby that is late. The link does not degrade, since " + why + ".",
+                        "Bring the standby back, or run 'twinlog link disarm' to go on without it.")));
     }
 
     private Done receive(SendReceipts call, @Nullable RequestContext from) {
@@ -232,6 +260,7 @@ public final class ReceiptKeeper implements Component, Receipts {
             }
         }
         overdue.forEach((link, ledger) -> protections.late(link, ledger.whyOverdue(awakeNanos)));
+        overdueLinks = overdue.keySet().stream().map(Link::name).toList();
         return waits;
     }
 
@@ -267,6 +296,7 @@ public final class ReceiptKeeper implements Component, Receipts {
             ledger.closed(awakeNanos);
         }
         boolean timed = awaited > Math.max(0, ledger.receipt()) && !closed;
+        ledger.disarmed(link.state().disarmed());
         if (ledger.observe(timed ? awaited : 0, holding, patience(link), awakeNanos)) {
             overdue.putIfAbsent(link, ledger);
         }

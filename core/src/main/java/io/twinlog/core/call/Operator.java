@@ -1,5 +1,7 @@
 package io.twinlog.core.call;
 
+import io.twinlog.core.link.FailoverPolicy;
+
 import io.twinlog.core.Call;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkStatus;
@@ -22,6 +24,7 @@ public interface Operator {
      * @param standbyBootstrap where this cluster reaches the standby
      * @param writerBootstrap where the standby reaches this cluster
      * @param standbyWitness where the standby reaches the witness
+     * @param policy null before release 0.5.1, whose command sets it in a second call
      */
     record CreateLink(
             String name,
@@ -37,7 +40,8 @@ public interface Operator {
             long throttleBytesPerSecond,
             boolean discardDifferences,
             boolean dropInUse,
-            boolean producersRestarted)
+            boolean producersRestarted,
+            @Nullable FailoverPolicy policy)
             implements Call<LinkInfo> {}
 
     record LinkInfo(Link link, List<LocalCluster.Topic> topics) {}

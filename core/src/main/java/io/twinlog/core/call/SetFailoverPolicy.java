@@ -24,17 +24,25 @@ public record SetFailoverPolicy(
     }
 
     public FailoverPolicy appliedTo(FailoverPolicy before) {
-        long afterMs = requireNonNullElse(degradeAfterMs, before.degradeAfterMs());
-        if (afterMs != FailoverPolicy.NEVER && afterMs < FailoverPolicy.SHORTEST_DEGRADE_AFTER_MS) {
-            throw new Refusal(
-                    "A writer cannot degrade after " + afterMs + " ms; give --degrade-after 1s or more, or 'never'.");
-        }
-        FailoverPolicy next = new FailoverPolicy(
+        return checked(new FailoverPolicy(
                 requireNonNullElse(automatic, before.automatic()),
                 maxLossMs != null ? maxLossMs : before.maxLossMs(),
                 requireNonNullElse(leaseMs, before.leaseMs()),
                 requireNonNullElse(mode, before.mode()),
-                afterMs);
+                checkedPatience(requireNonNullElse(degradeAfterMs, before.degradeAfterMs()))));
+    }
+
+    /** A policy would take 0 for the default. */
+    private static long checkedPatience(long afterMs) {
+        if (afterMs != FailoverPolicy.NEVER && afterMs < FailoverPolicy.SHORTEST_DEGRADE_AFTER_MS) {
+            throw new Refusal(
+                    "A writer cannot degrade after " + afterMs + " ms; give --degrade-after 1s or more, or 'never'.");
+        }
+        return afterMs;
+    }
+
+    public static FailoverPolicy checked(FailoverPolicy next) {
+        checkedPatience(next.degradeAfterMs());
         if (next.leaseMs() < FailoverPolicy.SHORTEST_LEASE_MS || next.leaseMs() > FailoverPolicy.LONGEST_LEASE_MS) {
             throw new Refusal("A lease cannot last " + next.leaseMs() + " ms; give --lease from 2s to 4s.");
         }

@@ -73,6 +73,8 @@ final class AlterPreview {
         List<String> dropped =
                 now.stream().filter(topic -> !next.coversTopic(topic)).toList();
         return changes.check(link, change).thenCompose(fit -> {
+            // For its refusal. Nothing is stored.
+            changes.request(link, change, fit);
             List<String> added = fit.map(both -> names(both.writer().topics())).orElse(now).stream()
                     .filter(topic -> !link.spec().coversTopic(topic))
                     .toList();

@@ -1,5 +1,7 @@
 package io.twinlog.core.flip;
 
+import java.util.function.Supplier;
+
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.twinlog.core.NoAnswer;
@@ -17,10 +19,12 @@ import java.util.concurrent.CompletableFuture;
 /** Ends a synchronous link's promise, on either side. Any broker may, so nothing waits for a driver. */
 final class Degrading {
     private final Site site;
+    private final WholeWriter logs;
     private final Set<UUID> storing = new HashSet<>();
 
     Degrading(Site site) {
         this.site = site;
+        logs = new WholeWriter(site);
     }
 
     /**
@@ -30,26 +34,22 @@ final class Degrading {
      */
     void late(Link seen, String why) {
         if (seen.phase() == Phase.WRITING && seen.spec().failover().degrades()) {
-            once(
-                    seen,
-                    why,
-                    Logbook.note(
-                            site,
-                            seen,
-                            "degraded",
-                            "Writes go on without waiting for the standby, since " + why + "."));
+            once(seen, why, () -> logs.isWhole(seen));
         }
     }
 
     /** On the standby, which may then grant that lease. */
     void askedForDegradedLease(Link standby) {
-        once(standby, "the writer asks for a degraded lease", Map.of());
+        once(standby, "the writer asks for a degraded lease", () -> completedFuture(true));
     }
 
-    private void once(Link seen, String why, Map<String, String> event) {
+    private void once(Link seen, String why, Supplier<CompletableFuture<Boolean>> allowed) {
         UUID id = seen.spec().id();
         if (!seen.state().protection().degraded() && storing.add(id)) {
-            site.commit(Transitions.degrade(seen, why), event).whenComplete((stored, failure) -> storing.remove(id));
+            completedFuture(seen)
+                    .thenCompose(link -> allowed.get())
+                    .thenCompose(may -> may ? site.commit(Transitions.degrade(seen, why)) : completedFuture(seen))
+                    .whenComplete((stored, failure) -> storing.remove(id));
         }
     }
 

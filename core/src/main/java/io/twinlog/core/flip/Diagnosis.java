@@ -195,7 +195,7 @@ final class Diagnosis {
                     contacts.livePeer() != null
                             ? "Start the witness, or rejoin the other cluster."
                             : "Bring one back, or run 'twinlog continue-alone --vouch-peer-dead' if the standby is dead.");
-        } else if (writer && link.state().arming().grantsItself() && !contacts.writesAlone(link) && !standbyGrants()) {
+        } else if (writer && link.state().arming().grantsItself() && !contacts.writesAlone(link) && !contacts.hasLiveStandby()) {
             problems.add(new Problem(
                     "witness-only",
                     false,
@@ -223,12 +223,7 @@ final class Diagnosis {
         return link.state().inOffice()
                 && !contacts.writesAlone(link)
                 && !(contacts.witnessKnowsPeer(link) && link.state().pin().admits(contacts.witnessBoot()))
-                && !standbyGrants();
-    }
-
-    private boolean standbyGrants() {
-        Link peer = contacts.livePeer();
-        return peer != null && peer.phase().mirrors();
+                && !contacts.hasLiveStandby();
     }
 
     private void checkAutoFailover(@Nullable String withheld) {

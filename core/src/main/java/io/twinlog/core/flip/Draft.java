@@ -33,6 +33,7 @@ final class Draft {
     private WitnessPin pin;
     private boolean disarmed;
     private @Nullable Order awaited;
+    private boolean toldNotToWait;
 
     Draft(Link from, Phase... allowed) {
         if (!List.of(allowed).contains(from.phase())) {
@@ -110,6 +111,12 @@ final class Draft {
         return protection(protection.at(Protection.Stage.DEGRADED));
     }
 
+    /** An operator has said that the writer shall go on without its standby, whatever the policy. */
+    Draft toldNotToWait() {
+        toldNotToWait = true;
+        return this;
+    }
+
     Draft arming(Arming next) {
         arming = next;
         return this;
@@ -158,6 +165,7 @@ final class Draft {
                 && (phase != Phase.REJOINING || handedOver);
     }
 
+    /** Refuses whatever would, as a side effect, end the protection of a link that never degrades. */
     Transitions.Move because(String reason) {
         if (!mayBeProtected()) {
             degrade();
@@ -181,6 +189,10 @@ final class Draft {
                 awaited,
                 pin,
                 disarmed && phase == Phase.WRITING);
-        return new Transitions.Move(from, new Link(spec, state), reason, null);
+        Transitions.Move move = new Transitions.Move(from, new Link(spec, state), reason, null);
+        if (move.endsProtection() && spec.failover().waitsForEver() && !toldNotToWait) {
+            throw Words.neverDegrades(from, "but this change would until the standby has caught up");
+        }
+        return move;
     }
 }

@@ -1,5 +1,7 @@
 package io.twinlog.core.flip;
 
+import io.twinlog.core.link.Protection;
+
 import io.twinlog.core.beat.KeptUntil;
 import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Done;
@@ -47,8 +49,10 @@ final class Joining {
                 && now.groups().isWithin(next.groups())
                 && LinkChanges.keepsWitness(link, change)
                 && !hasOtherTopics(fit.standby(), now);
-        if (site.cluster.protocolWith(link) < ProtocolVersion.FIFTH
-                || !(onlyAdds || hasOtherTopics(fit.writer(), now))) {
+        // A driver that has just started has yet to hear the others' releases, but no earlier one ever held an answer.
+        boolean spoken = site.cluster.protocolWith(link) >= ProtocolVersion.FIFTH
+                || !link.state().protection().equals(Protection.NONE);
+        if (!spoken || !(onlyAdds || hasOtherTopics(fit.writer(), now))) {
             return change;
         }
         NameFilter groups = now.hasJoining() ? now.earlierGroups() : now.groups();

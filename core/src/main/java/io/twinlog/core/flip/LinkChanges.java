@@ -85,12 +85,13 @@ final class LinkChanges {
         Change change = wanted(link, call, orderedBy);
         int revision = link.state().agreement().revision() + 1;
         return check(link, change)
-                .thenCompose(fit -> isHarmless(link, change) || link.spec().isWithdrawnBy(change.spec())
-                        ? tune(link, change)
-                        : change(link, Joining.staged(site, link, change, fit.orElseThrow())))
-                .thenCompose(done -> awaitCopy(link, revision))
+                .thenCompose(fit -> request(link, change, fit)
+                        .map(this::change)
+                        .orElseGet(() -> tune(link, change)))
+                // So that the effect shows on both clusters. A standby that is away copies it later.
+                .thenCompose(done -> pilots.contacts(link).awaitRevision(revision, Site.QUICK))
                 .thenCompose(copied -> isHarmless(link, change)
-                        ? completedFuture(copied)
+                        ? completedFuture(Done.DONE)
                         : Joining.await(site, pilots.contacts(link), link));
     }
 
@@ -99,13 +100,8 @@ final class LinkChanges {
             throw Words.notWriting(link);
         }
         LinkSpec spec = Specs.altered(link.spec(), call);
-        if (spec.paused()
-                && !link.spec().paused()
-                && spec.synchronous()
-                && !spec.failover().degrades()) {
-            throw new Refusal(
-                    "Link '" + link.name()
-                            + "' never lets its writer go on without the standby, so a pause would stop every write; first run 'twinlog link alter --degrade-after 1s'.");
+        if (spec.paused() && !link.spec().paused() && spec.failover().waitsForEver()) {
+            throw Words.neverDegrades(link, "so a pause would stop every write");
         }
         String before = link.state().agreement().peerWitness();
         String peerWitness = Objects.requireNonNullElse(
@@ -177,9 +173,16 @@ final class LinkChanges {
                         .thenCompose(CompletableFuture::failedFuture));
     }
 
-    /** The standby is disarmed while it is made, unless it only adds names. */
-    private CompletableFuture<Done> change(Link link, Change change) {
-        return site.commit(Transitions.requestChange(link, change))
+    /** The first step of a change that the standby must agree to. It disarms the standby, unless it only adds names. */
+    Optional<Transitions.Move> request(Link link, Change change, Optional<LinkCreation.Fit> fit) {
+        return isHarmless(link, change) || link.spec().isWithdrawnBy(change.spec())
+                ? Optional.empty()
+                : Optional.of(Transitions.requestChange(link, Joining.staged(site, link, change, fit.orElseThrow())));
+    }
+
+    private CompletableFuture<Done> change(Transitions.Move request) {
+        Link link = request.from();
+        return site.commit(request)
                 .thenCompose(requested ->
                         site.await(() -> !site.sees(link.spec().id(), state -> state.change() != null), Site.LONG))
                 .thenApply(ended -> {
@@ -192,16 +195,6 @@ final class LinkChanges {
                     }
                     return Done.DONE;
                 });
-    }
-
-    /** So that the command's effect shows on both clusters when it returns. A standby that is away copies it later. */
-    private CompletableFuture<Done> awaitCopy(Link link, int revision) {
-        Contacts contacts = pilots.contacts(link);
-        BooleanSupplier copied = () -> contacts.peerIs(peer -> peer.agreement().revision() >= revision);
-        return site.await(copied, Site.QUICK)
-                .thenCompose(
-                        early -> site.await(() -> copied.getAsBoolean() || !contacts.peerLine.answers(), Site.LONG))
-                .thenApply(ended -> Done.DONE);
     }
 
     CompletableFuture<Done> delete(Operator.DeleteLink call, String orderedBy) {

@@ -1,5 +1,7 @@
 package io.twinlog.core.flip;
 
+import io.twinlog.core.Futures;
+
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.twinlog.core.ErrorCode;
@@ -134,7 +136,19 @@ final class LinkCreation {
                 .thenCompose(prepared -> site.call(Address.DRIVER, writer, Site.LONG.multipliedBy(2)))
                 .thenCompose(prepared -> site.create(
                         link, Logbook.note(site, link, "link-created", summary), () -> completedFuture(Done.DONE)))
-                .thenCompose(stored -> awaitStandby(link));
+                .thenCompose(stored -> awaitStandby(link))
+                .thenCompose(this::checkReleases);
+    }
+
+    /** The clusters learn each other's only once they share a link. */
+    private CompletableFuture<Operator.LinkInfo> checkReleases(Operator.LinkInfo created) {
+        Link link = created.link();
+        return PolicyChanges.upgraded(site, link, link.spec().failover()).handle((all, older) -> {
+            if (older != null) {
+                throw new Refusal("Link '" + link.name() + "' exists, but is not protected yet. " + Futures.message(older));
+            }
+            return created;
+        });
     }
 
     /** The same command again is not an error, since its first answer may have been lost, or its standby. */

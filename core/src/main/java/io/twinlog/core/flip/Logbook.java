@@ -53,6 +53,17 @@ final class Logbook {
         return new Logbook(site, link).add(event(site, link, kind, summary)).attachments();
     }
 
+    /** The attachments of a commit, with its cause in the history if it ends the link's protection. */
+    static Map<String, String> explaining(Site site, Transitions.Move move, Map<String, String> attachments) {
+        if (!move.endsProtection()) {
+            return attachments;
+        }
+        Logbook book = new Logbook(site, move.from());
+        book.attachments.putAll(attachments);
+        String summary = "Writes go on without waiting for the standby, since " + move.reason() + ".";
+        return book.add(event(site, move.from(), "degraded", summary)).attachments();
+    }
+
     static Event event(Site site, Link link, String kind, String summary) {
         String id = link.spec().id() + "/" + kind + "/" + link.state().version();
         return new Event(id, site.loop.wallMillis(), link.name(), link.generation(), kind, summary, List.of(), null);
@@ -200,7 +211,9 @@ final class Logbook {
     }
 
     private Logbook add(Event event) {
-        List<Event> events = new ArrayList<>(waiting(site, link));
+        String begun = attachments.get(OUTBOX);
+        List<Event> events = new ArrayList<>(
+                begun == null ? waiting(site, link) : Json.read(begun, Outbox.class).events());
         events.removeIf(earlier -> earlier.id().equals(event.id()));
         events.add(event);
         int from = Math.max(0, events.size() - MAX_WAITING);

@@ -66,6 +66,7 @@ final class Maintenance {
 
     private CompletableFuture<Link> onTheWord(Link link, String orderedBy) {
         return tellWitness(link, true)
+                .thenRun(() -> Unattended.checkIsOver(link, pilots.contacts(link)))
                 .thenCompose(told ->
                         store(Transitions.disarmAbsent(link), orderedBy, ", who vouched that the standby was dead"));
     }

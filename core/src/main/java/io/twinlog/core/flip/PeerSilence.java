@@ -38,10 +38,13 @@ final class PeerSilence {
 
     /** Ends with the length of the silence, if it comes to that while the job lasts. */
     static CompletableFuture<Duration> await(Job job, Order switchover) {
-        long limitMs = Math.max(SHORTEST_MS, switchover.timeoutMs() / SHARE_OF_TIMEOUT);
-        PeerSilence silence = new PeerSilence(job, Duration.ofMillis(limitMs));
+        PeerSilence silence = new PeerSilence(job, limit(switchover));
         silence.greet();
         return silence.gone;
+    }
+
+    static Duration limit(Order switchover) {
+        return Duration.ofMillis(Math.max(SHORTEST_MS, switchover.timeoutMs() / SHARE_OF_TIMEOUT));
     }
 
     private void greet() {

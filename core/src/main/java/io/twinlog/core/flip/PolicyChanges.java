@@ -1,5 +1,13 @@
 package io.twinlog.core.flip;
 
+import io.twinlog.core.link.Protection.Stage;
+
+import java.util.function.BooleanSupplier;
+
+import java.util.UUID;
+
+import java.time.Duration;
+
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.twinlog.core.Refusal;
@@ -16,6 +24,9 @@ import java.util.concurrent.CompletableFuture;
 
 /** Changes a link's {@link FailoverPolicy}. The writer decides, like any shared setting. */
 final class PolicyChanges {
+    /** Outlasts the longest pause between two tries to return. */
+    private static final Duration RETURNING = Duration.ofSeconds(45);
+
     private final Site site;
     private final Pilots pilots;
 
@@ -32,30 +43,73 @@ final class PolicyChanges {
                         .thenCompose(writer -> site.call(
                                 Address.peer(link.spec()),
                                 new DriverCalls.SetPolicyForPeer(link, call, orderedBy),
-                                Site.LONG.multipliedBy(2)))
+                                RETURNING.multipliedBy(2)))
                 : setAsWriter(link, call, orderedBy);
         return stored.thenApply(done -> site.describe(link));
     }
 
     CompletableFuture<Done> setAsWriter(Link link, SetFailoverPolicy call, String orderedBy) {
+        FailoverPolicy before = atRest(link).spec().failover();
+        FailoverPolicy next = call.appliedTo(before);
+        boolean premature = next.waitsForEver() && before.degrades() && link.state().protection().degraded();
+        return (premature ? storeOnceHolding(link, call, orderedBy) : store(link, next, orderedBy))
+                .thenCompose(now -> awaitCopy(now, call));
+    }
+
+    /** A degraded writer goes on without its standby whatever the policy, so 'never' is stored only on one that waits. */
+    private CompletableFuture<Link> storeOnceHolding(Link link, SetFailoverPolicy call, String orderedBy) {
+        UUID id = link.spec().id();
+        Contacts contacts = pilots.contacts(link);
+        BooleanSupplier hopeless = () -> link.spec().paused()
+                || link.state().disarmed()
+                || contacts.peerLine.fails()
+                || (contacts.peerLine.answers() && !contacts.hasLiveStandby());
+        if (hopeless.getAsBoolean()) {
+            throw stillDegraded(link, "The failover policy was not changed");
+        }
+        FailoverPolicy rest = new SetFailoverPolicy(null, call.automatic(), call.maxLossMs(), call.leaseMs(), call.mode(), null)
+                .appliedTo(link.spec().failover());
+        return store(link, rest, orderedBy)
+                .thenCompose(stored -> site.await(
+                        () -> hopeless.getAsBoolean()
+                                || !site.sees(id, state -> state.protection().stage() != Stage.HOLDING),
+                        RETURNING))
+                .thenCompose(waited -> {
+                    Link now = atRest(site.named(link.name()));
+                    if (now.state().protection().degraded()) {
+                        throw stillDegraded(link, "--degrade-after was not changed");
+                    }
+                    return store(now, call.appliedTo(now.spec().failover()), orderedBy);
+                });
+    }
+
+    private static Refusal stillDegraded(Link link, String outcome) {
+        return new Refusal(outcome + ", since link '" + link.name() + "' does not wait for its standby now, and 'never' "
+                + "would not make it. Repeat the command once 'twinlog status' shows zero-loss.");
+    }
+
+    private static Link atRest(Link link) {
         if (link.phase() != Phase.WRITING || link.state().change() != null) {
             throw Words.notWriting(link);
         }
+        return link;
+    }
+
+    private CompletableFuture<Link> store(Link link, FailoverPolicy next, String orderedBy) {
         FailoverPolicy before = link.spec().failover();
-        FailoverPolicy next = call.appliedTo(before);
-        boolean standbyMustKnow = call.automatic() != null || call.maxLossMs() != null;
+        if (next.equals(before)) {
+            return completedFuture(link);
+        }
         String summary = "The failover policy was set to " + describe(next) + " by " + orderedBy + ".";
-        CompletableFuture<Link> stored = next.equals(before)
-                ? completedFuture(link)
-                : upgraded(link, next)
-                        .thenCompose(all -> site.commit(
-                                Transitions.tune(link, link.spec().with(next), orderedBy),
-                                Logbook.note(site, link, "link-altered", summary)));
-        return stored.thenCompose(now -> awaitCopy(now, standbyMustKnow));
+        // The others may be down by now, and a driver that has restarted has not heard their releases.
+        return (before.needsFifthProtocol() ? completedFuture(Done.DONE) : upgraded(site, link, next))
+                .thenCompose(all -> site.commit(
+                        Transitions.tune(link, link.spec().with(next), orderedBy),
+                        Logbook.note(site, link, "link-altered", summary)));
     }
 
     /** A new link has yet to hear from everyone. */
-    private CompletableFuture<Done> upgraded(Link link, FailoverPolicy policy) {
+    static CompletableFuture<Done> upgraded(Site site, Link link, FailoverPolicy policy) {
         return site.await(
                         () -> !policy.needsFifthProtocol() || site.cluster.protocolWith(link) >= ProtocolVersion.FIFTH,
                         Site.LONG.dividedBy(3))
@@ -69,15 +123,17 @@ final class PolicyChanges {
                 });
     }
 
-    /** It is the standby that fails over, so the command must not say that this is off while the standby thinks not. */
-    private CompletableFuture<Done> awaitCopy(Link link, boolean required) {
-        Contacts contacts = pilots.contacts(link);
-        int revision = link.state().agreement().revision();
-        return site.await(
-                        () -> contacts.peerIs(peer -> peer.agreement().revision() >= revision),
-                        Site.QUICK.multipliedBy(2))
+    /** It is the standby that fails over, so the command must not confirm what a failover reads while the standby lacks it. */
+    private CompletableFuture<Done> awaitCopy(Link link, SetFailoverPolicy call) {
+        boolean armed = link.state().arming().bindsWriter();
+        // An operator can promote an unarmed standby too, and only the mode makes that ask for --accept-loss.
+        boolean required = call.mode() == LinkMode.SYNC
+                ? armed || site.stamp(link) > 0
+                : armed && (call.automatic() != null || call.maxLossMs() != null);
+        return pilots.contacts(link)
+                .awaitRevision(link.state().agreement().revision(), Site.QUICK.multipliedBy(2))
                 .thenApply(copied -> {
-                    if (!copied && required && link.state().arming().bindsWriter()) {
+                    if (!copied && required) {
                         throw new Refusal("The change is stored here, but the standby has not heard of it, and goes by "
                                 + "the old settings until it has; repeat the command once it answers.");
                     }

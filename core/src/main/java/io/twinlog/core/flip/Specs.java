@@ -1,5 +1,9 @@
 package io.twinlog.core.flip;
 
+import io.twinlog.core.call.SetFailoverPolicy;
+
+import io.twinlog.core.link.FailoverPolicy;
+
 import static java.util.Objects.requireNonNullElse;
 
 import io.twinlog.core.Refusal;
@@ -69,7 +73,7 @@ final class Specs {
                 create.principals(),
                 create.followingListeners(),
                 Math.max(0, create.throttleBytesPerSecond()),
-                false);
+                false).with(SetFailoverPolicy.checked(requireNonNullElse(create.policy(), FailoverPolicy.DEFAULT)));
     }
 
     static LinkSpec altered(LinkSpec spec, Operator.AlterLink alter) {

@@ -37,27 +37,37 @@ final class TakeBack {
 
     /**
      * Or sooner, if the other cluster falls silent. Only the driver that handed over knows when that was. After any other,
-     * it takes an operator's failover.
+     * it takes an operator's failover. So it does on a link that never degrades, since the writer would then be alone.
      */
     void afterTimeout(Order switchover) {
-        if (link.state().arming() == Arming.ARMED && job.timeline.sinceHandoverMs() != null) {
+        if (link.state().arming() == Arming.ARMED && !link.spec().failover().waitsForEver() && job.timeline.sinceHandoverMs() != null) {
             job.sleep(HEAD_START)
                     .thenCompose(least -> job.sleep(job.timeline.left(Duration.ofMillis(switchover.timeoutMs()))))
-                    .runAfterEither(PeerSilence.await(job, switchover), this::watch);
+                    .runAfterEither(PeerSilence.await(job, switchover), () -> watch(switchover));
         }
     }
 
-    private void watch() {
-        look().thenCompose(look -> look.due() ? Hold.begin(job.site, link, null) : completedFuture(link))
-                .whenComplete(
-                        (next, failure) -> job.sleep(HEAD_START.dividedBy(2)).thenRun(this::watch));
+    private void watch(Order switchover) {
+        lookUnordered(switchover)
+                .thenCompose(look -> look.due() ? Hold.begin(job.site, link, null) : completedFuture(link))
+                .whenComplete((next, failure) -> job.sleep(HEAD_START.dividedBy(2)).thenRun(() -> watch(switchover)));
+    }
+
+    /** A new writer that has long been silent may have been told to continue alone. */
+    private CompletableFuture<Hold.Look> lookUnordered(Order switchover) {
+        long windowMs = Math.max(Unattended.WINDOW.toMillis(), 2 * PeerSilence.limit(switchover).toMillis());
+        return look().thenApply(look -> {
+            long sinceHandoverMs = Objects.requireNonNullElse(job.timeline.sinceHandoverMs(), Long.MAX_VALUE);
+            boolean recent = Math.min(sinceHandoverMs, job.contacts.peerBoundAgoMs()) <= windowMs;
+            return new Hold.Look(look.witness(), look.due() && recent);
+        });
     }
 
     /** For a link that holds. */
     CompletableFuture<?> decide(Order switchover) {
         Hold hold = new Hold(job);
         Order order = Objects.requireNonNullElse(link.state().awaited(), switchover.takenBackBy(ORDERED_BY));
-        CompletableFuture<Hold.Look> looked = look();
+        CompletableFuture<Hold.Look> looked = link.state().awaited() == null ? lookUnordered(switchover) : look();
         CompletableFuture<Boolean> sealed = looked.thenCompose(hold::seal);
         return looked.thenCompose(look -> Lossless.judge(job.site, link, look.witness(), order))
                 .exceptionally(unsealed -> order)

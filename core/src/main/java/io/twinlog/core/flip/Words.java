@@ -27,6 +27,11 @@ final class Words {
                 "The other cluster of link '" + link.name() + "' does not answer (" + cause + "); " + nextStep + ".");
     }
 
+    static Refusal neverDegrades(Link link, String consequence) {
+        return new Refusal("Link '" + link.name() + "' never lets its writer go on without the standby, " + consequence
+                + "; first run 'twinlog link alter --degrade-after 1s'.");
+    }
+
     static Refusal switchoverAbandoned(Link link) {
         return new Refusal(
                 "The switchover of link '" + link.name() + "' ran out of time, or this cluster did not answer in it, "

@@ -44,6 +44,11 @@ public record FailoverPolicy(
         return degradeAfterMs != NEVER;
     }
 
+    /** Whether only an operator may let the writer go on without its standby. */
+    public boolean waitsForEver() {
+        return mode == LinkMode.SYNC && !degrades();
+    }
+
     /** Whether a release before 0.5.0, which drops the fields that it does not know, would change these settings. */
     public boolean needsFifthProtocol() {
         return mode != LinkMode.ASYNC || degradeAfterMs != SHORTEST_DEGRADE_AFTER_MS;

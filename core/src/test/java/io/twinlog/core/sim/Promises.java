@@ -53,6 +53,8 @@ final class Promises {
         LOSSLESS_TAKES_NOTHING_BACK,
         /** Any other failover of a synchronous link was ordered or set up to accept a loss. */
         LOSS_ONLY_IF_ACCEPTED,
+        /** A writer stops waiting only on an order, or for allowed lateness while no log is in doubt. Its history says why. */
+        ONLY_A_NAMED_CAUSE_DEGRADES,
         /** A standby has stored that it is not level before a copy drops a record. */
         NOT_LEVEL_BEFORE_A_DROP,
         /** The cluster that has the only whole copy of a topic never becomes its standby. */
@@ -137,6 +139,9 @@ final class Promises {
                         && now.at().equals(commit.expected())
                 ? commit.next()
                 : null;
+        if (next != null) {
+            world.causes.proposed(driver, now, next);
+        }
         if (next == null
                 || next.phase() != Phase.PROMOTING
                 || !exposures.containsKey(driver)
@@ -207,6 +212,7 @@ final class Promises {
         noteUnorderedSeal(was, now);
         checkAddedTopic(cluster, was, now);
         world.receipts.stored(cluster, was, now);
+        world.causes.stored(was, after);
         world.stamps.stored(cluster, was, now);
         if (was.phase() == Phase.PROMOTING && now.phase() == Phase.WRITING) {
             opened(cluster, was, cuts(after));

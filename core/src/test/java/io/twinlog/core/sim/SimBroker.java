@@ -68,6 +68,9 @@ final class SimBroker implements LocalCluster, Loop, Driver.Archive, Driver.Logs
     /** Whether a copy that it leads is about to drop records. */
     boolean dropping;
 
+    /** Any restart may have cost its logs their tails. Only this broker knows, until the standby has compared them. */
+    boolean doubtsItsLogs;
+
     final PeerRoutes peerRoutes;
     final NamedStamps named = new NamedStamps();
 
@@ -85,6 +88,7 @@ final class SimBroker implements LocalCluster, Loop, Driver.Archive, Driver.Logs
         this.cluster = cluster;
         this.id = id;
         view = cluster.image;
+        doubtsItsLogs = view.link() != null;
         clock = new NodeClock(world);
         Network network = world.network.from(this);
         peerRoutes = new PeerRoutes(network, this, this);
@@ -163,10 +167,12 @@ final class SimBroker implements LocalCluster, Loop, Driver.Archive, Driver.Logs
     }
 
     void watchReceipts() {
+        doubtsItsLogs &= world.clock.millis() - cluster.peer().mirroredAt > SETTLING_PAUSE.toMillis();
         Link link = view.link();
         if (link != null && acceptsWrites()) {
             world.receipts.accepts(this);
             if (link.spec().synchronous() && world.receipts.isLate(this)) {
+                world.causes.late(this);
                 driver.late(link, "a log is late");
             }
         }
@@ -199,6 +205,11 @@ final class SimBroker implements LocalCluster, Loop, Driver.Archive, Driver.Logs
     @Override
     public boolean lagBehind(Link link) {
         return link.spec().failover().degrades() && world.receipts.isLate(this);
+    }
+
+    @Override
+    public Optional<String> mayBeShort(Link link) {
+        return doubtsItsLogs ? Optional.of("a log may have lost its tail") : Optional.empty();
     }
 
     @Override
@@ -248,6 +259,9 @@ final class SimBroker implements LocalCluster, Loop, Driver.Archive, Driver.Logs
         Route route = routes.get(call.getClass());
         if (call instanceof DriverCalls.AskLogs && world.weakened(Weakening.LEVEL_OUTLIVES_A_RESTART)) {
             return completedFuture(new DriverCalls.LogsState(false, null, true));
+        }
+        if (call instanceof DriverCalls.AskLogs && doubtsItsLogs && world.weakened(Weakening.DOUBT_STAYS_LOCAL)) {
+            return completedFuture(new DriverCalls.LogsState(false, null, false));
         }
         if (call instanceof OldMetadata.AskIfConfirmed && world.weakened(Weakening.ANY_FELLOW_CONFIRMS)) {
             return completedFuture(new OldMetadata.Confirmed(view.offset()));

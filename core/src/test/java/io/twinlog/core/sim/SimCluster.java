@@ -236,6 +236,15 @@ final class SimCluster {
             return new Store.CommitLink(
                     commit.expected(), hasty, commit.attachments(), next.state().ticket());
         }
+        if (world.weakened(Weakening.CHANGE_IGNORES_NEVER)
+                && next != null
+                && before != null
+                && next.phase() == Phase.WRITING
+                && next.spec().failover().waitsForEver()
+                && !next.spec().equals(before.spec())) {
+            Link degraded = forced(next, Phase.WRITING, next.state().arming(), null);
+            return new Store.CommitLink(commit.expected(), degraded, commit.attachments());
+        }
         if (next == null || before == null || next.phase() == before.phase()) {
             return commit;
         }

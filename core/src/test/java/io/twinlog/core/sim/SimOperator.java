@@ -139,6 +139,8 @@ final class SimOperator {
         }
         if (refusal.contains("restart the witness")) {
             world.witnessOf(cluster.link()).restart(0);
+        } else if (refusal.contains("--degrade-after 1s")) {
+            send(cluster, new SetFailoverPolicy(LINK, null, null, null, null, 1000L));
         } else if (peer == null && refusal.contains("delete it here and create it again")) {
             send(cluster, new Operator.DeleteLink(LINK, false));
         } else if (peer == null && refusal.contains("link delete --vouch-peer-dead")) {
@@ -171,7 +173,8 @@ final class SimOperator {
                             0,
                             false,
                             false,
-                            false));
+                            false,
+                            null));
         }
     }
 

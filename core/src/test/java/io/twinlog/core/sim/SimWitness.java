@@ -27,6 +27,9 @@ final class SimWitness {
     /** Whether it is of a release that knows no conditional seal. */
     boolean earlier;
 
+    /** Whether it makes every silence look as if it had just outlasted the lease. */
+    boolean hidesLongSilences;
+
     private final World world;
     private final List<TellWitness> introductions = new ArrayList<>();
     private WitnessLedger ledger;
@@ -148,37 +151,32 @@ final class SimWitness {
 
     private Standing hidingGrants(TellWitness told, Standing known) {
         if (world.weakened(Weakening.CUT_LINE_IS_SILENCE) && told.mirrors()) {
-            return new Standing(
-                    known.boot(),
-                    known.floor(),
-                    known.heard(),
-                    known.aloneAt(),
-                    60_000,
-                    -56_000L,
-                    0L,
-                    hold(told),
-                    known.unbrokenSince(),
-                    known.ageMs(),
-                    known.peersPin(),
-                    known.standbyStamp());
+            return withGrants(known, 60_000, -56_000L, 0L, hold(told));
+        }
+        if (hidesLongSilences && known.quietMs() > 5000) {
+            return withGrants(known, 5000, known.leftMs(), known.grants(), hold(told));
         }
         return world.weakened(Weakening.ONLY_STANDBY_WAITED_OUT)
                         || world.weakened(Weakening.RESUMES_BY_OWN_GRANTS)
                         || (world.weakened(Weakening.WITNESS_FORGETS_GRANTS) && !hasGranted)
-                ? new Standing(
-                        known.boot(),
-                        known.floor(),
-                        known.heard(),
-                        known.aloneAt(),
-                        Long.MAX_VALUE,
-                        null,
-                        0L,
-                        hold(told),
-                        known.unbrokenSince(),
-                        known.ageMs(),
-                        known.peersPin(),
-                        known.standbyStamp())
+                ? withGrants(known, Long.MAX_VALUE, null, 0L, hold(told))
                 : known;
+    }
+
+    private static Standing withGrants(Standing known, long quietMs, Long leftMs, Long grants, UUID sealedFor) {
+        return new Standing(
+                known.boot(),
+                known.floor(),
+                known.heard(),
+                known.aloneAt(),
+                quietMs,
+                leftMs,
+                grants,
+                sealedFor,
+                known.unbrokenSince(),
+                known.ageMs(),
+                known.peersPin(),
+                known.standbyStamp());
     }
 
     private long shortestSetting() {

@@ -97,7 +97,11 @@ enum Weakening {
     /** A standby believes its stored LEVEL after all its brokers have restarted. */
     LEVEL_OUTLIVES_A_RESTART,
     /** A copy drops records without a word. */
-    DROPS_WHILE_LEVEL;
+    DROPS_WHILE_LEVEL,
+    /** A broker degrades the link if its own logs are whole. */
+    DOUBT_STAYS_LOCAL,
+    /** A change of settings degrades a link that never should. */
+    CHANGE_IGNORES_NEVER;
 
     boolean synchronous() {
         return compareTo(METADATA_LETS_PASS) >= 0;
@@ -139,6 +143,7 @@ enum Weakening {
             case REHEARSAL_PASSES, UNFIT_COPY_IS_LISTED, ANY_LOOK_PROVES -> Promises.Invariant.SWITCHOVER_LOSES_NOTHING;
             case RESUMES_BY_OWN_GRANTS -> Promises.Invariant.RESUMES_ONLY_IF_UNTOUCHED;
             case SILENCE_IS_SLOWNESS -> Promises.Invariant.NO_LONG_PAUSE_FOR_THE_SILENT;
+            case DOUBT_STAYS_LOCAL, CHANGE_IGNORES_NEVER -> Promises.Invariant.ONLY_A_NAMED_CAUSE_DEGRADES;
             case DROPS_WHILE_LEVEL -> Promises.Invariant.NOT_LEVEL_BEFORE_A_DROP;
             default -> synchronous() ? Promises.Invariant.LOSSLESS_TAKES_NOTHING_BACK : Promises.Invariant.ONE_WRITER;
         };

@@ -52,6 +52,7 @@ final class World {
     final SimStamps stamps = new SimStamps(this);
     final SimPermissions permissions = new SimPermissions(this);
     final SimReceipts receipts = new SimReceipts(this);
+    final SimCauses causes = new SimCauses(this);
     final SimPauses pauses = new SimPauses(this);
     final StrayWitnesses strays = new StrayWitnesses(this);
     final SimCluster east = new SimCluster(this, "east", true);

@@ -1,0 +1,42 @@
+"""One broker of the writer loses power and the tail of a log, and the line is cut. A client writes to a sound partition on the
+other broker, both while the first is down and after its return. That must not degrade the link, since only the standby has
+the lost records, and the failover that keeps them must stay lossless."""
+
+from confluent_kafka.admin import NewTopic
+
+from files import batches, lose_tail
+from lib import admin, create_topic, main, missing, named, need, pair, read, until, write
+from nodes import acknowledged, checked, nodes
+from synchronous import await_zero_loss, make_synchronous
+
+
+def check():
+    with pair("--mode", "sync", brokers=2) as p:
+        sound, struck = nodes(p, "east")
+        for name, node in (("other", sound), ("pay", struck)):
+            create_topic(admin(p.east), NewTopic(name, 1, replica_assignment=[[node["id"]]]))
+        # A slow machine must not degrade the link before the fault.
+        make_synchronous(p, "never")
+        paid = named("p", 0, 100)
+        write(p.east, "other", ["first"])
+        write(p.east, "pay", paid, **{"batch.num.messages": 10})
+        await_zero_loss(p)
+
+        p.act("power-loss", f"east/{struck['id']}")
+        if any(batches(f"{struck['log_dir']}/pay-0")):
+            lose_tail(f"{struck['log_dir']}/pay-0", 0.5)
+        p.lag()
+        p.command("link alter", p.east, "--degrade-after", "1s")
+        need(not acknowledged(p.east, "other", 12), "the link degraded while a log had no leader")
+        p.act("start", f"east/{struck['id']}")
+        until(lambda: "writer-in-doubt" in checked(p.east)[1], "the log is closed", 90)
+        need(not acknowledged(p.east, "other", 5), "the link degraded while a log was in doubt")
+        need("writes-wait" in checked(p.east)[1], "check does not say that writes wait")
+
+        report = p.command("failover", p.west, "--depose-live-writer")
+        gone = missing(paid, read(p.west, "pay"))
+        need(report["lossless"] and not gone, f"the failover lost records: {gone}")
+        return "the writer waited, and the failover kept every record"
+
+
+main(check)
