@@ -1,5 +1,9 @@
 package io.twinlog.cli;
 
+import io.twinlog.core.report.Problem;
+
+import io.twinlog.core.link.LinkStatus;
+
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.twinlog.core.Futures;
 import io.twinlog.core.NoAnswer;
@@ -31,7 +35,7 @@ record RegionFlip(List<Outcome> outcomes) {
     record Outcome(
             String link,
             @Nullable FlipReport report,
-            @Nullable String error) {}
+            Twinlog.@Nullable Failure error) {}
 
     static RegionFlip of(Remote cluster, Kind kind, Flip flip) {
         List<Link> links = cluster.ask(new Operator.ListLinks()).links();
@@ -49,13 +53,27 @@ record RegionFlip(List<Outcome> outcomes) {
         try {
             return new Outcome(link.name(), flip.of(link.name()), null);
         } catch (Refusal e) {
-            boolean writesByRight = link.state().inOffice()
-                    && (kind != Kind.REJOIN
-                            || cluster.ask(new Operator.Status(link.name())).peerRole() != null);
-            return new Outcome(link.name(), null, writesByRight ? null : Futures.message(e));
+            RuntimeException failure = link.state().inOffice() ? unlessWriting(cluster, kind, link, e) : e;
+            return new Outcome(link.name(), null, failure == null ? null : Twinlog.explain(failure));
         } catch (NoAnswer | InterruptedException e) {
-            return new Outcome(link.name(), null, Futures.message(e));
+            return new Outcome(link.name(), null, Twinlog.explain(e));
         }
+    }
+
+    /** Null if the link needs no flip. Its stored phase cannot tell that, since it takes writes only under a lease. */
+    private static @Nullable RuntimeException unlessWriting(Remote cluster, Kind kind, Link link, Refusal refusal) {
+        LinkStatus status;
+        try {
+            status = cluster.ask(new Operator.Status(link.name()));
+        } catch (Refusal | NoAnswer e) {
+            return e;
+        }
+        for (Problem problem : status.problems()) {
+            if (problem.code().equals("no-lease")) {
+                return new Refusal(ErrorCode.NOT_READY, refusal.getMessage() + " " + problem.text() + " " + problem.remedy());
+            }
+        }
+        return status.writes() && (kind != Kind.REJOIN || status.peerRole() != null) ? null : refusal;
     }
 
     boolean failed() {
@@ -70,7 +88,7 @@ record RegionFlip(List<Outcome> outcomes) {
             if (report != null) {
                 links.add(FlipText.json(report));
             } else if (outcome.error() != null) {
-                links.addObject().put("link", outcome.link()).put("error", outcome.error());
+                links.addObject().put("link", outcome.link()).setAll(Json.TEXT.<ObjectNode>valueToTree(outcome.error()));
             } else {
                 links.addObject().put("link", outcome.link()).put("unchanged", true);
             }
@@ -112,7 +130,7 @@ record RegionFlip(List<Outcome> outcomes) {
                             }
                             return outcome.error() == null
                                     ? "%s goes on writing link '%s'.".formatted(cluster.subject(), outcome.link())
-                                    : "FAILED for link '%s': %s".formatted(outcome.link(), outcome.error());
+                                    : "FAILED for link '%s': %s".formatted(outcome.link(), outcome.error().error());
                         })
                         .collect(Collectors.joining("\n\n"));
     }

@@ -127,9 +127,9 @@ public final class Twinlog {
         return fail(command, List.of(arguments), new Failure(sentence, ErrorCode.WRONG_USAGE), WRONG_USAGE);
     }
 
-    private record Failure(String error, String code) {}
+    record Failure(String error, String code) {}
 
-    private static Failure explain(Throwable failure) {
+    static Failure explain(Throwable failure) {
         Throwable cause = Futures.cause(failure);
         if (cause instanceof Refusal || cause instanceof NoAnswer) {
             return new Failure(

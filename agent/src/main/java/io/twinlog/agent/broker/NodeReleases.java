@@ -1,5 +1,11 @@
 package io.twinlog.agent.broker;
 
+import org.apache.kafka.metadata.ControllerRegistration;
+
+import org.apache.kafka.image.MetadataImage;
+
+import java.util.Comparator;
+
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.TreeMap;
@@ -23,12 +29,14 @@ public final class NodeReleases {
     private NodeReleases() {}
 
     /** By node, such as "broker 101". */
-    public static Map<String, String> of(ClusterImage nodes) {
+    public static Map<String, String> of(Broker broker) {
+        MetadataImage image = broker.view().image();
         Map<String, String> releases = new LinkedHashMap<>();
-        new TreeMap<>(nodes.brokers())
+        new TreeMap<>(image.cluster().brokers())
                 .forEach((id, node) -> releases.put("broker " + id, name(node.supportedFeatures())));
-        new TreeMap<>(nodes.controllers())
-                .forEach((id, node) -> releases.put("controller " + id, name(node.supportedFeatures())));
+        broker.controllers(image).stream()
+                .sorted(Comparator.comparingInt(ControllerRegistration::id))
+                .forEach(node -> releases.put("controller " + node.id(), name(node.supportedFeatures())));
         return releases;
     }
 
