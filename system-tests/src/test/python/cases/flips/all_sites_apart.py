@@ -38,7 +38,9 @@ def check():
             p.act("isolate", site)
         until(lambda: "no-lease" in checked(p.east)[1], "the writer has no lease")
         status, answer = flip_all(p.east)
-        need(status == 1 and "continue-alone" in answer["error"], f"a link without a lease passes for written: {answer}")
+        need(
+            status == 1 and "continue-alone" in answer["error"], f"a link without a lease passes for written: {answer}"
+        )
 
         until(lambda: continues_alone(p), "the writer may continue alone", 90)
         write(p.east, "orders", named("alone", 0, 10))

@@ -4,9 +4,10 @@ Once it is disarmed, no write may wait for the standby."""
 import os
 import time
 
-import lib
 from confluent_kafka import Producer
 from confluent_kafka.admin import NewTopic
+
+import lib
 from lib import QUIET, admin, attempt, create_topic, main, need, pair, until
 from nodes import begin, nodes
 from synchronous import await_zero_loss, protection

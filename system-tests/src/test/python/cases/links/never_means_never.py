@@ -14,7 +14,9 @@ def altered(p, *flags):
 
 def need_refusal(p, words, *flags):
     done = altered(p, *flags)
-    need(words in json.loads(done.stdout).get("error", ""), f"link alter {flags} exits {done.returncode}: {done.stdout}")
+    need(
+        words in json.loads(done.stdout).get("error", ""), f"link alter {flags} exits {done.returncode}: {done.stdout}"
+    )
 
 
 def check():

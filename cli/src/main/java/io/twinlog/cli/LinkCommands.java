@@ -1,7 +1,5 @@
 package io.twinlog.cli;
 
-import io.twinlog.core.link.FailoverPolicy;
-
 import io.twinlog.core.call.ClusterNames;
 import io.twinlog.core.call.Operator.AlterLink;
 import io.twinlog.core.call.Operator.CreateLink;
@@ -10,6 +8,7 @@ import io.twinlog.core.call.Operator.DescribeLink;
 import io.twinlog.core.call.Operator.LinkInfo;
 import io.twinlog.core.call.Operator.ListLinks;
 import io.twinlog.core.link.ClosedListeners;
+import io.twinlog.core.link.FailoverPolicy;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.NameFilter;
 import java.util.List;

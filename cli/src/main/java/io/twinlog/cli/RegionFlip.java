@@ -1,17 +1,15 @@
 package io.twinlog.cli;
 
-import io.twinlog.core.report.Problem;
-
-import io.twinlog.core.link.LinkStatus;
-
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.twinlog.core.Futures;
 import io.twinlog.core.NoAnswer;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.call.Operator;
 import io.twinlog.core.link.Link;
+import io.twinlog.core.link.LinkStatus;
 import io.twinlog.core.report.FlipReport;
 import io.twinlog.core.report.FlipReport.Kind;
+import io.twinlog.core.report.Problem;
 import io.twinlog.core.store.Json;
 import java.util.Comparator;
 import java.util.List;
@@ -32,10 +30,7 @@ record RegionFlip(List<Outcome> outcomes) {
     }
 
     /** With neither a report nor an error, the link needed no flip. */
-    record Outcome(
-            String link,
-            @Nullable FlipReport report,
-            Twinlog.@Nullable Failure error) {}
+    record Outcome(String link, @Nullable FlipReport report, Twinlog.@Nullable Failure error) {}
 
     static RegionFlip of(Remote cluster, Kind kind, Flip flip) {
         List<Link> links = cluster.ask(new Operator.ListLinks()).links();
@@ -70,7 +65,8 @@ record RegionFlip(List<Outcome> outcomes) {
         }
         for (Problem problem : status.problems()) {
             if (problem.code().equals("no-lease")) {
-                return new Refusal(ErrorCode.NOT_READY, refusal.getMessage() + " " + problem.text() + " " + problem.remedy());
+                return new Refusal(
+                        ErrorCode.NOT_READY, refusal.getMessage() + " " + problem.text() + " " + problem.remedy());
             }
         }
         return status.writes() && (kind != Kind.REJOIN || status.peerRole() != null) ? null : refusal;
@@ -88,7 +84,9 @@ record RegionFlip(List<Outcome> outcomes) {
             if (report != null) {
                 links.add(FlipText.json(report));
             } else if (outcome.error() != null) {
-                links.addObject().put("link", outcome.link()).setAll(Json.TEXT.<ObjectNode>valueToTree(outcome.error()));
+                links.addObject()
+                        .put("link", outcome.link())
+                        .setAll(Json.TEXT.<ObjectNode>valueToTree(outcome.error()));
             } else {
                 links.addObject().put("link", outcome.link()).put("unchanged", true);
             }
@@ -130,7 +128,10 @@ record RegionFlip(List<Outcome> outcomes) {
                             }
                             return outcome.error() == null
                                     ? "%s goes on writing link '%s'.".formatted(cluster.subject(), outcome.link())
-                                    : "FAILED for link '%s': %s".formatted(outcome.link(), outcome.error().error());
+                                    : "FAILED for link '%s': %s"
+                                            .formatted(
+                                                    outcome.link(),
+                                                    outcome.error().error());
                         })
                         .collect(Collectors.joining("\n\n"));
     }

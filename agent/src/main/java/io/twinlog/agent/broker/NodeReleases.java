@@ -1,17 +1,13 @@
 package io.twinlog.agent.broker;
 
-import org.apache.kafka.metadata.ControllerRegistration;
-
-import org.apache.kafka.image.MetadataImage;
-
 import java.util.Comparator;
-
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.apache.kafka.image.ClusterImage;
+import org.apache.kafka.image.MetadataImage;
+import org.apache.kafka.metadata.ControllerRegistration;
 import org.apache.kafka.metadata.VersionRange;
 
 /**

@@ -1,8 +1,7 @@
 package io.twinlog.agent.broker;
 
-import java.util.Optional;
-
 import io.twinlog.core.link.Link;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.TopicPartition;
 

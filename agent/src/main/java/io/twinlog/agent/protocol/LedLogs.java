@@ -1,9 +1,6 @@
 package io.twinlog.agent.protocol;
 
 import io.twinlog.agent.broker.Receipts;
-
-import java.util.function.Supplier;
-
 import io.twinlog.core.flip.Driver;
 import io.twinlog.core.link.Link;
 import java.util.List;
@@ -11,6 +8,7 @@ import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /** Gathers for the driver what this broker's parts know of the logs that it leads. */
 final class LedLogs implements Driver.Logs {

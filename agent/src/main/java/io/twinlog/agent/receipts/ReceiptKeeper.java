@@ -1,12 +1,9 @@
 package io.twinlog.agent.receipts;
 
-import io.twinlog.core.report.Problem;
-
-import io.twinlog.agent.broker.Health;
-
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Component;
 import io.twinlog.agent.broker.Doubts;
+import io.twinlog.agent.broker.Health;
 import io.twinlog.agent.broker.Leases;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.broker.Protections;
@@ -27,6 +24,7 @@ import io.twinlog.core.link.Shadow;
 import io.twinlog.core.receipts.Progress;
 import io.twinlog.core.receipts.Receipt;
 import io.twinlog.core.receipts.SendReceipts;
+import io.twinlog.core.report.Problem;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -175,7 +173,8 @@ public final class ReceiptKeeper implements Component, Receipts {
                 .add(new Problem(
                         "writes-wait",
                         true,
-                        "Writes and commits wait for a standby that is late. The link does not degrade, since " + why + ".",
+                        "Writes and commits wait for a standby that is late. The link does not degrade, since " + why
+                                + ".",
                         "Bring the standby back, or run 'twinlog link disarm' to go on without it.")));
     }
 

@@ -1,8 +1,7 @@
 package io.twinlog.core.call;
 
-import io.twinlog.core.link.FailoverPolicy;
-
 import io.twinlog.core.Call;
+import io.twinlog.core.link.FailoverPolicy;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkStatus;
 import io.twinlog.core.link.NameFilter;

@@ -1,7 +1,5 @@
 package io.twinlog.core.flip;
 
-import java.util.function.Supplier;
-
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.twinlog.core.NoAnswer;
@@ -11,10 +9,10 @@ import io.twinlog.core.link.Order;
 import io.twinlog.core.link.Phase;
 import io.twinlog.core.report.FlipReport;
 import java.util.HashSet;
-import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /** Ends a synchronous link's promise, on either side. Any broker may, so nothing waits for a driver. */
 final class Degrading {

@@ -195,7 +195,10 @@ final class Diagnosis {
                     contacts.livePeer() != null
                             ? "Start the witness, or rejoin the other cluster."
                             : "Bring one back, or run 'twinlog continue-alone --vouch-peer-dead' if the standby is dead.");
-        } else if (writer && link.state().arming().grantsItself() && !contacts.writesAlone(link) && !contacts.hasLiveStandby()) {
+        } else if (writer
+                && link.state().arming().grantsItself()
+                && !contacts.writesAlone(link)
+                && !contacts.hasLiveStandby()) {
             problems.add(new Problem(
                     "witness-only",
                     false,

@@ -1,7 +1,5 @@
 package io.twinlog.core.flip;
 
-import io.twinlog.core.link.Protection;
-
 import io.twinlog.core.beat.KeptUntil;
 import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Done;
@@ -14,6 +12,7 @@ import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkSpec;
 import io.twinlog.core.link.NameFilter;
 import io.twinlog.core.link.Phase;
+import io.twinlog.core.link.Protection;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

@@ -20,7 +20,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -85,9 +84,7 @@ final class LinkChanges {
         Change change = wanted(link, call, orderedBy);
         int revision = link.state().agreement().revision() + 1;
         return check(link, change)
-                .thenCompose(fit -> request(link, change, fit)
-                        .map(this::change)
-                        .orElseGet(() -> tune(link, change)))
+                .thenCompose(fit -> request(link, change, fit).map(this::change).orElseGet(() -> tune(link, change)))
                 // So that the effect shows on both clusters. A standby that is away copies it later.
                 .thenCompose(done -> pilots.contacts(link).awaitRevision(revision, Site.QUICK))
                 .thenCompose(copied -> isHarmless(link, change)

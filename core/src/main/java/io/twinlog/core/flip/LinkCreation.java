@@ -1,10 +1,9 @@
 package io.twinlog.core.flip;
 
-import io.twinlog.core.Futures;
-
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.twinlog.core.ErrorCode;
+import io.twinlog.core.Futures;
 import io.twinlog.core.NoAnswer;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.call.Address;
@@ -145,7 +144,8 @@ final class LinkCreation {
         Link link = created.link();
         return PolicyChanges.upgraded(site, link, link.spec().failover()).handle((all, older) -> {
             if (older != null) {
-                throw new Refusal("Link '" + link.name() + "' exists, but is not protected yet. " + Futures.message(older));
+                throw new Refusal(
+                        "Link '" + link.name() + "' exists, but is not protected yet. " + Futures.message(older));
             }
             return created;
         });

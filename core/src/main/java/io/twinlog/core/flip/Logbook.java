@@ -213,7 +213,9 @@ final class Logbook {
     private Logbook add(Event event) {
         String begun = attachments.get(OUTBOX);
         List<Event> events = new ArrayList<>(
-                begun == null ? waiting(site, link) : Json.read(begun, Outbox.class).events());
+                begun == null
+                        ? waiting(site, link)
+                        : Json.read(begun, Outbox.class).events());
         events.removeIf(earlier -> earlier.id().equals(event.id()));
         events.add(event);
         int from = Math.max(0, events.size() - MAX_WAITING);

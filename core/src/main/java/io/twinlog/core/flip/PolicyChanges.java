@@ -1,13 +1,5 @@
 package io.twinlog.core.flip;
 
-import io.twinlog.core.link.Protection.Stage;
-
-import java.util.function.BooleanSupplier;
-
-import java.util.UUID;
-
-import java.time.Duration;
-
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.twinlog.core.Refusal;
@@ -20,7 +12,11 @@ import io.twinlog.core.link.FailoverPolicy;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkMode;
 import io.twinlog.core.link.Phase;
+import io.twinlog.core.link.Protection.Stage;
+import java.time.Duration;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 
 /** Changes a link's {@link FailoverPolicy}. The writer decides, like any shared setting. */
 final class PolicyChanges {
@@ -51,7 +47,9 @@ final class PolicyChanges {
     CompletableFuture<Done> setAsWriter(Link link, SetFailoverPolicy call, String orderedBy) {
         FailoverPolicy before = atRest(link).spec().failover();
         FailoverPolicy next = call.appliedTo(before);
-        boolean premature = next.waitsForEver() && before.degrades() && link.state().protection().degraded();
+        boolean premature = next.waitsForEver()
+                && before.degrades()
+                && link.state().protection().degraded();
         return (premature ? storeOnceHolding(link, call, orderedBy) : store(link, next, orderedBy))
                 .thenCompose(now -> awaitCopy(now, call));
     }
@@ -67,7 +65,8 @@ final class PolicyChanges {
         if (hopeless.getAsBoolean()) {
             throw stillDegraded(link, "The failover policy was not changed");
         }
-        FailoverPolicy rest = new SetFailoverPolicy(null, call.automatic(), call.maxLossMs(), call.leaseMs(), call.mode(), null)
+        FailoverPolicy rest = new SetFailoverPolicy(
+                        null, call.automatic(), call.maxLossMs(), call.leaseMs(), call.mode(), null)
                 .appliedTo(link.spec().failover());
         return store(link, rest, orderedBy)
                 .thenCompose(stored -> site.await(
@@ -84,8 +83,9 @@ final class PolicyChanges {
     }
 
     private static Refusal stillDegraded(Link link, String outcome) {
-        return new Refusal(outcome + ", since link '" + link.name() + "' does not wait for its standby now, and 'never' "
-                + "would not make it. Repeat the command once 'twinlog status' shows zero-loss.");
+        return new Refusal(
+                outcome + ", since link '" + link.name() + "' does not wait for its standby now, and 'never' "
+                        + "would not make it. Repeat the command once 'twinlog status' shows zero-loss.");
     }
 
     private static Link atRest(Link link) {

@@ -1,13 +1,11 @@
 package io.twinlog.core.flip;
 
-import io.twinlog.core.call.SetFailoverPolicy;
-
-import io.twinlog.core.link.FailoverPolicy;
-
 import static java.util.Objects.requireNonNullElse;
 
 import io.twinlog.core.Refusal;
 import io.twinlog.core.call.Operator;
+import io.twinlog.core.call.SetFailoverPolicy;
+import io.twinlog.core.link.FailoverPolicy;
 import io.twinlog.core.link.LinkSpec;
 import io.twinlog.core.link.NameFilter;
 import java.util.List;
@@ -63,17 +61,18 @@ final class Specs {
                             + "' cannot name a link; use up to 64 letters, digits, '-' and '_', starting with a letter or digit.");
         }
         return new LinkSpec(
-                create.name(),
-                id,
-                "",
-                create.standbyBootstrap(),
-                create.witness(),
-                create.topics(),
-                create.groups(),
-                create.principals(),
-                create.followingListeners(),
-                Math.max(0, create.throttleBytesPerSecond()),
-                false).with(SetFailoverPolicy.checked(requireNonNullElse(create.policy(), FailoverPolicy.DEFAULT)));
+                        create.name(),
+                        id,
+                        "",
+                        create.standbyBootstrap(),
+                        create.witness(),
+                        create.topics(),
+                        create.groups(),
+                        create.principals(),
+                        create.followingListeners(),
+                        Math.max(0, create.throttleBytesPerSecond()),
+                        false)
+                .with(SetFailoverPolicy.checked(requireNonNullElse(create.policy(), FailoverPolicy.DEFAULT)));
     }
 
     static LinkSpec altered(LinkSpec spec, Operator.AlterLink alter) {

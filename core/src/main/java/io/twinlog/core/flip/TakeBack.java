@@ -40,7 +40,9 @@ final class TakeBack {
      * it takes an operator's failover. So it does on a link that never degrades, since the writer would then be alone.
      */
     void afterTimeout(Order switchover) {
-        if (link.state().arming() == Arming.ARMED && !link.spec().failover().waitsForEver() && job.timeline.sinceHandoverMs() != null) {
+        if (link.state().arming() == Arming.ARMED
+                && !link.spec().failover().waitsForEver()
+                && job.timeline.sinceHandoverMs() != null) {
             job.sleep(HEAD_START)
                     .thenCompose(least -> job.sleep(job.timeline.left(Duration.ofMillis(switchover.timeoutMs()))))
                     .runAfterEither(PeerSilence.await(job, switchover), () -> watch(switchover));
@@ -50,12 +52,14 @@ final class TakeBack {
     private void watch(Order switchover) {
         lookUnordered(switchover)
                 .thenCompose(look -> look.due() ? Hold.begin(job.site, link, null) : completedFuture(link))
-                .whenComplete((next, failure) -> job.sleep(HEAD_START.dividedBy(2)).thenRun(() -> watch(switchover)));
+                .whenComplete(
+                        (next, failure) -> job.sleep(HEAD_START.dividedBy(2)).thenRun(() -> watch(switchover)));
     }
 
     /** A new writer that has long been silent may have been told to continue alone. */
     private CompletableFuture<Hold.Look> lookUnordered(Order switchover) {
-        long windowMs = Math.max(Unattended.WINDOW.toMillis(), 2 * PeerSilence.limit(switchover).toMillis());
+        long windowMs = Math.max(
+                Unattended.WINDOW.toMillis(), 2 * PeerSilence.limit(switchover).toMillis());
         return look().thenApply(look -> {
             long sinceHandoverMs = Objects.requireNonNullElse(job.timeline.sinceHandoverMs(), Long.MAX_VALUE);
             boolean recent = Math.min(sinceHandoverMs, job.contacts.peerBoundAgoMs()) <= windowMs;

@@ -40,8 +40,11 @@ final class WholeWriter {
 
     /** A no comes after a pause, since the caller asks again at once. */
     CompletableFuture<Boolean> isWhole(Link writer) {
-        return (site.logs.mayBeShort(writer).isPresent() ? completedFuture(false) : askBrokers(writer.spec().id()))
-                .thenCompose(whole -> whole ? completedFuture(true) : site.sleep(RECHECK).thenApply(later -> false));
+        return (site.logs.mayBeShort(writer).isPresent()
+                        ? completedFuture(false)
+                        : askBrokers(writer.spec().id()))
+                .thenCompose(whole ->
+                        whole ? completedFuture(true) : site.sleep(RECHECK).thenApply(later -> false));
     }
 
     private CompletableFuture<Boolean> askBrokers(UUID link) {
@@ -54,6 +57,7 @@ final class WholeWriter {
 
     private boolean hasWaitedEnough(UUID link) {
         long now = site.loop.nanos();
-        return now - silences.merge(link, new Silence(now, now), Silence::then).firstNanos() > LONGEST_SILENCE.toNanos();
+        return now - silences.merge(link, new Silence(now, now), Silence::then).firstNanos()
+                > LONGEST_SILENCE.toNanos();
     }
 }

@@ -46,8 +46,10 @@ class NamedCausesTest extends SynchronousStories {
 
     @Test
     void aChangeThatDisarmsIsRefusedUnderNeverAndRecordedOtherwise() {
-        var narrower = new Operator.AlterLink(null, SimOperator.topics(1), null, null, null, null, null, null, null, null);
-        var witness = new Operator.AlterLink(null, null, null, null, null, null, World.SECOND_WITNESS, null, null, null);
+        var narrower =
+                new Operator.AlterLink(null, SimOperator.topics(1), null, null, null, null, null, null, null, null);
+        var witness =
+                new Operator.AlterLink(null, null, null, null, null, null, World.SECOND_WITNESS, null, null, null);
         protect(FailoverPolicy.NEVER);
         for (Call<?> change : List.of(narrower, witness, new LinkChecks.PreviewAlter(narrower))) {
             assertThat(refusal(world.east, change)).contains("--degrade-after 1s");
@@ -56,7 +58,8 @@ class NamedCausesTest extends SynchronousStories {
         ask(world.east, narrower);
         awaitZeroLoss();
         assertThat(world.east.history.values())
-                .anyMatch(event -> event.kind().equals("degraded") && event.summary().contains("link alter"));
+                .anyMatch(event ->
+                        event.kind().equals("degraded") && event.summary().contains("link alter"));
     }
 
     @Test
@@ -108,7 +111,9 @@ class NamedCausesTest extends SynchronousStories {
             world = World.atRest(true);
             failOverAutomatically();
             outage(standbyBack, disarms ? new Operator.DisarmLink(null, true) : ALONE);
-            assertThat(world.promises.violation).as("back after %d", standbyBack).isNull();
+            assertThat(world.promises.violation)
+                    .as("back after %d", standbyBack)
+                    .isNull();
         }
     }
 
@@ -128,7 +133,9 @@ class NamedCausesTest extends SynchronousStories {
             order(world.west, Kind.SWITCHOVER, 30_000);
             runUntil(() -> world.west.link().phase() == Phase.PROMOTING);
             outage(world.west, oldWriterBack, ALONE);
-            assertThat(world.promises.violation).as("back after %d", oldWriterBack).isNull();
+            assertThat(world.promises.violation)
+                    .as("back after %d", oldWriterBack)
+                    .isNull();
         }
     }
 
@@ -152,7 +159,8 @@ class NamedCausesTest extends SynchronousStories {
             ask(writer, word);
         }
         world.clock.runFor(otherBack + 10_000);
-        assertThat(List.of(writer, other)).anyMatch(cluster -> cluster.brokers.get(0).acceptsWrites());
+        assertThat(List.of(writer, other))
+                .anyMatch(cluster -> cluster.brokers.get(0).acceptsWrites());
     }
 
     private static SetFailoverPolicy degradeAfter(long millis) {

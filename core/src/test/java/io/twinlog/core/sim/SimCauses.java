@@ -64,7 +64,9 @@ final class SimCauses {
     }
 
     private static boolean notes(Link was, Image after, String kind) {
-        return after.attachments().getOrDefault("outbox", "").contains("/" + kind + "/" + was.state().version() + "\"");
+        return after.attachments()
+                .getOrDefault("outbox", "")
+                .contains("/" + kind + "/" + was.state().version() + "\"");
     }
 
     private static boolean degrades(Link was, Link now) {
