@@ -1,8 +1,7 @@
 package io.twinlog.cli;
 
-import io.twinlog.core.ErrorCode;
-
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.twinlog.core.ErrorCode;
 import io.twinlog.core.Futures;
 import io.twinlog.core.NoAnswer;
 import io.twinlog.core.Refusal;
