@@ -32,11 +32,13 @@ def check():
             end = time.monotonic() + 30
             while GRANTS & acls(west) and time.monotonic() < end:
                 time.sleep(0.3)
-            need_all({
-                f"the cut-over says {done.stdout[:300]}": done.returncode == 0,
-                "the group's offset did not cross": committed(p.east, "app", "orders") == 1,
-                "the standby keeps the revoked grants": not GRANTS & acls(west),
-            })
+            need_all(
+                {
+                    f"the cut-over says {done.stdout[:300]}": done.returncode == 0,
+                    "the group's offset did not cross": committed(p.east, "app", "orders") == 1,
+                    "the standby keeps the revoked grants": not GRANTS & acls(west),
+                }
+            )
             return "the topic is open with its offset, and the revocation holds on both clusters"
         finally:
             old.stop()

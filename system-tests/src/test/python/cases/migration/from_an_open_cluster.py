@@ -8,7 +8,9 @@ from stock import OPEN, movers_rights, need_all, source_and_destination
 
 
 def commits(node, group):
-    return sum(log.read_bytes().count(group.encode()) for log in Path(node.folder).glob("data/__consumer_offsets-*/*.log"))
+    return sum(
+        log.read_bytes().count(group.encode()) for log in Path(node.folder).glob("data/__consumer_offsets-*/*.log")
+    )
 
 
 def check():
@@ -21,12 +23,14 @@ def check():
         until(lambda: new.committed("open-group", "orders") == 1, "the offset is copied")
         before = commits(new, "open-group")
         code, answer = new.migrate("cutover")
-        need_all({
-            f"the cut-over says {answer}": code == 0,
-            "the offset's retention still runs from its first copy": commits(new, "open-group") > before,
-            "the open group's user is locked out": new.commit("open-group", "orders", 2, "eve") is None,
-            "a group that was not migrated is open": new.commit("other", "orders", 2, "eve"),
-        })
+        need_all(
+            {
+                f"the cut-over says {answer}": code == 0,
+                "the offset's retention still runs from its first copy": commits(new, "open-group") > before,
+                "the open group's user is locked out": new.commit("open-group", "orders", 2, "eve") is None,
+                "a group that was not migrated is open": new.commit("other", "orders", 2, "eve"),
+            }
+        )
         return "the group is open here too, and its offset was committed anew"
 
 

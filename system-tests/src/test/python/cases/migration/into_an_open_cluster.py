@@ -27,15 +27,17 @@ def check():
         new.cut_over()
         new.topic("pay.later")
         until(lambda: new.shows("pay.orders", "eve"), "eve's grant applies")
-        need_all({
-            "a grant on every transactional ID was not refused": code and "TRANSACTIONAL_ID" in str(answer),
-            "a topic that nobody may read on the source is open": not early and not new.shows("cards", "eve"),
-            "a grant crossed without the denial that limits it": not new.shows("pay.later", "eve"),
-            "this cluster's own group is locked out": new.commit("ledger", "ledger", 0, "bob") is None,
-            "the migrated group lacks its grant": new.commit("pay-app", "ledger", 0, "alice") is None,
-            "the migrated group is open": new.commit("pay-app", "ledger", 0, "bob"),
-            "the cluster itself was closed": not any("kafka-cluster" in acl for acl in new.acls()),
-        })
+        need_all(
+            {
+                "a grant on every transactional ID was not refused": code and "TRANSACTIONAL_ID" in str(answer),
+                "a topic that nobody may read on the source is open": not early and not new.shows("cards", "eve"),
+                "a grant crossed without the denial that limits it": not new.shows("pay.later", "eve"),
+                "this cluster's own group is locked out": new.commit("ledger", "ledger", 0, "bob") is None,
+                "the migrated group lacks its grant": new.commit("pay-app", "ledger", 0, "alice") is None,
+                "the migrated group is open": new.commit("pay-app", "ledger", 0, "bob"),
+                "the cluster itself was closed": not any("kafka-cluster" in acl for acl in new.acls()),
+            }
+        )
         return "the migrated names have the source's access, and the others their own"
 
 

@@ -13,7 +13,9 @@ def stalled_pipeline(old, new):
     pipeline.send_offsets_to_transaction([TopicPartition("orders", 0, 1)], group, 30)
     _, answer = new.migrate("cutover", "--transaction-wait", "1s", "--timeout", "30s")
     pipeline.abort_transaction(30)
-    return {f"a stalled pipeline was not named before the fence: {answer}": "pipeline" in str(answer) and not new.fences()}
+    return {
+        f"a stalled pipeline was not named before the fence: {answer}": "pipeline" in str(answer) and not new.fences()
+    }
 
 
 def late_commit(old, new):

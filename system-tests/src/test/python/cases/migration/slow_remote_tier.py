@@ -26,16 +26,28 @@ TIERED = {
 
 def check():
     with tempfile.TemporaryDirectory() as classes:
-        subprocess.run(["javac", "-proc:none", "-cp", jars("3.9"), "-d", classes, f"{PROGRAMS}/SlowStore.java"], check=True)
+        subprocess.run(
+            ["javac", "-proc:none", "-cp", jars("3.9"), "-d", classes, f"{PROGRAMS}/SlowStore.java"], check=True
+        )
         with source_and_destination("3.9", source=TIERED, source_jars=":" + classes) as (old, new):
-            old.topic("orders", settings={"remote.storage.enable": "true", "segment.bytes": str(1 << 20), "local.retention.ms": "1000"})
+            old.topic(
+                "orders",
+                settings={"remote.storage.enable": "true", "segment.bytes": str(1 << 20), "local.retention.ms": "1000"},
+            )
             values = [f"{i:01000}" for i in range(2000)]
             old.write("orders", values, **{"batch.size": 100000})
-            until(lambda: not glob.glob(f"{old.folder}/data/orders-0/{0:020}.log"), "the first segment is only remote", 120)
+            until(
+                lambda: not glob.glob(f"{old.folder}/data/orders-0/{0:020}.log"),
+                "the first segment is only remote",
+                120,
+            )
             need(new.migrate("start", "--source", old.address)[0] == 0, "inconclusive: the start failed")
             end = time.monotonic() + 60
             while "remote storage" not in str((status := new.migrate("status")[1]).get("problems")):
-                need(time.monotonic() < end, f"{status['lag_records']} records do not cross, and the problems are {status['problems']}")
+                need(
+                    time.monotonic() < end,
+                    f"{status['lag_records']} records do not cross, and the problems are {status['problems']}",
+                )
                 time.sleep(3)
             old.configure("broker", "1", "remote.fetch.max.wait.ms", "20000")
             new.cut_over()

@@ -17,7 +17,15 @@ COUNT = 9000
 
 def grant(keys, user, name):
     acls = [
-        AclBinding(ResourceType.TOPIC, f"eu.{name}{n}", ResourcePatternType.LITERAL, f"User:{user}", "*", AclOperation.READ, AclPermissionType.ALLOW)
+        AclBinding(
+            ResourceType.TOPIC,
+            f"eu.{name}{n}",
+            ResourcePatternType.LITERAL,
+            f"User:{user}",
+            "*",
+            AclOperation.READ,
+            AclPermissionType.ALLOW,
+        )
         for n in range(COUNT)
     ]
     for done in keys.root["east"].create_acls(acls, request_timeout=120).values():

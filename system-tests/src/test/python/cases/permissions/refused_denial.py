@@ -5,14 +5,29 @@ import shutil
 import subprocess
 import time
 
-from confluent_kafka.admin import AclBinding, AclBindingFilter, AclOperation, AclPermissionType, ResourcePatternType, ResourceType
+from confluent_kafka.admin import (
+    AclBinding,
+    AclBindingFilter,
+    AclOperation,
+    AclPermissionType,
+    ResourcePatternType,
+    ResourceType,
+)
 
 from lib import JARS, admin, main, need, pair
 from nodes import link, nodes
 from stock import AUTHORIZER, acl, acls
 from synchronous import await_zero_loss, protection
 
-DENIAL = (ResourceType.TOPIC, "pay", ResourcePatternType.LITERAL, "User:eve", "10.0.0.0/8", AclOperation.READ, AclPermissionType.DENY)
+DENIAL = (
+    ResourceType.TOPIC,
+    "pay",
+    ResourcePatternType.LITERAL,
+    "User:eve",
+    "10.0.0.0/8",
+    AclOperation.READ,
+    AclPermissionType.DENY,
+)
 GRANT = "allow alice read topic pay"
 
 
@@ -22,7 +37,9 @@ def format_standby(p, release):
     for node in nodes(p, "west"):
         shutil.rmtree(node["log_dir"])
         flags = [f"--cluster-id={cluster}", f"--config={node['dir']}/server.properties", f"--release-version={release}"]
-        subprocess.run(["java", "-cp", JARS, "kafka.tools.StorageTool", "format", *flags], capture_output=True, check=True)
+        subprocess.run(
+            ["java", "-cp", JARS, "kafka.tools.StorageTool", "format", *flags], capture_output=True, check=True
+        )
     p.act("start", "west")
 
 

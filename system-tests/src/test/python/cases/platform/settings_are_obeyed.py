@@ -22,7 +22,10 @@ def apply(p, links, *more):
 
 def check():
     with pair("--no-link", "--combined") as p:
-        links = [{"link": "bulk", "exclude-groups": ["pay.*"]}, {"link": "pay", "topics": ["pay.*"], "groups": ["pay.*"]}]
+        links = [
+            {"link": "bulk", "exclude-groups": ["pay.*"]},
+            {"link": "pay", "topics": ["pay.*"], "groups": ["pay.*"]},
+        ]
         codes = apply(p, links, "--dry-run"), apply(p, links)
         made = p.command("link export", p.east)["links"]
         apply(p, links[:1])
@@ -36,10 +39,12 @@ def check():
         receive(p, ssl.TLSVersion.TLSv1_2)
         p.command("link alter", p.east, "--degrade-after", "2s")
         until(lambda: Receiver.events or "webhook" in checked(p.east)[1], "a call, or a problem of the webhook")
-        need_all({
-            f"a file of overlapping links exits {codes}, and makes {len(made)}": codes == (1, 1) and not made,
-            "the webhook was called over TLS 1.2": not Receiver.events,
-        })
+        need_all(
+            {
+                f"a file of overlapping links exits {codes}, and makes {len(made)}": codes == (1, 1) and not made,
+                "the webhook was called over TLS 1.2": not Receiver.events,
+            }
+        )
         allow("TLSv1.2")
         until(lambda: Receiver.events, "the call, once its version is allowed")
         return "the file was refused whole, and the webhook kept to its TLS version"

@@ -29,8 +29,8 @@ public class SlowStore implements RemoteStorageManager {
     }
 
     @Override
-    public Optional<RemoteLogSegmentMetadata.CustomMetadata> copyLogSegmentData(RemoteLogSegmentMetadata segment, LogSegmentData data)
-            throws RemoteStorageException {
+    public Optional<RemoteLogSegmentMetadata.CustomMetadata> copyLogSegmentData(
+            RemoteLogSegmentMetadata segment, LogSegmentData data) throws RemoteStorageException {
         try {
             Files.copy(data.logSegment(), file(segment, "log"));
             Files.copy(data.offsetIndex(), file(segment, IndexType.OFFSET));
@@ -55,7 +55,8 @@ public class SlowStore implements RemoteStorageManager {
     }
 
     @Override
-    public InputStream fetchLogSegment(RemoteLogSegmentMetadata segment, int start, int end) throws RemoteStorageException {
+    public InputStream fetchLogSegment(RemoteLogSegmentMetadata segment, int start, int end)
+            throws RemoteStorageException {
         return fetchLogSegment(segment, start);
     }
 

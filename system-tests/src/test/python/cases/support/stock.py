@@ -10,13 +10,23 @@ import shutil
 import socket
 import subprocess
 import tempfile
-import time
 import uuid
 from contextlib import contextmanager
 
 from confluent_kafka import ConsumerGroupTopicPartitions, KafkaException, Producer, TopicPartition
-from confluent_kafka.admin import (AclBinding, AclBindingFilter, AclOperation, AclPermissionType, AdminClient, AlterConfigOpType, ConfigEntry, ConfigResource, NewTopic,
-                                   ResourcePatternType, ResourceType)
+from confluent_kafka.admin import (
+    AclBinding,
+    AclBindingFilter,
+    AclOperation,
+    AclPermissionType,
+    AdminClient,
+    AlterConfigOpType,
+    ConfigEntry,
+    ConfigResource,
+    NewTopic,
+    ResourcePatternType,
+    ResourceType,
+)
 
 import lib
 from lib import BASE, QUIET, RELEASE, need, patiently, until
@@ -29,7 +39,9 @@ MODULE = "org.apache.kafka.common.security.plain.PlainLoginModule required"
 
 
 def jars(version):
-    kafka = os.path.abspath(f"{lib.PROGRAMS}/../../../../../kafka-{version}/target/libs") if version else f"{RELEASE}/kafka"
+    kafka = (
+        os.path.abspath(f"{lib.PROGRAMS}/../../../../../kafka-{version}/target/libs") if version else f"{RELEASE}/kafka"
+    )
     return f"{RELEASE}/lib/slf4j-simple-1.7.36.jar:{kafka}/*"
 
 
@@ -44,8 +56,11 @@ def movers_rights(topic):
 
 
 def java_login(user, prefix=""):
-    return {f"{prefix}security.protocol": "SASL_PLAINTEXT", f"{prefix}sasl.mechanism": "PLAIN",
-            f"{prefix}sasl.jaas.config": f'{MODULE} username="{user}" password="{user}";'}
+    return {
+        f"{prefix}security.protocol": "SASL_PLAINTEXT",
+        f"{prefix}sasl.mechanism": "PLAIN",
+        f"{prefix}sasl.jaas.config": f'{MODULE} username="{user}" password="{user}";',
+    }
 
 
 def store(path, settings):
@@ -63,16 +78,28 @@ def acl(text, form=AclBinding):
     """As in "allow alice read topic orders", where a name that ends in + is a prefix."""
     permission, user, operation, kind, name = text.split()
     pattern = ResourcePatternType.PREFIXED if name.endswith("+") else ResourcePatternType.LITERAL
-    return form(ResourceType["BROKER" if kind == "cluster" else kind.upper()], name.rstrip("+"), pattern, f"User:{user}", "*",
-                      AclOperation[operation.upper()], AclPermissionType[permission.upper()])
+    return form(
+        ResourceType["BROKER" if kind == "cluster" else kind.upper()],
+        name.rstrip("+"),
+        pattern,
+        f"User:{user}",
+        "*",
+        AclOperation[operation.upper()],
+        AclPermissionType[permission.upper()],
+    )
 
 
 def acls(client):
     """A cluster's, as `acl` takes them."""
-    every = AclBindingFilter(ResourceType.ANY, None, ResourcePatternType.ANY, None, None, AclOperation.ANY, AclPermissionType.ANY)
+    every = AclBindingFilter(
+        ResourceType.ANY, None, ResourcePatternType.ANY, None, None, AclOperation.ANY, AclPermissionType.ANY
+    )
     return {
-        f"{one.permission_type.name} {one.principal[5:]} {one.operation.name} {one.restype.name} ".lower().replace("broker", "cluster")
-        + one.name + "+" * (one.resource_pattern_type == ResourcePatternType.PREFIXED)
+        f"{one.permission_type.name} {one.principal[5:]} {one.operation.name} {one.restype.name} ".lower().replace(
+            "broker", "cluster"
+        )
+        + one.name
+        + "+" * (one.resource_pattern_type == ResourcePatternType.PREFIXED)
         for one in client.describe_acls(every).result(30)
     }
 
@@ -83,37 +110,84 @@ class Node:
         self.folder, self.port, self.address, self.processes = folder, port, f"127.0.0.1:{port}", []
         self.jars, self.zookeeper = jars(version) + more_jars, zookeeper
         self.cluster = "A" + base64.urlsafe_b64encode(uuid.uuid4().bytes).decode()[1:22]
-        self.agent = [f"-javaagent:{RELEASE}/twinlog-agent.jar=" + store(f"{folder}/twinlog.properties", agent)] if agent else []
-        jaas = f'{MODULE} username="admin" password="admin" ' + " ".join(f'user_{user}="{user}"' for user in USERS) + ";"
-        own = {"log.dirs": f"{folder}/data", "advertised.listeners": f"MAIN://{self.address}", "inter.broker.listener.name": "MAIN",
-               "listener.security.protocol.map": "MAIN:SASL_PLAINTEXT,CONTROLLER:SASL_PLAINTEXT", "super.users": "User:admin",
-               "sasl.enabled.mechanisms": "PLAIN", "sasl.mechanism.inter.broker.protocol": "PLAIN", "sasl.mechanism.controller.protocol": "PLAIN",
-               "listener.name.main.plain.sasl.jaas.config": jaas, "listener.name.controller.plain.sasl.jaas.config": jaas,
-               "group.initial.rebalance.delay.ms": 0, "log.cleaner.dedupe.buffer.size": 16 << 20, "offsets.topic.num.partitions": 5,
-               "offsets.topic.replication.factor": 1, "transaction.state.log.num.partitions": 5,
-               "transaction.state.log.replication.factor": 1, "transaction.state.log.min.isr": 1}
+        self.agent = (
+            [f"-javaagent:{RELEASE}/twinlog-agent.jar=" + store(f"{folder}/twinlog.properties", agent)] if agent else []
+        )
+        jaas = (
+            f'{MODULE} username="admin" password="admin" ' + " ".join(f'user_{user}="{user}"' for user in USERS) + ";"
+        )
+        own = {
+            "log.dirs": f"{folder}/data",
+            "advertised.listeners": f"MAIN://{self.address}",
+            "inter.broker.listener.name": "MAIN",
+            "listener.security.protocol.map": "MAIN:SASL_PLAINTEXT,CONTROLLER:SASL_PLAINTEXT",
+            "super.users": "User:admin",
+            "sasl.enabled.mechanisms": "PLAIN",
+            "sasl.mechanism.inter.broker.protocol": "PLAIN",
+            "sasl.mechanism.controller.protocol": "PLAIN",
+            "listener.name.main.plain.sasl.jaas.config": jaas,
+            "listener.name.controller.plain.sasl.jaas.config": jaas,
+            "group.initial.rebalance.delay.ms": 0,
+            "log.cleaner.dedupe.buffer.size": 16 << 20,
+            "offsets.topic.num.partitions": 5,
+            "offsets.topic.replication.factor": 1,
+            "transaction.state.log.num.partitions": 5,
+            "transaction.state.log.replication.factor": 1,
+            "transaction.state.log.min.isr": 1,
+        }
         if zookeeper:
-            own |= {"broker.id": 1, "zookeeper.connect": f"127.0.0.1:{port + 1}", "zookeeper.connection.timeout.ms": 90000,
-                    "listeners": f"MAIN://{self.address}", "authorizer.class.name": "kafka.security.authorizer.AclAuthorizer"}
+            own |= {
+                "broker.id": 1,
+                "zookeeper.connect": f"127.0.0.1:{port + 1}",
+                "zookeeper.connection.timeout.ms": 90000,
+                "listeners": f"MAIN://{self.address}",
+                "authorizer.class.name": "kafka.security.authorizer.AclAuthorizer",
+            }
         else:
-            own |= {"node.id": 1, "process.roles": "broker,controller", "controller.listener.names": "CONTROLLER",
-                    "controller.quorum.voters": f"1@127.0.0.1:{port + 1}", "listeners": f"MAIN://{self.address},CONTROLLER://127.0.0.1:{port + 1}",
-                    "early.start.listeners": "CONTROLLER", "authorizer.class.name": STANDARD}
+            own |= {
+                "node.id": 1,
+                "process.roles": "broker,controller",
+                "controller.listener.names": "CONTROLLER",
+                "controller.quorum.voters": f"1@127.0.0.1:{port + 1}",
+                "listeners": f"MAIN://{self.address},CONTROLLER://127.0.0.1:{port + 1}",
+                "early.start.listeners": "CONTROLLER",
+                "authorizer.class.name": STANDARD,
+            }
         self.settings = store(f"{folder}/server.properties", own | (settings or {}))
         self.command_config = store(f"{folder}/command.properties", java_login("admin"))
 
     def java(self, log, *args):
-        process = subprocess.Popen(["java", "-Xmx1g", "-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC", "-cp", self.jars, *args], cwd=self.folder,
-                                   stdin=subprocess.DEVNULL, stdout=open(f"{self.folder}/{log}.log", "a"), stderr=subprocess.STDOUT)
+        process = subprocess.Popen(
+            ["java", "-Xmx1g", "-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC", "-cp", self.jars, *args],
+            cwd=self.folder,
+            stdin=subprocess.DEVNULL,
+            stdout=open(f"{self.folder}/{log}.log", "a"),
+            stderr=subprocess.STDOUT,
+        )
         self.processes.append(process)
         return process
 
     def start(self):
         if self.zookeeper and not self.processes:
-            self.java("zookeeper", "org.apache.zookeeper.server.quorum.QuorumPeerMain", store(f"{self.folder}/zookeeper.properties", {
-                "dataDir": f"{self.folder}/zookeeper", "clientPortAddress": "127.0.0.1", "clientPort": self.port + 1, "admin.enableServer": "false"}))
+            self.java(
+                "zookeeper",
+                "org.apache.zookeeper.server.quorum.QuorumPeerMain",
+                store(
+                    f"{self.folder}/zookeeper.properties",
+                    {
+                        "dataDir": f"{self.folder}/zookeeper",
+                        "clientPortAddress": "127.0.0.1",
+                        "clientPort": self.port + 1,
+                        "admin.enableServer": "false",
+                    },
+                ),
+            )
         elif not self.processes:
-            need(self.java("format", "kafka.tools.StorageTool", "format", "-t", self.cluster, "-c", self.settings).wait() == 0, "inconclusive: no format")
+            need(
+                self.java("format", "kafka.tools.StorageTool", "format", "-t", self.cluster, "-c", self.settings).wait()
+                == 0,
+                "inconclusive: no format",
+            )
         self.broker = self.java("node", *self.agent, "kafka.Kafka", self.settings)
 
     def ready(self):
@@ -123,9 +197,17 @@ class Node:
 
     def second_broker(self):
         """Starts broker 2 of a KRaft source. It stops with this node."""
-        other = Node(f"{self.folder}-2", self.port + 4, settings={
-            "node.id": 2, "process.roles": "broker", "controller.quorum.voters": f"1@127.0.0.1:{self.port + 1}",
-            "listeners": f"MAIN://127.0.0.1:{self.port + 4}", "early.start.listeners": None})
+        other = Node(
+            f"{self.folder}-2",
+            self.port + 4,
+            settings={
+                "node.id": 2,
+                "process.roles": "broker",
+                "controller.quorum.voters": f"1@127.0.0.1:{self.port + 1}",
+                "listeners": f"MAIN://127.0.0.1:{self.port + 4}",
+                "early.start.listeners": None,
+            },
+        )
         other.cluster, other.jars = self.cluster, self.jars
         other.start()
         self.processes += other.processes
@@ -139,8 +221,14 @@ class Node:
             process.wait()
 
     def login(self, user="admin"):
-        return {"bootstrap.servers": self.address, "security.protocol": "SASL_PLAINTEXT", "sasl.mechanism": "PLAIN",
-                "sasl.username": user, "sasl.password": user, **QUIET}
+        return {
+            "bootstrap.servers": self.address,
+            "security.protocol": "SASL_PLAINTEXT",
+            "sasl.mechanism": "PLAIN",
+            "sasl.username": user,
+            "sasl.password": user,
+            **QUIET,
+        }
 
     def topic(self, name, partitions=1, settings=None):
         lib.create_topic(self.admin, NewTopic(name, partitions, 1, config=settings or {}))
@@ -186,7 +274,11 @@ class Node:
 
     def committed(self, group, topic, partition=0):
         asked = ConsumerGroupTopicPartitions(group, [TopicPartition(topic, partition)])
-        return patiently(lambda: self.admin.list_consumer_group_offsets([asked])[group].result(30)).topic_partitions[0].offset
+        return (
+            patiently(lambda: self.admin.list_consumer_group_offsets([asked])[group].result(30))
+            .topic_partitions[0]
+            .offset
+        )
 
     def add(self, *texts):
         for made in self.admin.create_acls([acl(text) for text in texts]).values():
@@ -205,7 +297,16 @@ class Node:
 
     def migrate(self, verb, *more):
         """The exit status, and the answer."""
-        done = lib.attempt("migrate", verb, "--bootstrap-server", self.address, "--command-config", self.command_config, "--json", *more)
+        done = lib.attempt(
+            "migrate",
+            verb,
+            "--bootstrap-server",
+            self.address,
+            "--command-config",
+            self.command_config,
+            "--json",
+            *more,
+        )
         return done.returncode, json.loads(done.stdout or json.dumps({"stderr": done.stderr}))
 
     def begin(self, source, *more):
@@ -235,8 +336,10 @@ class Node:
 def source_and_destination(version=None, zookeeper=False, source=None, destination=None, login="admin", source_jars=""):
     """`version=None` is the release's own Kafka, without the agent."""
     folder, port = tempfile.mkdtemp(prefix="case-"), BASE
-    nodes = (Node(f"{folder}/old", port, version, zookeeper, settings=source, more_jars=source_jars),
-             Node(f"{folder}/new", port + 2, agent=java_login(login, "source."), settings=destination))
+    nodes = (
+        Node(f"{folder}/old", port, version, zookeeper, settings=source, more_jars=source_jars),
+        Node(f"{folder}/new", port + 2, agent=java_login(login, "source."), settings=destination),
+    )
     keep = os.environ.get("KEEP")
     try:
         for node in nodes:

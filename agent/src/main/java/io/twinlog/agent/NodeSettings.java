@@ -1,9 +1,9 @@
 package io.twinlog.agent;
 
-import io.twinlog.core.readiness.SettingRule;
 import io.twinlog.client.Endpoint;
 import io.twinlog.client.SettingsFile;
 import io.twinlog.core.Refusal;
+import io.twinlog.core.readiness.SettingRule;
 import io.twinlog.witness.TlsSettings;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -58,7 +58,7 @@ final class ApplyCommand extends ClusterCommand {
             plan.changes.forEach(change -> result.changes().add(new Line(entry.link(), change)));
             plan.notes.forEach(note -> result.notes().add(new Line(entry.link(), note)));
             if (!plan.changes.isEmpty()) {
- plans.values().forEach(plan::checkApart);
+                plans.values().forEach(plan::checkApart);
                 plans.put(entry.link(), plan);
             }
         }
@@ -67,11 +67,11 @@ final class ApplyCommand extends ClusterCommand {
                 .forEach(link ->
                         result.notes().add(new Line(link, "it is not in the file, and stays until 'link delete'")));
         if (!dryRun) {
- plans.forEach((link, plan) -> {
-            plan.carryOut();
-            output.progress("Applied link '" + link + "'.");
-        });
- }
+            plans.forEach((link, plan) -> {
+                plan.carryOut();
+                output.progress("Applied link '" + link + "'.");
+            });
+        }
         output.result(result, () -> lines(result.changes()) + lines(result.notes()) + ending(result));
     }
 

@@ -95,7 +95,8 @@ record LinkEntry(String link, Map<String, Object> settings, Map<String, Map<Stri
     }
 
     static List<String> values(Object setting) {
-        return (setting instanceof List<?> list ? list : List.of(setting)).stream().map(String::valueOf).toList();
+        return (setting instanceof List<?> list ? list : List.of(setting))
+                .stream().map(String::valueOf).toList();
     }
 
     Map<String, String> cluster(String id) {

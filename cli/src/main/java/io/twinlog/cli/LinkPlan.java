@@ -1,10 +1,5 @@
 package io.twinlog.cli;
 
-import java.util.HashMap;
-import java.util.Collections;
-import io.twinlog.core.link.NameFilter;
-import java.util.stream.Stream;
-import io.twinlog.core.sync.LinkRules;
 import static io.twinlog.cli.LinkEntry.ADDRESS;
 import static io.twinlog.cli.LinkEntry.NAME;
 import static io.twinlog.cli.LinkEntry.WITNESS;
@@ -12,10 +7,15 @@ import static io.twinlog.cli.LinkEntry.WITNESS;
 import io.twinlog.core.ErrorCode;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.call.LinkChecks.Preview;
+import io.twinlog.core.link.NameFilter;
+import io.twinlog.core.sync.LinkRules;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.TypeConversionException;
@@ -47,8 +47,8 @@ final class LinkPlan {
 
     /** Changes nothing, and throws what the command would refuse. */
     void check(@Nullable LinkEntry now) {
- settings.putAll(now == null ? Map.of() : now.settings());
- settings.putAll(wanted.settings());
+        settings.putAll(now == null ? Map.of() : now.settings());
+        settings.putAll(wanted.settings());
         try {
             if (now == null) {
                 checkCreation();
@@ -62,7 +62,8 @@ final class LinkPlan {
 
     /** After {@link #check} of both. The cluster has checked each only against the links as they are. */
     void checkApart(LinkPlan other) {
-        List<String> topics = Stream.concat(gainedTopics.stream(), other.gainedTopics.stream()).toList();
+        List<String> topics = Stream.concat(gainedTopics.stream(), other.gainedTopics.stream())
+                .toList();
         String shares = "it shares %s with link '" + other.wanted.link() + "'; leave them to one of the two";
         if (LinkRules.overlap(filter("topics"), other.filter("topics"), topics)) {
             throw unfit(shares.formatted("topics"));
@@ -80,7 +81,9 @@ final class LinkPlan {
     }
 
     private List<String> list(String flag, String atFirst) {
-        return LinkEntry.values(settings.getOrDefault(flag, atFirst)).stream().filter(value -> !value.isEmpty()).toList();
+        return LinkEntry.values(settings.getOrDefault(flag, atFirst)).stream()
+                .filter(value -> !value.isEmpty())
+                .toList();
     }
 
     void carryOut() {
@@ -149,7 +152,7 @@ final class LinkPlan {
     }
 
     private void describe(Preview preview) {
- gainedTopics.addAll(preview.addedTopics());
+        gainedTopics.addAll(preview.addedTopics());
         preview.changes().forEach(change -> changes.add("change " + change));
         preview.addedTopics().forEach(topic -> changes.add("add topic " + topic));
         preview.droppedTopics().forEach(topic -> changes.add("stop mirroring topic " + topic));

@@ -79,7 +79,7 @@ class SecuredMigrationIT {
         superUser.put("bootstrap.servers", broker().address(Node.INTERNAL));
         west = new Stock(superUser);
         west.create("own", Map.of(), broker().id());
- west.addAcls("ALLOW ANONYMOUS WRITE TRANSACTIONAL_ID *");
+        west.addAcls("ALLOW ANONYMOUS WRITE TRANSACTIONAL_ID *");
 
         old.ask(admin -> admin.alterUserScramCredentials(List.of(Security.credential("mover", SECRET)))
                 .all());
@@ -171,7 +171,11 @@ class SecuredMigrationIT {
                     .contains(
                             acl("ALLOW ANONYMOUS ALL TOPIC later"),
                             acl("DENY * DELETE TOPIC ledger"),
-                            acl("ALLOW ANONYMOUS READ GROUP reader")).doesNotContain(acl("ALLOW ANONYMOUS READ GROUP *"),acl("ALLOW ANONYMOUS ALL TOPIC *"), acl("ALLOW leaver READ TOPIC ledger"))
+                            acl("ALLOW ANONYMOUS READ GROUP reader"))
+                    .doesNotContain(
+                            acl("ALLOW ANONYMOUS READ GROUP *"),
+                            acl("ALLOW ANONYMOUS ALL TOPIC *"),
+                            acl("ALLOW leaver READ TOPIC ledger"))
                     .noneMatch(acl -> acl.entry().principal().equals("User:mover"));
             assertThat(west.read(later)).containsExactly("0:c=3");
         });
@@ -241,7 +245,9 @@ class SecuredMigrationIT {
         assertThat(old.acls()).isEqualTo(acls);
         assertThat(List.of(old.settingsOf("ledger"), old.settingsOf("later"))).isEqualTo(settings);
         assertThat(west.topics()).containsExactly("own");
-        assertThat(west.acls()).filteredOn(acl -> acl.entry().principal().equals("User:ANONYMOUS")).containsExactly(acl("ALLOW ANONYMOUS WRITE TRANSACTIONAL_ID *"));
+        assertThat(west.acls())
+                .filteredOn(acl -> acl.entry().principal().equals("User:ANONYMOUS"))
+                .containsExactly(acl("ALLOW ANONYMOUS WRITE TRANSACTIONAL_ID *"));
     }
 
     @Test

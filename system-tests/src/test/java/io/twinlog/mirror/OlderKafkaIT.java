@@ -101,8 +101,13 @@ class OlderKafkaIT {
                                     .contains("access-refused", "subnet"));
 
             // Kafka 4.3 lists it then, and still does not apply it.
-            new Site(sandbox, Sandbox.WEST).admin(admin -> admin.createAcls(List.of(denial)).all());
-            eventually().during(Duration.ofSeconds(5)).untilAsserted(() -> assertThat(sandbox.run(Sandbox.WEST, "check").stdout()).contains("access-refused"));
+            new Site(sandbox, Sandbox.WEST)
+                    .admin(admin -> admin.createAcls(List.of(denial)).all());
+            eventually()
+                    .during(Duration.ofSeconds(5))
+                    .untilAsserted(
+                            () -> assertThat(sandbox.run(Sandbox.WEST, "check").stdout())
+                                    .contains("access-refused"));
         }
     }
 

@@ -1,12 +1,11 @@
 package io.twinlog.agent.clone;
 
-import io.twinlog.core.link.LinkSpec;
-import io.twinlog.agent.permissions.ImportedAcls;
-import org.apache.kafka.metadata.authorizer.StandardAclWithId;
 import io.twinlog.agent.broker.AgentFeature;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.clone.CloneCalls.FinishClone;
+import io.twinlog.agent.permissions.ImportedAcls;
 import io.twinlog.core.NoAnswer;
+import io.twinlog.core.link.LinkSpec;
 import io.twinlog.core.sync.ProducerIdRanges;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -21,7 +20,6 @@ import org.apache.kafka.common.DirectoryId;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.internals.Topic;
-import org.apache.kafka.common.metadata.AccessControlEntryRecord;
 import org.apache.kafka.common.metadata.ClientQuotaRecord;
 import org.apache.kafka.common.metadata.ConfigRecord;
 import org.apache.kafka.common.metadata.FeatureLevelRecord;
@@ -35,6 +33,7 @@ import org.apache.kafka.image.TopicImage;
 import org.apache.kafka.image.writer.ImageWriterOptions;
 import org.apache.kafka.image.writer.RecordListWriter;
 import org.apache.kafka.metadata.PartitionRegistration;
+import org.apache.kafka.metadata.authorizer.StandardAclWithId;
 import org.apache.kafka.metadata.util.BatchFileWriter;
 import org.apache.kafka.server.common.ApiMessageAndVersion;
 
@@ -49,12 +48,12 @@ final class CloneMetadata {
 
     private final MetadataImage standby;
     private final LinkSpec link;
- private final FinishClone plan;
+    private final FinishClone plan;
     private final Set<String> topics = new HashSet<>();
     private final List<ApiMessageAndVersion> logs = new ArrayList<>();
 
     CloneMetadata(MetadataImage standby, LinkSpec link, FinishClone plan) {
- this.link = link;
+        this.link = link;
         this.standby = standby;
         this.plan = plan;
         plan.logs()
@@ -114,8 +113,9 @@ final class CloneMetadata {
                     .filter(record -> isOfCluster(record.message()))
                     .forEach(file::append);
             ImportedAcls.plain(standby, link)
-   .forEach((id, acl) -> file.append(new ApiMessageAndVersion(new StandardAclWithId(id, acl).toRecord(), (short) 0)));
- logs.forEach(file::append);
+                    .forEach((id, acl) -> file.append(
+                            new ApiMessageAndVersion(new StandardAclWithId(id, acl).toRecord(), (short) 0)));
+            logs.forEach(file::append);
             all.records().stream()
                     .filter(record -> record.message() instanceof ConfigRecord setting && isKept(setting))
                     .forEach(file::append);
@@ -132,8 +132,7 @@ final class CloneMetadata {
     private static boolean isOfCluster(ApiMessage record) {
         return record instanceof FeatureLevelRecord feature
                 ? !DROPPED_FEATURES.contains(feature.name())
-                :  record instanceof UserScramCredentialRecord
-                        || record instanceof ClientQuotaRecord;
+                : record instanceof UserScramCredentialRecord || record instanceof ClientQuotaRecord;
     }
 
     private boolean isKept(ConfigRecord setting) {

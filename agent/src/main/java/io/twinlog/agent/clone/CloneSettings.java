@@ -1,9 +1,9 @@
 package io.twinlog.agent.clone;
 
-import io.twinlog.core.link.LinkSpec;
 import io.twinlog.agent.clone.CloneCalls.FinishClone;
 import io.twinlog.agent.hook.SharedSegments;
 import io.twinlog.client.CloneFolder;
+import io.twinlog.core.link.LinkSpec;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.lang.management.ManagementFactory;
@@ -68,10 +68,10 @@ final class CloneSettings {
     private final KafkaConfig broker;
     private final MetadataImage image;
     private final LinkSpec link;
- private final FinishClone plan;
+    private final FinishClone plan;
 
     CloneSettings(KafkaConfig broker, MetadataImage image, LinkSpec link, FinishClone plan) {
- this.link = link;
+        this.link = link;
         this.broker = broker;
         this.image = image;
         this.plan = plan;

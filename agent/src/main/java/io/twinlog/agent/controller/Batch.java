@@ -1,9 +1,9 @@
 package io.twinlog.agent.controller;
 
-import org.apache.kafka.common.errors.PolicyViolationException;
 import io.twinlog.core.Refusal;
 import java.util.ArrayList;
 import java.util.List;
+import org.apache.kafka.common.errors.PolicyViolationException;
 import org.apache.kafka.common.metadata.NoOpRecord;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.ObjectSerializationCache;

@@ -1,27 +1,28 @@
 package io.twinlog.agent.controller;
 
-import java.util.UUID;
-import java.util.function.Predicate;
-import java.util.Objects;
-import java.util.stream.Collectors;
-import org.apache.kafka.controller.TwinlogPermissions;
-import org.apache.kafka.server.common.ApiMessageAndVersion;
-import java.util.Set;
-import io.twinlog.core.sync.AccessEntry;
-import java.util.Map;
-import org.apache.kafka.common.acl.AclPermissionType;
-import java.util.function.Function;
-import java.util.stream.Stream;
-import org.apache.kafka.common.metadata.AccessControlEntryRecord;
-import org.apache.kafka.metadata.authorizer.StandardAcl;
-import java.util.Comparator;
-import java.util.TreeMap;
-import java.util.List;
 import io.twinlog.core.Futures;
-import org.apache.kafka.common.Uuid;
-import org.apache.kafka.common.metadata.RemoveAccessControlEntryRecord;
 import io.twinlog.core.permissions.Permission;
+import io.twinlog.core.sync.AccessEntry;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.acl.AclPermissionType;
 import org.apache.kafka.common.errors.ApiException;
+import org.apache.kafka.common.metadata.AccessControlEntryRecord;
+import org.apache.kafka.common.metadata.RemoveAccessControlEntryRecord;
+import org.apache.kafka.controller.TwinlogPermissions;
+import org.apache.kafka.metadata.authorizer.StandardAcl;
+import org.apache.kafka.server.common.ApiMessageAndVersion;
+
 /** Adds and removes a migration's ACLs. Each change is stamped as a client's would be, so that a link carries it. */
 record MigratedAcls(TwinlogPermissions kafka, PermissionGuard guard) {
 
@@ -34,7 +35,8 @@ record MigratedAcls(TwinlogPermissions kafka, PermissionGuard guard) {
         Function<Permission, List<ApiMessageAndVersion>> notes = guard.ownNotes();
         Predicate<ApiMessageAndVersion> fits = record -> {
             Permission change = Objects.requireNonNull(AccessCodec.change(record.message(), kafka.acls()));
-            return batch.offer(Stream.concat(notes.apply(change).stream(), Stream.of(record)).toList());
+            return batch.offer(Stream.concat(notes.apply(change).stream(), Stream.of(record))
+                    .toList());
         };
         Map<String, String> refused = new TreeMap<>();
         boolean room = additions(migration, wanted, true, refused).allMatch(fits);
@@ -50,9 +52,12 @@ record MigratedAcls(TwinlogPermissions kafka, PermissionGuard guard) {
             UUID migration, List<AccessEntry> wanted, boolean denials, Map<String, String> refused) {
         return wanted.stream().distinct().filter(acl -> acl.denies() == denials).flatMap(acl -> {
             try {
-                List<ApiMessageAndVersion> records = kafka.planAcl(AccessCodec.acl(acl).toBinding());
+                List<ApiMessageAndVersion> records =
+                        kafka.planAcl(AccessCodec.acl(acl).toBinding());
                 records.forEach(record -> ((AccessControlEntryRecord) record.message())
-                        .setId(new Uuid(migration.getMostSignificantBits(), Uuid.randomUuid().getLeastSignificantBits())));
+                        .setId(new Uuid(
+                                migration.getMostSignificantBits(),
+                                Uuid.randomUuid().getLeastSignificantBits())));
                 return records.stream();
             } catch (ApiException e) {
                 refused.put(acl.toString(), Futures.message(e));
@@ -67,7 +72,8 @@ record MigratedAcls(TwinlogPermissions kafka, PermissionGuard guard) {
                 .filter(acl -> MigrationStore.isAddedBy(migration, acl.getKey()) && !kept.contains(acl.getValue()))
                 .filter(acl -> denialsToo || !denies(acl.getValue()))
                 .sorted(Comparator.comparing(acl -> denies(acl.getValue())))
-                .map(acl -> new ApiMessageAndVersion(new RemoveAccessControlEntryRecord().setId(acl.getKey()), (short) 0))
+                .map(acl ->
+                        new ApiMessageAndVersion(new RemoveAccessControlEntryRecord().setId(acl.getKey()), (short) 0))
                 .toList();
     }
 

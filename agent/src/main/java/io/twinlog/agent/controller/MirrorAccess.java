@@ -1,6 +1,5 @@
 package io.twinlog.agent.controller;
 
-import java.util.Optional;
 import io.twinlog.core.Futures;
 import io.twinlog.core.permissions.Permission;
 import io.twinlog.core.permissions.Reach;
@@ -13,6 +12,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import org.apache.kafka.clients.admin.AlterConfigOp.OpType;

@@ -1,7 +1,7 @@
 package io.twinlog.agent.controller;
 
-import io.twinlog.core.link.Phase;
 import io.twinlog.core.link.Link;
+import io.twinlog.core.link.Phase;
 import io.twinlog.core.permissions.Permission;
 import io.twinlog.core.permissions.WriterPresence;
 import io.twinlog.core.sync.Names;

@@ -1,11 +1,11 @@
 package io.twinlog.agent.migration;
 
-import java.util.function.BooleanSupplier;
 import io.twinlog.core.NoAnswer;
 import io.twinlog.core.call.Done;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /** Waits a moment for something that is on its way, so that a whole step is not repeated for it. */

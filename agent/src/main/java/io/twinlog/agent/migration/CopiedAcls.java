@@ -1,31 +1,31 @@
 package io.twinlog.agent.migration;
 
-import io.twinlog.agent.sync.Intake;
-import java.util.ArrayList;
-import io.twinlog.core.permissions.Permission;
-import java.util.Optional;
-import org.apache.kafka.common.Uuid;
-import java.util.HashSet;
-import java.util.stream.Collectors;
-import io.twinlog.core.migration.Migration;
-import java.util.function.Predicate;
+import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
+import io.twinlog.agent.controller.AccessCodec;
+import io.twinlog.agent.controller.MigrationStore;
+import io.twinlog.agent.controller.PermissionNotes;
+import io.twinlog.agent.permissions.LocalAccess;
+import io.twinlog.agent.sync.Intake;
 import io.twinlog.core.link.Internal;
 import io.twinlog.core.migration.MigratedAccess;
-import org.apache.kafka.image.MetadataImage;
-import java.util.Map;
-
-import java.util.UUID;
-import org.apache.kafka.common.internals.Topic;
+import io.twinlog.core.migration.Migration;
+import io.twinlog.core.permissions.Permission;
 import io.twinlog.core.sync.AccessEntry;
-import org.jspecify.annotations.Nullable;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
-import io.twinlog.agent.controller.MigrationStore;
-import io.twinlog.agent.broker.Broker;
-import io.twinlog.agent.controller.PermissionNotes;
-import io.twinlog.agent.controller.AccessCodec;
-import io.twinlog.agent.permissions.LocalAccess;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.internals.Topic;
+import org.apache.kafka.image.MetadataImage;
+import org.jspecify.annotations.Nullable;
+
 /** On the driver: gives the migrated names the access that they have on the source. Its methods block. */
 final class CopiedAcls {
 
@@ -49,9 +49,14 @@ final class CopiedAcls {
     MigratedAccess.Plan preview(Migration.Choice choice, Set<String> topics, Set<String> groups) {
         return SourceAcls.read(source)
                 .map(acls -> {
-                    boolean hasNone = broker.view().partitions(Topic.GROUP_METADATA_TOPIC_NAME).isEmpty();
-                    var split = new MigratedAccess.Split(groups, hasNone ? Set.of() : offsets.groups(Set.of()).own());
-                    return new MigratedAccess(choice, here(UUID.randomUUID(), topics, split)).plan(acls.unfenced(null), Optional::empty);
+                    boolean hasNone = broker.view()
+                            .partitions(Topic.GROUP_METADATA_TOPIC_NAME)
+                            .isEmpty();
+                    var split = new MigratedAccess.Split(
+                            groups,
+                            hasNone ? Set.of() : offsets.groups(Set.of()).own());
+                    return new MigratedAccess(choice, here(UUID.randomUUID(), topics, split))
+                            .plan(acls.unfenced(null), Optional::empty);
                 })
                 .orElse(MigratedAccess.Plan.NONE);
     }
@@ -59,8 +64,11 @@ final class CopiedAcls {
     MigratedAccess.Plan plan(Migration migration) {
         Set<String> topics = migration.topics().keySet();
         return SourceAcls.read(source)
-                .map(acls -> new MigratedAccess(migration.spec().choice(), here(migration.spec().id(), topics, offsets.groups(topics)))
-                        .plan(acls.unfenced(migration.fence()), () -> source.saidToOpenUnguarded().or(() -> findOut(migration, acls))))
+                .map(acls -> new MigratedAccess(
+                                migration.spec().choice(), here(migration.spec().id(), topics, offsets.groups(topics)))
+                        .plan(
+                                acls.unfenced(migration.fence()),
+                                () -> source.saidToOpenUnguarded().or(() -> findOut(migration, acls))))
                 .orElse(MigratedAccess.Plan.NONE);
     }
 
@@ -93,7 +101,8 @@ final class CopiedAcls {
     private boolean hasOnly(Migration migration, Set<AccessEntry> wanted) {
         MetadataImage image = broker.view().image();
         return entries(image, id -> true).containsAll(wanted)
-                && wanted.containsAll(entries(image, id -> MigrationStore.isAddedBy(migration.spec().id(), id)));
+                && wanted.containsAll(entries(
+                        image, id -> MigrationStore.isAddedBy(migration.spec().id(), id)));
     }
 
     private MigratedAccess.Here here(UUID migration, Set<String> copies, MigratedAccess.Split groups) {
@@ -102,9 +111,13 @@ final class CopiedAcls {
         Set<String> ownTopics = image.topics().topicsByName().keySet().stream()
                 .filter(name -> !copies.contains(name) && !Internal.isInternal(name))
                 .collect(Collectors.toSet());
-        Set<AccessEntry> narrowed = PermissionNotes.narrowed(PermissionNotes.stored(image), image.acls().acls().values()).stream()
-                .map(Permission::entry)
-                .collect(Collectors.toSet());
+        Set<AccessEntry> narrowed =
+                PermissionNotes.narrowed(
+                                PermissionNotes.stored(image),
+                                image.acls().acls().values())
+                        .stream()
+                        .map(Permission::entry)
+                        .collect(Collectors.toSet());
         Set<AccessEntry> own = entries(image, id -> !MigrationStore.isAddedBy(migration, id));
         own.removeAll(narrowed);
         LocalAccess access = new LocalAccess(broker);

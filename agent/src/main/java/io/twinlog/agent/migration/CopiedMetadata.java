@@ -1,14 +1,11 @@
 package io.twinlog.agent.migration;
 
-import io.twinlog.core.migration.MigratedAccess;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
-import io.twinlog.agent.controller.AccessCodec;
 import io.twinlog.agent.controller.MigrationStore;
 import io.twinlog.agent.sync.Intake;
-import io.twinlog.core.link.Internal;
+import io.twinlog.core.migration.MigratedAccess;
 import io.twinlog.core.migration.Migration;
-import io.twinlog.core.sync.AccessEntry;
 import io.twinlog.core.sync.Catalog;
 import io.twinlog.core.sync.Names;
 import io.twinlog.core.sync.TopicSettings;
@@ -26,7 +23,6 @@ import java.util.stream.Collectors;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.metadata.authorizer.StandardAcl;
 import org.jspecify.annotations.Nullable;
 
 /** On the driver: makes this cluster's topics, settings and ACLs follow the source's. Its methods block. */
@@ -34,7 +30,7 @@ final class CopiedMetadata {
     private final Broker broker;
     private final Intake intake;
     private final SourceCluster source;
- private final CopiedAcls acls;
+    private final CopiedAcls acls;
 
     /**
      * @param problems sentences about what cannot be copied until somebody acts
@@ -43,7 +39,7 @@ final class CopiedMetadata {
     record Result(Migration migration, List<String> problems, boolean settled) {}
 
     CopiedMetadata(Broker broker, Intake intake, SourceCluster source, CopiedAcls acls) {
- this.acls = acls;
+        this.acls = acls;
         this.broker = broker;
         this.intake = intake;
         this.source = source;
@@ -58,12 +54,12 @@ final class CopiedMetadata {
         Map<String, Migration.Topic> topics = members(before, layout, settings, problems);
         Migration now = topics.equals(before.topics()) ? before : before.withTopics(topics);
         MigratedAccess.Plan access = acls.plan(now);
- if (now != before) {
+        if (now != before) {
             intake.change(new MigrationStore.CommitMigration(before.at(), now));
         }
         // Before the copies, which could be read by anyone meanwhile.
- problems.addAll(acls.apply(now, access));
- List<TopicSpec> differing = differing(now, layout, settings, problems);
+        problems.addAll(acls.apply(now, access));
+        List<TopicSpec> differing = differing(now, layout, settings, problems);
         if (!differing.isEmpty()) {
             intake.change(new MigrationStore.MakeCopies(now.at(), differing))
                     .forEach((topic, why) -> problems.add("This cluster refuses the copy of " + topic + ": " + why));
@@ -181,6 +177,4 @@ final class CopiedMetadata {
                 .map(TopicSpec::name)
                 .collect(Collectors.toSet());
     }
-
-    
 }

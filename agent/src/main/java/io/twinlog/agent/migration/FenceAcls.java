@@ -1,11 +1,11 @@
 package io.twinlog.agent.migration;
 
-import java.util.Map;
-import java.util.ArrayList;
 import io.twinlog.core.migration.FencePlan;
 import io.twinlog.core.migration.FencePlan.Level;
 import io.twinlog.core.migration.Migration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -58,7 +58,9 @@ final class FenceAcls {
     /** The denials to add, in requests of about a size. Each comes with its resource's mark, so a late one can be told. */
     static List<List<AclBinding>> missing(FencePlan fence, Level level, Set<AclBinding> acls, int size) {
         List<List<AclBinding>> requests = new ArrayList<>();
-        for (List<AclBinding> together : denials(fence, level).stream().collect(Collectors.groupingBy(AclBinding::pattern)).values()) {
+        for (List<AclBinding> together : denials(fence, level).stream()
+                .collect(Collectors.groupingBy(AclBinding::pattern))
+                .values()) {
             if (acls.containsAll(together)) {
                 continue;
             }
@@ -72,11 +74,13 @@ final class FenceAcls {
 
     /** What a late request has put back. An operator's denial has no mark, and its grant has other ACLs beside it. */
     static List<AclBinding> returned(FencePlan lifted, Set<AclBinding> acls) {
-        Map<ResourcePattern, Long> counts = acls.stream().collect(Collectors.groupingBy(AclBinding::pattern, Collectors.counting()));
+        Map<ResourcePattern, Long> counts =
+                acls.stream().collect(Collectors.groupingBy(AclBinding::pattern, Collectors.counting()));
         return all(lifted)
                 .filter(acls::contains)
                 .filter(acl -> acls.contains(mark(acl.pattern()))
-                        || (acl.entry().permissionType() == AclPermissionType.ALLOW && counts.getOrDefault(acl.pattern(), 0L) == 1))
+                        || (acl.entry().permissionType() == AclPermissionType.ALLOW
+                                && counts.getOrDefault(acl.pattern(), 0L) == 1))
                 .toList();
     }
 
@@ -94,7 +98,8 @@ final class FenceAcls {
     /** On a topic and a group that do not exist: they show whether the source takes ACLs, and what a first one does there. */
     static List<AclBinding> trials(Migration migration) {
         return Stream.of(ResourceType.TOPIC, ResourceType.GROUP)
-                .map(type -> mark(new ResourcePattern(type, "twinlog-trial-" + migration.spec().id(), PatternType.LITERAL)))
+                .map(type -> mark(new ResourcePattern(
+                        type, "twinlog-trial-" + migration.spec().id(), PatternType.LITERAL)))
                 .toList();
     }
 

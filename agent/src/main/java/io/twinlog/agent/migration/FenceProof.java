@@ -56,8 +56,7 @@ record FenceProof(SourceCluster source, FencePlan fence, Level level) {
     private Optional<String> lackOfAcls(DescribeAclsResponse answer) {
         Set<AclBinding> enforced = SourceAcls.parse(answer).map(SourceAcls::all).orElse(Set.of());
         Stream<AclBinding> wrong = level == Level.NONE
-                ? FenceAcls.all(fence)
-                        .filter(enforced::contains)
+                ? FenceAcls.all(fence).filter(enforced::contains)
                 : FenceAcls.denials(fence, level).stream().filter(acl -> !enforced.contains(acl));
         return wrong.findFirst().map(acl -> "the ACLs of " + acl.pattern().name());
     }
@@ -66,7 +65,10 @@ record FenceProof(SourceCluster source, FencePlan fence, Level level) {
         return SourceSettings.parse(answer).entrySet().stream()
                 .filter(topic -> {
                     String limit = topic.getValue().own().getOrDefault(SourceFence.LIMIT, "");
-                    return fence.sizes() && (level == Level.NONE ? SourceFence.isOwn(limit) : !limit.equals(SourceFence.limit(fence, topic.getKey(), level)));
+                    return fence.sizes()
+                            && (level == Level.NONE
+                                    ? SourceFence.isOwn(limit)
+                                    : !limit.equals(SourceFence.limit(fence, topic.getKey(), level)));
                 })
                 .findFirst()
                 .map(topic -> "the settings of " + topic.getKey());

@@ -32,7 +32,7 @@ final class Lane implements Runnable {
     private static final int MOST_BYTES = 32 << 20;
     private static final int GATHERED_BYTES = 64 << 10;
     private static final int WAIT_MS = 200;
- private static final int LONGEST_WAIT_MS = 12_800;
+    private static final int LONGEST_WAIT_MS = 12_800;
     private static final Duration REST = Duration.ofMillis(20);
 
     /** Longer than a quota on the source delays an answer. */
@@ -154,7 +154,8 @@ final class Lane implements Runnable {
                 deliver(inflow, answer, askedNanos);
             }
         }
-        long received = answers.values().stream().mapToLong(FetchResponse::recordsSize).sum();
+        long received =
+                answers.values().stream().mapToLong(FetchResponse::recordsSize).sum();
         List<Inflow> starved = asked.stream()
                 .filter(inflow -> isWithheld(wanted.get(inflow.leader.name()), answers.get(inflow.leader.name())))
                 .toList();
@@ -166,8 +167,13 @@ final class Lane implements Runnable {
         }
     }
 
-    private static boolean isWithheld(FetchRequest.@Nullable PartitionData asked, FetchResponseData.@Nullable PartitionData answer) {
-        return asked != null && answer != null && FetchResponse.recordsSize(answer) == 0 && !FetchResponse.isDivergingEpoch(answer) && asked.fetchOffset < answer.highWatermark();
+    private static boolean isWithheld(
+            FetchRequest.@Nullable PartitionData asked, FetchResponseData.@Nullable PartitionData answer) {
+        return asked != null
+                && answer != null
+                && FetchResponse.recordsSize(answer) == 0
+                && !FetchResponse.isDivergingEpoch(answer)
+                && asked.fetchOffset < answer.highWatermark();
     }
 
     /** Under the lane's lock, so that a copy is never handed the answer to another attachment's request. */

@@ -1,23 +1,21 @@
 package io.twinlog.agent.migration;
 
-import java.util.HashSet;
-import io.twinlog.core.migration.MigratedAccess;
-import io.twinlog.agent.groups.coordinator.Leftovers;
-import java.util.function.Function;
-import org.apache.kafka.common.message.ListGroupsResponseData.ListedGroup;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.call.Access;
+import io.twinlog.agent.groups.coordinator.Leftovers;
 import io.twinlog.agent.sync.Intake;
 import io.twinlog.client.KafkaConnection;
 import io.twinlog.core.Call;
 import io.twinlog.core.Futures;
 import io.twinlog.core.NoAnswer;
 import io.twinlog.core.call.Address;
+import io.twinlog.core.migration.MigratedAccess;
 import io.twinlog.core.migration.Migration;
 import java.net.InetAddress;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -25,12 +23,14 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.GroupState;
 import org.apache.kafka.common.GroupType;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.internals.Topic;
 import org.apache.kafka.common.message.ListGroupsRequestData;
+import org.apache.kafka.common.message.ListGroupsResponseData.ListedGroup;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestTopic;
@@ -58,7 +58,11 @@ final class LocalOffsets {
      * @param renew whether to commit unchanged offsets too, since their retention runs from the commit
      */
     record TakeOffsets(
-            Migration.Version at, long metadataOffset, Set<Integer> logs, Map<String, List<GroupOffset>> groups, boolean renew)
+            Migration.Version at,
+            long metadataOffset,
+            Set<Integer> logs,
+            Map<String, List<GroupOffset>> groups,
+            boolean renew)
             implements Call<Untaken> {}
 
     /** @param live the groups that were left alone, since they have members here */
@@ -102,25 +106,32 @@ final class LocalOffsets {
     /** @param call for the leader of some partitions of the offsets topic */
     private <R> List<R> onCoordinators(Function<Set<Integer>, Call<R>> call) {
         Map<Integer, Set<Integer>> logs = new TreeMap<>();
-        broker.view().partitions(Topic.GROUP_METADATA_TOPIC_NAME)
-                .forEach((log, partition) -> logs.computeIfAbsent(partition.leader, leader -> new TreeSet<>()).add(log));
+        broker.view()
+                .partitions(Topic.GROUP_METADATA_TOPIC_NAME)
+                .forEach((log, partition) -> logs.computeIfAbsent(partition.leader, leader -> new TreeSet<>())
+                        .add(log));
         if (logs.isEmpty() || logs.containsKey(-1)) {
             throw new NoAnswer("a partition of this cluster's " + Topic.GROUP_METADATA_TOPIC_NAME + " has no leader");
         }
         return Futures.await(Futures.all(logs.entrySet().stream()
-                .map(led -> broker.network().call(new Address.Broker(led.getKey()), call.apply(led.getValue()), TIMEOUT))
+                .map(led ->
+                        broker.network().call(new Address.Broker(led.getKey()), call.apply(led.getValue()), TIMEOUT))
                 .toList()));
     }
 
     /** Without Twinlog's own. */
     private List<ListedGroup> list(Set<Integer> logs) {
-        if (!broker.view().ledBy(broker.brokerId(), Topic.GROUP_METADATA_TOPIC_NAME).keySet().containsAll(logs)) {
+        if (!broker.view()
+                .ledBy(broker.brokerId(), Topic.GROUP_METADATA_TOPIC_NAME)
+                .keySet()
+                .containsAll(logs)) {
             throw movedOn();
         }
         var listed = Futures.await(coordinator().listGroups(context(ApiKeys.LIST_GROUPS), new ListGroupsRequestData()));
         check("its groups", listed.errorCode());
         return listed.groups().stream()
-                .filter(group -> !Leftovers.isReserved(group.groupId()) && logs.contains(coordinator().partitionFor(group.groupId())))
+                .filter(group -> !Leftovers.isReserved(group.groupId())
+                        && logs.contains(coordinator().partitionFor(group.groupId())))
                 .toList();
     }
 
@@ -131,12 +142,16 @@ final class LocalOffsets {
     private MigratedAccess.Split sort(SortGroups call) {
         Map<String, CompletableFuture<List<GroupOffset>>> offsets = new HashMap<>();
         for (ListedGroup group : list(call.logs())) {
-            offsets.put(group.groupId(), GroupType.parse(group.groupType()) == GroupType.SHARE
-                    ? CompletableFuture.completedFuture(List.of()) : committed(group.groupId()));
+            offsets.put(
+                    group.groupId(),
+                    GroupType.parse(group.groupType()) == GroupType.SHARE
+                            ? CompletableFuture.completedFuture(List.of())
+                            : committed(group.groupId()));
         }
         MigratedAccess.Split groups = new MigratedAccess.Split(new HashSet<>(), new HashSet<>());
         offsets.forEach((group, committed) -> {
-            boolean migrated = Futures.await(committed).stream().anyMatch(offset -> call.topics().contains(offset.topic()));
+            boolean migrated = Futures.await(committed).stream()
+                    .anyMatch(offset -> call.topics().contains(offset.topic()));
             (migrated ? groups.migrated() : groups.own()).add(group);
         });
         return groups;
@@ -158,7 +173,8 @@ final class LocalOffsets {
             throw movedOn();
         }
         Set<String> live = list(call.logs()).stream()
-                .filter(group -> !Set.of(GroupState.EMPTY, GroupState.DEAD).contains(GroupState.parse(group.groupState())))
+                .filter(group ->
+                        !Set.of(GroupState.EMPTY, GroupState.DEAD).contains(GroupState.parse(group.groupState())))
                 .map(ListedGroup::groupId)
                 .collect(Collectors.toCollection(TreeSet::new));
         Map<String, CompletableFuture<List<GroupOffset>>> present = call.groups().keySet().stream()
@@ -166,17 +182,23 @@ final class LocalOffsets {
                 .collect(Collectors.toMap(group -> group, this::committed));
         Futures.await(Futures.all(List.copyOf(present.values())));
         Futures.await(Futures.all(present.entrySet().stream()
-                .map(group -> match(migration, call, group.getKey(), Set.copyOf(group.getValue().join())))
+                .map(group -> match(
+                        migration,
+                        call,
+                        group.getKey(),
+                        Set.copyOf(group.getValue().join())))
                 .toList()));
         live.removeIf(group -> call.groups().getOrDefault(group, List.of()).isEmpty());
         return new Untaken(live);
     }
 
-    private CompletableFuture<Void> match(Migration migration, TakeOffsets call, String group, Set<GroupOffset> present) {
+    private CompletableFuture<Void> match(
+            Migration migration, TakeOffsets call, String group, Set<GroupOffset> present) {
         List<GroupOffset> wanted = call.groups().getOrDefault(group, List.of());
         Set<TopicPartition> named = wanted.stream().map(GroupOffset::name).collect(Collectors.toSet());
-        List<GroupOffset> changed =
-                wanted.stream().filter(offset -> call.renew() || !present.contains(offset)).toList();
+        List<GroupOffset> changed = wanted.stream()
+                .filter(offset -> call.renew() || !present.contains(offset))
+                .toList();
         List<GroupOffset> gone = present.stream()
                 .filter(offset -> migration.copies(offset.topic()) && !named.contains(offset.name()))
                 .toList();

@@ -1,9 +1,5 @@
 package io.twinlog.agent.migration;
 
-import io.twinlog.core.migration.FencePlan;
-import io.twinlog.core.migration.MigrationCalls;
-import java.util.HashMap;
-import org.apache.kafka.common.TopicPartition;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.core.Futures;
 import io.twinlog.core.NoAnswer;
@@ -12,10 +8,13 @@ import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Position;
 import io.twinlog.core.link.Positions;
 import io.twinlog.core.migration.Cutover;
+import io.twinlog.core.migration.FencePlan;
 import io.twinlog.core.migration.Migration;
 import io.twinlog.core.migration.Migration.Step;
+import io.twinlog.core.migration.MigrationCalls;
 import io.twinlog.core.migration.SourceRange;
 import io.twinlog.core.migration.TimeLeft;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -25,6 +24,7 @@ import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -120,9 +120,9 @@ final class MigrationDriver {
             lag(followed);
         } else if (migration.step() == Step.OPEN) {
             watch(migration);
- } else {
- cutover.tidy(migration);
- }
+        } else {
+            cutover.tidy(migration);
+        }
         long now = nanos.getAsLong();
         dueNanos = now + Math.max(ROUND_NANOS, Math.min(LONGEST_REST_NANOS, REST_FACTOR * (now - startNanos)));
     }
@@ -189,7 +189,8 @@ final class MigrationDriver {
         List<MigrationCalls.Growth> strays = strays(migration, outcome.strays());
         Migration next = migration.opened(new Migration.Outcome(outcome.cuts(), outcome.pauseMs(), seen, strays));
         // A source that goes on growing must not fill the metadata log.
-        if (seen.byPartition().size() > outcome.grown().byPartition().size() || strays.size() > outcome.strays().size()) {
+        if (seen.byPartition().size() > outcome.grown().byPartition().size()
+                || strays.size() > outcome.strays().size()) {
             LOG.warn(
                     "The source has taken records since the cut-over, which this cluster lacks; see 'twinlog migrate status'");
             try {
@@ -206,11 +207,13 @@ final class MigrationDriver {
         SourceLayout all = cluster.layout().only(migration.spec().choice()::coversTopic);
         Map<TopicPartition, MigrationCalls.Growth> strays = new HashMap<>();
         known.forEach(one -> strays.put(new TopicPartition(one.topic(), one.partition()), one));
-        cluster.rangesWithLeaders(all.only(name -> !all.has(name, migration.topics().get(name)))).forEach((log, range) -> {
-            if (range.end() > 0 && (strays.size() < Migration.MOST_TOPICS || strays.containsKey(log))) {
-                strays.put(log, new MigrationCalls.Growth(log.topic(), log.partition(), 0, range.end()));
-            }
-        });
+        cluster.rangesWithLeaders(
+                        all.only(name -> !all.has(name, migration.topics().get(name))))
+                .forEach((log, range) -> {
+                    if (range.end() > 0 && (strays.size() < Migration.MOST_TOPICS || strays.containsKey(log))) {
+                        strays.put(log, new MigrationCalls.Growth(log.topic(), log.partition(), 0, range.end()));
+                    }
+                });
         return List.copyOf(strays.values());
     }
 

@@ -22,7 +22,8 @@ import org.apache.kafka.common.KafkaException;
 
 /** Serves the operator's calls. An order is only stored here, and {@link MigrationDriver} carries it out. */
 record MigrationOrders(
-        StoredMigration state, LocalOffsets offsets,
+        StoredMigration state,
+        LocalOffsets offsets,
         Function<List<String>, SourceCluster> sources,
         Function<Migration, MigrationDriver> drivers) {
 

@@ -1,6 +1,5 @@
 package io.twinlog.agent.migration;
 
-import java.util.stream.Stream;
 import io.twinlog.core.NoAnswer;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.link.Position;
@@ -15,6 +14,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.apache.kafka.common.KafkaException;
 
 /** Puts together what {@code migrate status} shows. */
@@ -29,20 +29,21 @@ final class MigrationStatus {
             problems.add("The source may still be fenced; if it returns, run 'twinlog migrate abort' again.");
         }
         if (step == Step.ABORTED && stored.lifted() != null) {
-            problems.add("The source may yet carry out a request for the fence, so this cluster lifts any that it sees on those topics;"
-                    + " run 'twinlog migrate forget' once all of its brokers answer, and before another cluster migrates them.");
+            problems.add(
+                    "The source may yet carry out a request for the fence, so this cluster lifts any that it sees on those topics;"
+                            + " run 'twinlog migrate forget' once all of its brokers answer, and before another cluster migrates them.");
         }
         Migration.Order order = stored.order();
         if (order != null && !order.unsettled().isEmpty()) {
-            problems.add("The source was told to abort the transactions of " + Names.some(order.unsettled().keySet())
-                    + ", and has not shown whether they committed first.");
+            problems.add("The source was told to abort the transactions of "
+                    + Names.some(order.unsettled().keySet()) + ", and has not shown whether they committed first.");
         }
         Set<String> unfenced = Set.of();
         MigrationDriver.Lag lag = null;
         try {
             if (measure && step == Step.OPEN) {
                 migration = driver.watch(stored);
- unfenced = driver.unfenced(stored);
+                unfenced = driver.unfenced(stored);
             } else if (measure && step != Step.ABORTED) {
                 lag = driver.lag(stored);
             }
@@ -50,15 +51,16 @@ final class MigrationStatus {
             problems.add("The source cannot be measured: " + e.getMessage());
         }
         if (!unfenced.isEmpty()) {
-            problems.add("The source has lost part of its fence on " + Names.some(unfenced)
-                    + ", and may take records again; stop their producers there, or if that was meant, run 'twinlog migrate forget'.");
+            problems.add(
+                    "The source has lost part of its fence on " + Names.some(unfenced)
+                            + ", and may take records again; stop their producers there, or if that was meant, run 'twinlog migrate forget'.");
         }
         if (lag != null && !lag.troubles().isEmpty()) {
             problems.add("Copying is held up at " + Names.first(lag.troubles()));
         }
         lag = step == Step.OPEN ? new MigrationDriver.Lag(0, 0L, List.of()) : lag;
         Migration.Outcome outcome = migration.outcome();
-        
+
         return new MigrationCalls.Status(
                 step,
                 migration.spec().choice().source(),
@@ -68,11 +70,14 @@ final class MigrationStatus {
                 step.hasEnded() ? null : driver.obstacle(step),
                 migration.failure(),
                 problems,
-                Stream.concat(migration.spec().notices().stream(), driver.destination.acls().notices().stream()).distinct().toList(),
+                Stream.concat(migration.spec().notices().stream(), driver.destination.acls().notices().stream())
+                        .distinct()
+                        .toList(),
                 outcome == null ? List.of() : cuts(migration.names(), outcome),
                 order == null ? Set.of() : order.seenAborted(),
                 outcome == null ? null : outcome.pauseMs(),
-                outcome == null ? List.of() : growth(migration.names(), outcome), !unfenced.isEmpty());
+                outcome == null ? List.of() : growth(migration.names(), outcome),
+                !unfenced.isEmpty());
     }
 
     private static List<MigrationCalls.Cut> cuts(Map<UUID, String> names, Migration.Outcome outcome) {

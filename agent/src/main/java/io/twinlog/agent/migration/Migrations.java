@@ -94,7 +94,8 @@ public final class Migrations implements Component {
             Migration.Spec spec = migration.spec();
             SourceCluster source = connect(spec.choice().source(), spec.sourceClusterId());
             CopiedAcls acls = new CopiedAcls(broker, intake, source, offsets);
- var destination = new OwnDestination(broker, intake, state, source, new CopiedMetadata(broker, intake, source, acls), acls, offsets);
+            var destination = new OwnDestination(
+                    broker, intake, state, source, new CopiedMetadata(broker, intake, source, acls), acls, offsets);
             parts = new Parts(
                     spec.id(),
                     source,

@@ -1,13 +1,12 @@
 package io.twinlog.agent.migration;
 
-import java.util.stream.Collectors;
-import io.twinlog.core.migration.MigratedAccess;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.sync.Intake;
 import io.twinlog.core.NoAnswer;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.migration.Cutover;
+import io.twinlog.core.migration.MigratedAccess;
 import io.twinlog.core.migration.Migration;
 import io.twinlog.core.migration.SourceRange;
 import io.twinlog.core.sync.Names;
@@ -17,6 +16,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
@@ -26,7 +26,8 @@ record OwnDestination(
         Intake intake,
         StoredMigration state,
         SourceCluster source,
-        CopiedMetadata metadata, CopiedAcls acls,
+        CopiedMetadata metadata,
+        CopiedAcls acls,
         LocalOffsets offsets)
         implements Cutover.Destination {
 

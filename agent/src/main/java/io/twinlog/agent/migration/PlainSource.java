@@ -1,8 +1,5 @@
 package io.twinlog.agent.migration;
 
-import java.util.Objects;
-import java.util.TreeMap;
-import java.util.UUID;
 import io.twinlog.core.NoAnswer;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.link.PartitionId;
@@ -14,8 +11,11 @@ import io.twinlog.core.sync.Names;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
@@ -76,13 +76,21 @@ final class PlainSource implements Cutover.Source, AutoCloseable {
     }
 
     @Override
-    public Map<String, Migration.Undecided> openTransactions(Migration migration, Map<PartitionId, SourceRange> before) {
+    public Map<String, Migration.Undecided> openTransactions(
+            Migration migration, Map<PartitionId, SourceRange> before) {
         Map<String, Migration.Undecided> open = new TreeMap<>();
         transactions.open(migration.topics().keySet()).forEach((id, transaction) -> {
-            TopicPartition log = transaction.partitions().stream().filter(one -> migration.copies(one.topic())).findFirst().orElseThrow();
-            UUID localId = Objects.requireNonNull(migration.topics().get(log.topic())).localId();
+            TopicPartition log = transaction.partitions().stream()
+                    .filter(one -> migration.copies(one.topic()))
+                    .findFirst()
+                    .orElseThrow();
+            UUID localId =
+                    Objects.requireNonNull(migration.topics().get(log.topic())).localId();
             SourceRange range = before.get(new PartitionId(localId, log.partition()));
-            open.put(id, new Migration.Undecided(log.topic(), log.partition(), transaction.producerId(), range == null ? 0 : range.end()));
+            open.put(
+                    id,
+                    new Migration.Undecided(
+                            log.topic(), log.partition(), transaction.producerId(), range == null ? 0 : range.end()));
         });
         return open;
     }
@@ -96,7 +104,8 @@ final class PlainSource implements Cutover.Source, AutoCloseable {
     public Set<String> offsetHolders(Migration migration) {
         return transactions.lastingOutside(
                 migration.topics().keySet(),
-                () -> new SourceGroups(cluster).unstableLogs(migration.spec().choice().groups(), migration::copies));
+                () -> new SourceGroups(cluster)
+                        .unstableLogs(migration.spec().choice().groups(), migration::copies));
     }
 
     @Override

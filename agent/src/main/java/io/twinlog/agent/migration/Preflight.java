@@ -1,16 +1,15 @@
 package io.twinlog.agent.migration;
 
-import io.twinlog.core.migration.MigratedAccess;
-import org.apache.kafka.common.internals.Topic;
-import io.twinlog.agent.permissions.LocalAccess;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.migration.SourceLayout.Route;
+import io.twinlog.agent.permissions.LocalAccess;
 import io.twinlog.agent.sync.Intake;
 import io.twinlog.client.Endpoint;
 import io.twinlog.client.KafkaConnection;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.link.EpochBands;
 import io.twinlog.core.migration.CompactionRace;
+import io.twinlog.core.migration.MigratedAccess;
 import io.twinlog.core.migration.Migration;
 import io.twinlog.core.migration.MigrationCalls;
 import io.twinlog.core.migration.SourceRange;
@@ -30,14 +29,11 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.TopicConfig;
-import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.internals.Topic;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.RecordBatch;
-import org.apache.kafka.common.requests.FetchRequest;
-import org.apache.kafka.common.requests.FetchResponse;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.apache.kafka.common.requests.ListOffsetsResponse;
-import org.apache.kafka.server.config.ServerConfigs;
 
 /** Looks at a source before anything is stored, refuses what cannot be migrated, and says what will not cross. */
 record Preflight(Broker broker, Intake intake, LocalOffsets local, SourceCluster source, Migration.Choice choice) {
@@ -63,7 +59,7 @@ record Preflight(Broker broker, Intake intake, LocalOffsets local, SourceCluster
             throw new Refusal(CopiedMetadata.tooMany());
         }
         CopiedAcls acls = new CopiedAcls(broker, intake, source, local);
- CopiedMetadata metadata = new CopiedMetadata(broker, intake, source, acls);
+        CopiedMetadata metadata = new CopiedMetadata(broker, intake, source, acls);
         Map<String, SourceSettings> settings = SourceSettings.read(source, topics);
         List<String> obstacles = layout.topics().values().stream()
                 .flatMap(topic -> metadata.obstacle(topic, Objects.requireNonNull(settings.get(topic.name()))).stream())
@@ -143,7 +139,8 @@ record Preflight(Broker broker, Intake intake, LocalOffsets local, SourceCluster
     }
 
     private static boolean isOld(KafkaConnection leader, SourceLayout.Topic topic, int partition, long offset) {
-        return SourceCluster.batches(leader, topic.id(), new TopicPartition(topic.name(), partition), offset, 1).stream()
+        return SourceCluster.batches(leader, topic.id(), new TopicPartition(topic.name(), partition), offset, 1)
+                .stream()
                 .anyMatch(batch -> batch.magic() < RecordBatch.MAGIC_VALUE_V2);
     }
 
@@ -160,14 +157,19 @@ record Preflight(Broker broker, Intake intake, LocalOffsets local, SourceCluster
         } catch (Refusal notOffered) {
             notices.add("The source does not list its SCRAM users; create them on this cluster before the cut-over.");
         }
-        if (source.layout(List.of(Topic.GROUP_METADATA_TOPIC_NAME)).errors().containsValue(Errors.TOPIC_AUTHORIZATION_FAILED)) {
-            notices.add("For the cut-over, the login needs Describe on every topic of the source, " + Topic.GROUP_METADATA_TOPIC_NAME + " included.");
+        if (source.layout(List.of(Topic.GROUP_METADATA_TOPIC_NAME))
+                .errors()
+                .containsValue(Errors.TOPIC_AUTHORIZATION_FAILED)) {
+            notices.add("For the cut-over, the login needs Describe on every topic of the source, "
+                    + Topic.GROUP_METADATA_TOPIC_NAME + " included.");
         }
         boolean enforced = new LocalAccess(broker).enforced();
         if (SourceAcls.read(source).isEmpty()) {
             notices.add(
                     "The source has no authorizer, so the cut-over needs --producers-stopped, and fences no commits of offsets."
-                            + (enforced ? " This cluster has one, so give the applications their ACLs here first." : ""));
+                            + (enforced
+                                    ? " This cluster has one, so give the applications their ACLs here first."
+                                    : ""));
         } else if (!enforced) {
             notices.add("This cluster has no authorizer, so it stores the source's ACLs but does not enforce them.");
         }

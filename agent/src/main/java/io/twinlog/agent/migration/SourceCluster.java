@@ -1,14 +1,5 @@
 package io.twinlog.agent.migration;
 
-import org.apache.kafka.common.record.internal.RecordBatch;
-import org.apache.kafka.common.requests.FetchRequest;
-import org.apache.kafka.common.requests.FetchResponse;
-import org.apache.kafka.common.Uuid;
-import java.util.ArrayList;
-import java.util.Optional;
-import org.apache.kafka.common.internals.Topic;
-import io.twinlog.core.readiness.SettingRule;
-import java.util.Set;
 import io.twinlog.agent.migration.SourceLayout.Route;
 import io.twinlog.client.ClusterClient;
 import io.twinlog.client.Connections;
@@ -19,11 +10,15 @@ import io.twinlog.core.Futures;
 import io.twinlog.core.NoAnswer;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.migration.SourceRange;
+import io.twinlog.core.readiness.SettingRule;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
@@ -35,17 +30,22 @@ import org.apache.kafka.clients.admin.AdminClientConfig;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.InvalidConfigurationException;
 import org.apache.kafka.common.errors.InvalidRequestException;
 import org.apache.kafka.common.errors.PolicyViolationException;
 import org.apache.kafka.common.errors.SecurityDisabledException;
 import org.apache.kafka.common.errors.UnsupportedVersionException;
+import org.apache.kafka.common.internals.Topic;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.FetchRequest;
+import org.apache.kafka.common.requests.FetchResponse;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.apache.kafka.common.requests.ListOffsetsResponse;
 import org.apache.kafka.common.requests.MetadataRequest;
@@ -99,7 +99,9 @@ final class SourceCluster implements AutoCloseable {
 
     /** Of those that hold these topics, or may coordinate a group. */
     Set<Integer> silentBrokers(Set<String> topics) {
-        return whole(Stream.concat(topics.stream(), Stream.of(Topic.GROUP_METADATA_TOPIC_NAME)).toList()).silentBrokers();
+        return whole(Stream.concat(topics.stream(), Stream.of(Topic.GROUP_METADATA_TOPIC_NAME))
+                        .toList())
+                .silentBrokers();
     }
 
     /** What the operator says of its {@code allow.everyone.if.no.acl.found}. */
@@ -244,11 +246,17 @@ final class SourceCluster implements AutoCloseable {
 
     /** What one fetch gives; nothing if it fails. */
     static List<RecordBatch> batches(KafkaConnection leader, Uuid topicId, TopicPartition log, long offset, int bytes) {
-        var wanted = new FetchRequest.PartitionData(topicId, offset, FetchRequest.INVALID_LOG_START_OFFSET, bytes, Optional.empty());
+        var wanted = new FetchRequest.PartitionData(
+                topicId, offset, FetchRequest.INVALID_LOG_START_OFFSET, bytes, Optional.empty());
         FetchResponse answer = leader.call(
-                FetchRequest.Builder.forConsumer(ApiKeys.FETCH.latestVersion(false), 0, 1, Map.of(log, wanted)), TIMEOUT);
+                FetchRequest.Builder.forConsumer(ApiKeys.FETCH.latestVersion(false), 0, 1, Map.of(log, wanted)),
+                TIMEOUT);
         List<RecordBatch> batches = new ArrayList<>();
-        answer.data().responses().forEach(topic -> topic.partitions().forEach(read -> FetchResponse.recordsOrFail(read).batches().forEach(batches::add)));
+        answer.data()
+                .responses()
+                .forEach(topic -> topic.partitions()
+                        .forEach(read ->
+                                FetchResponse.recordsOrFail(read).batches().forEach(batches::add)));
         return batches;
     }
 

@@ -1,17 +1,10 @@
 package io.twinlog.agent.migration;
 
-import org.slf4j.LoggerFactory;
-import java.util.function.BiPredicate;
-import org.apache.kafka.common.acl.AclPermissionType;
-import java.util.concurrent.atomic.AtomicBoolean;
-import io.twinlog.core.sync.Names;
-import java.util.regex.Pattern;
-import org.apache.kafka.common.protocol.ApiKeys;
-import io.twinlog.core.NoAnswer;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.migration.FencePlan;
 import io.twinlog.core.migration.FencePlan.Level;
 import io.twinlog.core.migration.Migration;
+import io.twinlog.core.sync.Names;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -21,19 +14,23 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.AlterConfigsOptions;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.common.acl.AclBinding;
+import org.apache.kafka.common.acl.AclPermissionType;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.config.TopicConfig;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.requests.DescribeAclsRequest;
-import org.apache.kafka.common.requests.DescribeAclsResponse;
 import org.apache.kafka.common.resource.ResourceType;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /**
  * Stops a source's writers with what stock Kafka offers. ACLs stop all but super users. A size limit stops those too, but
@@ -48,7 +45,8 @@ final class SourceFence {
     private static final int CHANGES_A_REQUEST = 1_000;
 
     /** ZooKeeper's authorizer makes a resource's name a node of a path. */
-    private static final Pattern NO_ZNODE = Pattern.compile("^\\.\\.?$|[/\\p{Cc}\\x{d800}-\\x{f8ff}\\x{fff0}-\\x{10ffff}]");
+    private static final Pattern NO_ZNODE =
+            Pattern.compile("^\\.\\.?$|[/\\p{Cc}\\x{d800}-\\x{f8ff}\\x{fff0}-\\x{10ffff}]");
 
     private final SourceCluster source;
 
@@ -100,7 +98,8 @@ final class SourceFence {
         }
         boolean sizes = isAllowed(stopped, () -> setLimits(bare, topics, Level.EVERYTHING, true));
         AtomicBoolean shutsOut = new AtomicBoolean();
-        if (acls.isEmpty() || !isAllowed(stopped, () -> shutsOut.set(new UnguardedNames(source).firstAclShutsOut(migration)))) {
+        if (acls.isEmpty()
+                || !isAllowed(stopped, () -> shutsOut.set(new UnguardedNames(source).firstAclShutsOut(migration)))) {
             return new FencePlan(limits, sizes, false, Set.of(), Set.of(), Set.of());
         }
         Set<String> unguarded = new TreeSet<>();
@@ -136,7 +135,10 @@ final class SourceFence {
 
     /** Kafka leaves out a group's offsets for the topics that the login may not describe, and says nothing of it. */
     private Set<String> fenceable(Set<String> readers, SourceAcls acls, boolean stopped) {
-        Map<String, Errors> hidden = new TreeMap<>(readers.isEmpty() ? Map.of() : source.layout(acls.kindsOfTopics()).errors());
+        Map<String, Errors> hidden = new TreeMap<>(
+                readers.isEmpty()
+                        ? Map.of()
+                        : source.layout(acls.kindsOfTopics()).errors());
         hidden.values().removeIf(error -> error != Errors.TOPIC_AUTHORIZATION_FAILED);
         if (!hidden.isEmpty() && !stopped) {
             throw cannotFence("the login needs Describe on every topic to tell whether " + Names.some(readers)
@@ -161,15 +163,19 @@ final class SourceFence {
         }
         if (level == Level.NONE) {
             // A broker that shows the old limit may be behind, and any third value is an operator's.
-            BiPredicate<String, String> ours = (topic, limit) -> isOwn(limit) || limit.equals(limit(fence, topic, level));
+            BiPredicate<String, String> ours =
+                    (topic, limit) -> isOwn(limit) || limit.equals(limit(fence, topic, level));
             // One topic's refused setting must not leave the denials on all.
-            source.together(() -> setLimits(fence, withLimit(fence, ours), level, false), () -> lift(FenceAcls.all(fence).toList()));
+            source.together(
+                    () -> setLimits(fence, withLimit(fence, ours), level, false),
+                    () -> lift(FenceAcls.all(fence).toList()));
         } else {
             create(FenceAcls.grants(fence).stream()
                     .filter(acl -> !acls.contains(acl))
                     .toList());
             source.together(
-                    () -> FenceAcls.missing(fence, level, acls, CHANGES_A_REQUEST).forEach(this::create),
+                    () -> FenceAcls.missing(fence, level, acls, CHANGES_A_REQUEST)
+                            .forEach(this::create),
                     () -> setLimits(fence, fence.limits().keySet(), level, false));
         }
     }
@@ -184,19 +190,23 @@ final class SourceFence {
 
     /** Of the fence's topics that still exist. The test takes a topic and its own limit, which is empty for none. */
     private Set<String> withLimit(FencePlan fence, BiPredicate<String, String> test) {
-        Set<String> existing = fence.sizes() ? source.layout(fence.limits().keySet()).topics().keySet() : Set.of();
+        Set<String> existing =
+                fence.sizes() ? source.layout(fence.limits().keySet()).topics().keySet() : Set.of();
         return SourceSettings.read(source, existing).entrySet().stream()
-                .filter(topic -> test.test(topic.getKey(), topic.getValue().own().getOrDefault(LIMIT, "")))
+                .filter(topic ->
+                        test.test(topic.getKey(), topic.getValue().own().getOrDefault(LIMIT, "")))
                 .map(Map.Entry::getKey)
                 .collect(Collectors.toSet());
     }
 
     boolean hasReturned(FencePlan lifted) {
-        return !returnedAcls(lifted).isEmpty() || !withLimit(lifted, (topic, limit) -> isOwn(limit)).isEmpty();
+        return !returnedAcls(lifted).isEmpty()
+                || !withLimit(lifted, (topic, limit) -> isOwn(limit)).isEmpty();
     }
 
     void liftAgain(FencePlan lifted) {
-        LoggerFactory.getLogger(SourceFence.class).warn("Part of a lifted fence has returned on the source, and is lifted again");
+        LoggerFactory.getLogger(SourceFence.class)
+                .warn("Part of a lifted fence has returned on the source, and is lifted again");
         source.together(
                 () -> setLimits(lifted, withLimit(lifted, (topic, limit) -> isOwn(limit)), Level.NONE, false),
                 () -> lift(returnedAcls(lifted)));
@@ -209,15 +219,20 @@ final class SourceFence {
     /** The grants go last, since they keep the denials from shutting out readers. */
     private void lift(List<AclBinding> acls) {
         for (AclPermissionType type : List.of(AclPermissionType.DENY, AclPermissionType.ALLOW)) {
-            delete(acls.stream().filter(acl -> acl.entry().permissionType() == type).toList());
+            delete(acls.stream()
+                    .filter(acl -> acl.entry().permissionType() == type)
+                    .toList());
         }
     }
 
     /** Those of these topics that lack part of the whole fence. */
     Set<String> unfenced(FencePlan fence, Set<String> topics) {
-        Set<String> open = new TreeSet<>(withLimit(fence, (topic, limit) -> !limit.equals(limit(fence, topic, Level.EVERYTHING))));
+        Set<String> open =
+                new TreeSet<>(withLimit(fence, (topic, limit) -> !limit.equals(limit(fence, topic, Level.EVERYTHING))));
         Set<AclBinding> acls = acls();
-        FenceAcls.denials(fence, Level.RECORDS).stream().filter(acl -> !acls.contains(acl)).forEach(acl -> open.add(acl.pattern().name()));
+        FenceAcls.denials(fence, Level.RECORDS).stream()
+                .filter(acl -> !acls.contains(acl))
+                .forEach(acl -> open.add(acl.pattern().name()));
         open.retainAll(topics);
         return open;
     }

@@ -1,33 +1,32 @@
 package io.twinlog.agent.migration;
 
-import java.util.stream.Collectors;
-import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.utils.Utils;
-import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponseGroup;
-import java.util.HashSet;
-import org.apache.kafka.common.protocol.Errors;
-import java.util.function.Consumer;
 import io.twinlog.client.KafkaConnection;
 import io.twinlog.core.NoAnswer;
 import io.twinlog.core.link.NameFilter;
-import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.apache.kafka.common.GroupType;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.internals.Topic;
 import org.apache.kafka.common.message.ListGroupsRequestData;
 import org.apache.kafka.common.message.ListGroupsResponseData;
 import org.apache.kafka.common.message.OffsetFetchRequestData;
 import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestGroup;
+import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponseGroup;
+import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.ListGroupsRequest;
 import org.apache.kafka.common.requests.ListGroupsResponse;
 import org.apache.kafka.common.requests.OffsetFetchRequest;
 import org.apache.kafka.common.requests.OffsetFetchResponse;
+import org.apache.kafka.common.utils.Utils;
 
 /** Reads the committed offsets of the source's groups. The Admin client would silently leave out those that are not stable. */
 record SourceGroups(SourceCluster source) {
@@ -40,21 +39,25 @@ record SourceGroups(SourceCluster source) {
      * @param stable whether to fail while an open transaction may change an offset
      * @return by group, the offsets for all topics
      */
-    Map<String, List<GroupOffset>> read(NameFilter wanted, Set<String> known, Predicate<String> topics, boolean stable) {
+    Map<String, List<GroupOffset>> read(
+            NameFilter wanted, Set<String> known, Predicate<String> topics, boolean stable) {
         SourceLayout layout = led(source.layout(List.of(Topic.GROUP_METADATA_TOPIC_NAME)));
         Map<String, List<GroupOffset>> offsets = new TreeMap<>();
         Consumer<OffsetFetchResponseGroup> take = answer -> offsets.put(answer.groupId(), checked(answer, topics));
         source.onEach(layout.brokers().values(), broker -> fetch(broker, list(broker, wanted), stable))
                 .forEach(answers -> answers.forEach(take));
         Set<String> unanswered = new HashSet<>();
-        List<String> unlisted = known.stream().filter(group -> !offsets.containsKey(group)).toList();
-        List<OffsetFetchResponseGroup> answers = source.onEach(layout.brokers().values(), broker -> fetch(broker, unlisted, stable)).stream()
-                .flatMap(List::stream)
-                .toList();
+        List<String> unlisted =
+                known.stream().filter(group -> !offsets.containsKey(group)).toList();
+        List<OffsetFetchResponseGroup> answers =
+                source.onEach(layout.brokers().values(), broker -> fetch(broker, unlisted, stable)).stream()
+                        .flatMap(List::stream)
+                        .toList();
         for (OffsetFetchResponseGroup answer : answers) {
             if (answer.errorCode() == Errors.NONE.code()) {
                 take.accept(answer);
-            } else if (answer.errorCode() != Errors.GROUP_AUTHORIZATION_FAILED.code() && !layout.routes().isEmpty()) {
+            } else if (answer.errorCode() != Errors.GROUP_AUTHORIZATION_FAILED.code()
+                    && !layout.routes().isEmpty()) {
                 unanswered.add(answer.groupId());
             }
         }
@@ -70,13 +73,16 @@ record SourceGroups(SourceCluster source) {
         return source.onEach(layout.brokers().values(), broker -> fetch(broker, list(broker, wanted), true)).stream()
                 .flatMap(List::stream)
                 .filter(answer -> errors(answer, topics).contains(Errors.UNSTABLE_OFFSET_COMMIT.code()))
-                .map(answer -> new TopicPartition(Topic.GROUP_METADATA_TOPIC_NAME, Utils.abs(answer.groupId().hashCode()) % layout.routes().size()))
+                .map(answer -> new TopicPartition(
+                        Topic.GROUP_METADATA_TOPIC_NAME,
+                        Utils.abs(answer.groupId().hashCode()) % layout.routes().size()))
                 .collect(Collectors.toSet());
     }
 
     /** Fails unless every group has a coordinator. Equal answers show that none has moved in between. */
     Set<SourceLayout.Route> requireCoordinators() {
-        return Set.copyOf(led(source.whole(List.of(Topic.GROUP_METADATA_TOPIC_NAME))).routes());
+        return Set.copyOf(
+                led(source.whole(List.of(Topic.GROUP_METADATA_TOPIC_NAME))).routes());
     }
 
     private static SourceLayout led(SourceLayout layout) {
@@ -103,7 +109,9 @@ record SourceGroups(SourceCluster source) {
                         broker,
                         groups.stream().map(group -> request(group, stable)).toList())
                 .iterator();
-        return groups.stream().map(group -> ((OffsetFetchResponse) answers.next()).group(group)).toList();
+        return groups.stream()
+                .map(group -> ((OffsetFetchResponse) answers.next()).group(group))
+                .toList();
     }
 
     private static List<GroupOffset> checked(OffsetFetchResponseGroup answer, Predicate<String> topics) {

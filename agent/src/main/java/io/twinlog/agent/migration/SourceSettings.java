@@ -30,10 +30,13 @@ record SourceSettings(Map<String, String> own, Map<String, String> effective) {
         return request(ConfigResource.Type.TOPIC, topics, keys);
     }
 
-    static DescribeConfigsRequest.Builder request(ConfigResource.Type type, Collection<String> names, @Nullable List<String> keys) {
+    static DescribeConfigsRequest.Builder request(
+            ConfigResource.Type type, Collection<String> names, @Nullable List<String> keys) {
         return new DescribeConfigsRequest.Builder(new DescribeConfigsRequestData()
                 .setResources(names.stream()
-                        .map(name -> new DescribeConfigsResource().setResourceType(type.id()).setResourceName(name)
+                        .map(name -> new DescribeConfigsResource()
+                                .setResourceType(type.id())
+                                .setResourceName(name)
                                 .setConfigurationKeys(keys))
                         .toList()));
     }

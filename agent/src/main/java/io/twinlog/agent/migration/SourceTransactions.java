@@ -1,7 +1,5 @@
 package io.twinlog.agent.migration;
 
-import java.util.function.Supplier;
-import org.apache.kafka.common.internals.Topic;
 import io.twinlog.core.NoAnswer;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.sync.Names;
@@ -11,15 +9,15 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.ListTransactionsOptions;
 import org.apache.kafka.clients.admin.TransactionListing;
 import org.apache.kafka.clients.admin.TransactionState;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.internals.Topic;
 import org.apache.kafka.common.protocol.ApiKeys;
 
 /** Finds and aborts the source's unfinished transactions. For one thread. */
@@ -124,7 +122,8 @@ final class SourceTransactions implements AutoCloseable {
                                 id,
                                 new Unfinished(
                                         now.producerId(),
-                                        now.transactionStartTimeMs().orElse(-1), now.topicPartitions(),
+                                        now.transactionStartTimeMs().orElse(-1),
+                                        now.topicPartitions(),
                                         now.state() == TransactionState.ONGOING));
                     }
                 });

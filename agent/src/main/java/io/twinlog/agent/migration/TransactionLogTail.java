@@ -91,8 +91,11 @@ final class TransactionLogTail implements AutoCloseable {
             unfinished.put(
                     id,
                     new Unfinished(
-                            value.producerId(), value.transactionStartTimestampMs(), value.transactionPartitions().stream()
-  .flatMap(topic -> topic.partitionIds().stream().map(index -> new TopicPartition(topic.topic(), index)))
+                            value.producerId(),
+                            value.transactionStartTimestampMs(),
+                            value.transactionPartitions().stream()
+                                    .flatMap(topic -> topic.partitionIds().stream()
+                                            .map(index -> new TopicPartition(topic.topic(), index)))
                                     .collect(Collectors.toSet()),
                             value.transactionStatus() == TransactionState.ONGOING.id()));
         }

@@ -1,20 +1,21 @@
 package io.twinlog.agent.migration;
 
-import org.apache.kafka.common.config.ConfigResource;
-import io.twinlog.core.Refusal;
-import org.apache.kafka.common.resource.ResourcePattern;
-import org.apache.kafka.common.requests.DescribeAclsResponse;
-import org.apache.kafka.common.resource.ResourceType;
-import java.util.Optional;
-import io.twinlog.core.migration.Migration;
 import io.twinlog.client.KafkaConnection;
+import io.twinlog.core.NoAnswer;
+import io.twinlog.core.Refusal;
+import io.twinlog.core.migration.Migration;
+import io.twinlog.core.readiness.SettingRule;
+import java.util.List;
+import java.util.Optional;
+import org.apache.kafka.common.acl.AclBinding;
+import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.DescribeAclsRequest;
-import org.apache.kafka.common.acl.AclBinding;
-import io.twinlog.core.readiness.SettingRule;
+import org.apache.kafka.common.requests.DescribeAclsResponse;
 import org.apache.kafka.common.requests.DescribeConfigsResponse;
-import io.twinlog.core.NoAnswer;
-import java.util.List;
+import org.apache.kafka.common.resource.ResourcePattern;
+import org.apache.kafka.common.resource.ResourceType;
+
 /** Finds out whether the source lets everyone use a name that has no ACL. Kafka does not show that setting's value. */
 record UnguardedNames(SourceCluster source) {
 
@@ -56,14 +57,16 @@ record UnguardedNames(SourceCluster source) {
     }
 
     private static boolean has(KafkaConnection broker, AclBinding acl) {
-        DescribeAclsResponse known = broker.call(new DescribeAclsRequest.Builder(acl.toFilter()), SourceCluster.TIMEOUT);
+        DescribeAclsResponse known =
+                broker.call(new DescribeAclsRequest.Builder(acl.toFilter()), SourceCluster.TIMEOUT);
         return !known.acls().isEmpty();
     }
 
     private boolean mayDescribe(KafkaConnection broker, ResourceType type, String name) {
         return type == ResourceType.TOPIC
                 ? source.layout(broker, List.of(name)).errors().get(name) != Errors.TOPIC_AUTHORIZATION_FAILED
-                : SourceGroups.fetch(broker, List.of(name), false).get(0).errorCode() != Errors.GROUP_AUTHORIZATION_FAILED.code();
+                : SourceGroups.fetch(broker, List.of(name), false).get(0).errorCode()
+                        != Errors.GROUP_AUTHORIZATION_FAILED.code();
     }
 
     /** A broker lists the setting only if it was given, and mostly withholds its value. */
@@ -71,7 +74,8 @@ record UnguardedNames(SourceCluster source) {
         var broker = source.layout(List.of()).brokers().entrySet().iterator().next();
         var request = SourceSettings.request(
                 ConfigResource.Type.BROKER, List.of(broker.getKey().toString()), List.of(SettingRule.EVERYONE_ALLOWED));
-        DescribeConfigsResponse answer = source.on(broker.getValue(), connection -> connection.call(request, SourceCluster.TIMEOUT));
+        DescribeConfigsResponse answer =
+                source.on(broker.getValue(), connection -> connection.call(request, SourceCluster.TIMEOUT));
         var result = answer.data().results().get(0);
         SourceCluster.check("describe its settings", result.errorCode());
         return result.configs().isEmpty()

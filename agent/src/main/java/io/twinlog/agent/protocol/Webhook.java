@@ -147,7 +147,8 @@ final class Webhook {
             if (http instanceof HttpsURLConnection https) {
                 try (DefaultSslEngineFactory tls = new DefaultSslEngineFactory()) {
                     tls.configure(new ConfigDef().withClientSslSupport().parse(settings));
-  https.setSSLSocketFactory(new LimitedSockets(tls.sslContext().getSocketFactory(), tls.createClientSslEngine("", 0, "")));
+                    https.setSSLSocketFactory(new LimitedSockets(
+                            tls.sslContext().getSocketFactory(), tls.createClientSslEngine("", 0, "")));
                 }
             }
             http.setConnectTimeout(TIMEOUT_MS);

@@ -1,7 +1,5 @@
 package org.apache.kafka.controller;
 
-import org.apache.kafka.controller.ConfigurationControlManager;
-import org.apache.kafka.controller.QuorumController;
 import io.twinlog.agent.broker.Private;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;

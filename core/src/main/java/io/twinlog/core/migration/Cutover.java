@@ -1,6 +1,5 @@
 package io.twinlog.core.migration;
 
-import java.util.List;
 import io.twinlog.core.Futures;
 import io.twinlog.core.NoAnswer;
 import io.twinlog.core.Refusal;
@@ -9,10 +8,10 @@ import io.twinlog.core.link.Positions;
 import io.twinlog.core.migration.Migration.Order;
 import io.twinlog.core.migration.Migration.Step;
 import io.twinlog.core.sync.Names;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -180,7 +179,8 @@ public final class Cutover {
             case COMPARING -> compare(now, Objects.requireNonNull(now.order()));
             case LIFTING -> fence(now).unfenced(Step.COPYING, !now.at().equals(answered));
             // The operator's order is one more change.
-            case ABORTING -> fence(now).unfenced(Step.ABORTED, answered == null || answered.version() + 1 != now.version());
+            case ABORTING ->
+                fence(now).unfenced(Step.ABORTED, answered == null || answered.version() + 1 != now.version());
             case COPYING, OPEN, ABORTED -> throw new IllegalArgumentException("No order is under way");
         };
     }
@@ -206,9 +206,9 @@ public final class Cutover {
         Map<PartitionId, SourceRange> ranges = source.ranges(now);
         destination.reach(now, ranges, false);
         FencePlan fence = source.plan(now);
- awaitOffsetHolders(now, order);
+        awaitOffsetHolders(now, order);
         destination.takeOffsets(now, false);
- destination.takeAccess(now);
+        destination.takeAccess(now);
         destination.sync(now);
         return now.withLevel(new Migration.Level(askedMs, SourceRange.ends(ranges)))
                 .to(Step.FENCING, order.fenced(fence, wallMillis.getAsLong()));
@@ -263,7 +263,7 @@ public final class Cutover {
             awaitOffsetHolders(now, order);
             throw notYet;
         }
- destination.takeAccess(now);
+        destination.takeAccess(now);
         destination.reach(now, ranges, true);
         destination.sync(now);
         // A tool that manages the source's settings may have taken the fence away.

@@ -1,10 +1,10 @@
 package io.twinlog.core.migration;
 
-import org.jspecify.annotations.Nullable;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * All that a cut-over changes on the source, and what was there before. It is stored before the first change.
@@ -43,7 +43,8 @@ public record FencePlan(
         if (earlier == null) {
             return this;
         }
-        FencePlan both = new FencePlan(earlier.limits, sizes || earlier.sizes, acls || earlier.acls, groups, unguarded, present);
+        FencePlan both =
+                new FencePlan(earlier.limits, sizes || earlier.sizes, acls || earlier.acls, groups, unguarded, present);
         both.limits.putAll(limits);
         both.groups.addAll(earlier.groups);
         both.unguarded.addAll(earlier.unguarded);

@@ -1,23 +1,24 @@
 package io.twinlog.core.migration;
 
-import io.twinlog.core.sync.AccessScope;
-import java.util.ArrayList;
-import java.util.Optional;
-import java.util.HashSet;
-import java.util.stream.Collectors;
-import io.twinlog.core.permissions.Reach;
-import java.util.function.Predicate;
-import io.twinlog.core.sync.Names;
-import io.twinlog.core.link.NameFilter;
-import java.util.stream.Stream;
 import io.twinlog.core.link.Link;
-import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
+import io.twinlog.core.link.NameFilter;
+import io.twinlog.core.permissions.Placeholders;
+import io.twinlog.core.permissions.Reach;
 import io.twinlog.core.sync.AccessEntry;
+import io.twinlog.core.sync.AccessScope;
+import io.twinlog.core.sync.Names;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
-import io.twinlog.core.permissions.Placeholders;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
 /** Chooses the ACLs that give the migrated names the access that they have on the source, and leave all others alone. */
 public final class MigratedAccess {
 
@@ -69,18 +70,29 @@ public final class MigratedAccess {
         this.choice = choice;
         this.here = here;
         scope = new AccessScope.Chosen(
-                choice.topics(), choice.groups(), choice.principals(), choice::coversTopic, choice.groups()::matches, Set.of());
-        topics = new MigratedNames("TOPIC", choice.topics(), here.topics().migrated(), this::takesTopic, this::takesTopics);
-        transactionalIds = new MigratedNames("TRANSACTIONAL_ID", NameFilter.ALL, Set.of(), id -> true, prefix -> !here.isInUse());
+                choice.topics(),
+                choice.groups(),
+                choice.principals(),
+                choice::coversTopic,
+                choice.groups()::matches,
+                Set.of());
+        topics = new MigratedNames(
+                "TOPIC", choice.topics(), here.topics().migrated(), this::takesTopic, this::takesTopics);
+        transactionalIds =
+                new MigratedNames("TRANSACTIONAL_ID", NameFilter.ALL, Set.of(), id -> true, prefix -> !here.isInUse());
         Set<String> own = ownGroups();
         // As the name of an ACL's resource, one would mean every group, and Kafka refuses the other.
-        Predicate<String> takesGroup = group -> choice.groups().matches(group) && !own.contains(group) && !Set.of("*", "").contains(group);
-        groups = new MigratedNames("GROUP", choice.groups(), here.groups().migrated(), takesGroup, prefix -> takesGroups(prefix, own));
+        Predicate<String> takesGroup = group -> choice.groups().matches(group)
+                && !own.contains(group)
+                && !Set.of("*", "").contains(group);
+        groups = new MigratedNames(
+                "GROUP", choice.groups(), here.groups().migrated(), takesGroup, prefix -> takesGroups(prefix, own));
     }
 
     /** A group that was started here under an ACL of the migration is an application that has moved early. */
     private Set<String> ownGroups() {
-        List<AccessEntry> named = here.added().stream().filter(acl -> !"".equals(acl.prefix())).toList();
+        List<AccessEntry> named =
+                here.added().stream().filter(acl -> !"".equals(acl.prefix())).toList();
         Predicate<String> moved = MigratedNames.guardedBy("GROUP", named);
         return here.groups().own().stream()
                 .filter(group -> here.isInUse() && !here.groups().migrated().contains(group) && !moved.test(group))
@@ -97,7 +109,8 @@ public final class MigratedAccess {
     private boolean takesTopics(String prefix) {
         return AccessScope.includes(choice.topics(), prefix)
                 && here.topics().own().stream().noneMatch(topic -> topic.startsWith(prefix))
-                && here.links().stream().noneMatch(link -> AccessScope.reaches(link.spec().topics(), prefix))
+                && here.links().stream()
+                        .noneMatch(link -> AccessScope.reaches(link.spec().topics(), prefix))
                 && (!Reach.mayNameInternal(prefix) || takesGroups("", Set.of()));
     }
 
@@ -127,8 +140,14 @@ public final class MigratedAccess {
         if (!isClusterOpen()) {
             chosen.stream().filter(MigratedAccess::isOnCluster).forEach(plan.acls()::add);
         }
-        say(plan.notices(), "The source's %s cross only for the migrated names; add ACLs here for any others that applications will use.", cut);
-        say(plan.unplaced(), "The source's %s would reach this cluster's own transactional IDs; add each here yourself, whole or for the IDs that move, or use --exclude-principals.", unplaced);
+        say(
+                plan.notices(),
+                "The source's %s cross only for the migrated names; add ACLs here for any others that applications will use.",
+                cut);
+        say(
+                plan.unplaced(),
+                "The source's %s would reach this cluster's own transactional IDs; add each here yourself, whole or for the IDs that move, or use --exclude-principals.",
+                unplaced);
         if (here.opensUnguarded() != null) {
             Stream.of(topics, groups).forEach(names -> matchDefault(names, source, sourceOpensUnguarded, plan));
         }
@@ -137,7 +156,8 @@ public final class MigratedAccess {
 
     /** Then a first ACL on it, even for IdempotentWrite, would shut out its operators and brokers. */
     private boolean isClusterOpen() {
-        return Boolean.TRUE.equals(here.opensUnguarded()) && here.acls().stream().noneMatch(MigratedAccess::isOnCluster);
+        return Boolean.TRUE.equals(here.opensUnguarded())
+                && here.acls().stream().noneMatch(MigratedAccess::isOnCluster);
     }
 
     private static boolean isOnCluster(AccessEntry acl) {
@@ -146,8 +166,15 @@ public final class MigratedAccess {
 
     /** Kafka stores an ACL once, so one that a link has narrowed cannot also be added in full. */
     private MigratedNames besideNarrowed(MigratedNames names) {
-        Set<String> taken = here.narrowed().stream().filter(names::has).map(MigratedNames::start).collect(Collectors.toSet());
-        return new MigratedNames(names.type(), names.chosen(), names.present(), names.takesName(),
+        Set<String> taken = here.narrowed().stream()
+                .filter(names::has)
+                .map(MigratedNames::start)
+                .collect(Collectors.toSet());
+        return new MigratedNames(
+                names.type(),
+                names.chosen(),
+                names.present(),
+                names.takesName(),
                 names.takesPrefix().and(prefix -> taken.stream().noneMatch(start -> start.startsWith(prefix))));
     }
 
@@ -155,15 +182,19 @@ public final class MigratedAccess {
     private boolean hasStandIn(AccessEntry wide) {
         String start = MigratedNames.start(wide);
         return here.acls().stream()
-                .filter(own -> transactionalIds.has(own) && own.key().subList(0, 2).equals(wide.key().subList(0, 2)))
-                .anyMatch(own -> MigratedNames.start(own).startsWith(start) || transactionalIds.guardedBy(List.of(own)).test(start));
+                .filter(own -> transactionalIds.has(own)
+                        && own.key().subList(0, 2).equals(wide.key().subList(0, 2)))
+                .anyMatch(own -> MigratedNames.start(own).startsWith(start)
+                        || transactionalIds.guardedBy(List.of(own)).test(start));
     }
 
     /** A name without ACLs is open to all or to nobody, and the clusters may differ in that, or in having one. */
-    private void matchDefault(MigratedNames names, Set<AccessEntry> source, Supplier<Optional<Boolean>> sourceOpens, Plan plan) {
+    private void matchDefault(
+            MigratedNames names, Set<AccessEntry> source, Supplier<Optional<Boolean>> sourceOpens, Plan plan) {
         Predicate<String> guardedThere = names.guardedBy(source);
         Predicate<String> guardedHere = names.guardedBy(here.acls()).or(names.guardedBy(plan.acls()));
-        List<String> present = names.present().stream().filter(names.takesName()).toList();
+        List<String> present =
+                names.present().stream().filter(names.takesName()).toList();
         List<String> unguarded = present.stream().filter(guardedThere.negate()).toList();
         Optional<Boolean> opens = unguarded.isEmpty() ? Optional.of(false) : sourceOpens.get();
         for (String name : present) {
@@ -177,10 +208,17 @@ public final class MigratedAccess {
             }
         }
         String lack = "The source has no ACL on " + names.type().toLowerCase(Locale.ROOT) + " %s";
-        say(plan.notices(), lack + ". They stay as open or closed as its allow.everyone.if.no.acl.found makes them.", unguarded);
+        say(
+                plan.notices(),
+                lack + ". They stay as open or closed as its allow.everyone.if.no.acl.found makes them.",
+                unguarded);
         if (opens.isEmpty()) {
-            say(plan.undecided(), lack + ", and does not show this login whether that opens them to everyone, so they are closed here;"
-                    + " set source.allow.everyone.if.no.acl.found in the brokers' settings files.", unguarded);
+            say(
+                    plan.undecided(),
+                    lack
+                            + ", and does not show this login whether that opens them to everyone, so they are closed here;"
+                            + " set source.allow.everyone.if.no.acl.found in the brokers' settings files.",
+                    unguarded);
         }
     }
 

@@ -1,19 +1,20 @@
 package io.twinlog.core.migration;
 
+import io.twinlog.core.link.NameFilter;
+import io.twinlog.core.sync.AccessEntry;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
-import java.util.ArrayList;
 import java.util.stream.IntStream;
-import java.util.Map;
-import java.util.List;
-import io.twinlog.core.sync.AccessEntry;
-import java.util.HashMap;
-import java.util.Objects;
-import io.twinlog.core.link.NameFilter;
-import java.util.HashSet;
 import java.util.stream.Stream;
-import java.util.Collection;
-import java.util.Set;
+
 /**
  * The names of one type of resource that a migration may open or close on this cluster.
  *
@@ -23,7 +24,11 @@ import java.util.Set;
  * @param takesPrefix whether all names with a prefix are; the empty one is the wildcard
  */
 public record MigratedNames(
-        String type, NameFilter chosen, Set<String> present, Predicate<String> takesName, Predicate<String> takesPrefix) {
+        String type,
+        NameFilter chosen,
+        Set<String> present,
+        Predicate<String> takesName,
+        Predicate<String> takesPrefix) {
 
     boolean has(AccessEntry acl) {
         return acl.key().get(3).equals(type);
@@ -59,7 +64,10 @@ public record MigratedNames(
             if (isWhole.test(start) || (acl.prefix() == null && names.contains(start))) {
                 narrowed.put(acl, List.of(acl));
             } else if (acl.prefix() != null) {
-                narrowed.put(acl, Stream.concat(under(acl, "PREFIXED", widest), under(acl, "LITERAL", names)).toList());
+                narrowed.put(
+                        acl,
+                        Stream.concat(under(acl, "PREFIXED", widest), under(acl, "LITERAL", names))
+                                .toList());
             }
         }
         return narrowed;
@@ -82,12 +90,15 @@ public record MigratedNames(
     public static Predicate<String> guardedBy(String type, Collection<AccessEntry> acls) {
         Set<String> prefixes = new HashSet<>();
         Set<String> names = new HashSet<>();
-        acls.stream().filter(acl -> acl.key().get(3).equals(type)).forEach(acl -> (acl.prefix() == null ? names : prefixes).add(start(acl)));
+        acls.stream()
+                .filter(acl -> acl.key().get(3).equals(type))
+                .forEach(acl -> (acl.prefix() == null ? names : prefixes).add(start(acl)));
         return within(prefixes).or(names::contains);
     }
 
     private static Predicate<String> within(Set<String> prefixes) {
-        return name -> IntStream.rangeClosed(0, name.length()).anyMatch(end -> prefixes.contains(name.substring(0, end)));
+        return name ->
+                IntStream.rangeClosed(0, name.length()).anyMatch(end -> prefixes.contains(name.substring(0, end)));
     }
 
     /** Its prefix, or its one name. */
@@ -96,6 +107,7 @@ public record MigratedNames(
     }
 
     AccessEntry grantToAll(String name) {
-        return new AccessEntry(AccessEntry.Kind.ACL, List.of("User:*", "ALLOW", "ALL", type, "LITERAL", name, "*"), "", false);
+        return new AccessEntry(
+                AccessEntry.Kind.ACL, List.of("User:*", "ALLOW", "ALL", type, "LITERAL", name, "*"), "", false);
     }
 }

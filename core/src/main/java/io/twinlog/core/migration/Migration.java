@@ -1,7 +1,5 @@
 package io.twinlog.core.migration;
 
-import java.util.Objects;
-import java.util.TreeSet;
 import com.fasterxml.jackson.annotation.JsonValue;
 import io.twinlog.core.link.Internal;
 import io.twinlog.core.link.NameFilter;
@@ -11,8 +9,10 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.UUID;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +36,8 @@ public record Migration(
         Step step,
         @Nullable Order order,
         @Nullable String failure,
-        @Nullable Outcome outcome, @Nullable FencePlan lifted) {
+        @Nullable Outcome outcome,
+        @Nullable FencePlan lifted) {
     public static final String OWNER = StateCodec.CLUSTER;
     public static final String KEY = "migration";
 
@@ -111,7 +112,11 @@ public record Migration(
      * @param unsettled those of them whose outcome has not been seen
      */
     public record Order(
-            MigrationCalls.OrderCutover terms, @Nullable FencePlan fence, long fencedAtMs, Set<String> aborted, Map<String, Undecided> unsettled) {
+            MigrationCalls.OrderCutover terms,
+            @Nullable FencePlan fence,
+            long fencedAtMs,
+            Set<String> aborted,
+            Map<String, Undecided> unsettled) {
 
         public Order {
             unsettled = Objects.requireNonNullElse(unsettled, Map.of());
@@ -150,8 +155,7 @@ public record Migration(
     }
 
     /** An open transaction. Its producer's first marker in that log, from that offset on, is its outcome. */
-    public record Undecided(String topic, int partition, long producerId, long fromOffset) {
-    }
+    public record Undecided(String topic, int partition, long producerId, long fromOffset) {}
 
     /**
      * @param cuts where each log ended, by local topic ID
@@ -166,7 +170,8 @@ public record Migration(
 
     /** @param before the migration that it replaces */
     public static Migration begin(Spec spec, @Nullable Migration before) {
-        FencePlan lifted = before != null && before.spec.sourceClusterId().equals(spec.sourceClusterId()) ? before.lifted : null;
+        FencePlan lifted =
+                before != null && before.spec.sourceClusterId().equals(spec.sourceClusterId()) ? before.lifted : null;
         return new Migration(spec, 1, Map.of(), null, Step.COPYING, null, null, null, lifted);
     }
 
@@ -209,7 +214,9 @@ public record Migration(
                 level,
                 next,
                 under,
-                next == Step.COPYING ? failure : null, null, lifted);
+                next == Step.COPYING ? failure : null,
+                null,
+                lifted);
     }
 
     /**
@@ -222,7 +229,16 @@ public record Migration(
         FencePlan fence = fence();
         return fence == null || !mayReturn
                 ? after
-                : new Migration(spec, after.version, after.topics, level, next, after.order, after.failure, null, fence.and(lifted));
+                : new Migration(
+                        spec,
+                        after.version,
+                        after.topics,
+                        level,
+                        next,
+                        after.order,
+                        after.failure,
+                        null,
+                        fence.and(lifted));
     }
 
     public Migration givenUp(String why) {

@@ -38,7 +38,8 @@ public interface MigrationCalls {
             List<Cut> partitions,
             Set<String> abortedTransactions,
             @Nullable Long writePauseMs,
-            List<Growth> grown, boolean fenceMissing) {}
+            List<Growth> grown,
+            boolean fenceMissing) {}
 
     record Cut(String topic, int partition, long cutOffset) {}
 

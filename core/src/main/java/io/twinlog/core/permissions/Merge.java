@@ -33,7 +33,8 @@ public final class Merge {
     }
 
     /** @param ledgered whether a release before 0.3.0 copied it, so that its absence at the writer is a revocation */
-    public static Permission of(Permission local, Permission peer, String peerCluster, Standing standing, boolean ledgered) {
+    public static Permission of(
+            Permission local, Permission peer, String peerCluster, Standing standing, boolean ledgered) {
         Stamp ours = local.stamp();
         Stamp theirs = peer.stamp();
         boolean peerKnows = theirs.includes(ours);
@@ -43,7 +44,9 @@ public final class Merge {
         }
         boolean takes;
         if (weKnow) {
-            takes = ours.lastChanger().map(peerCluster::equals).orElseGet(() -> follows(local, peer, standing, ledgered));
+            takes = ours.lastChanger()
+                    .map(peerCluster::equals)
+                    .orElseGet(() -> follows(local, peer, standing, ledgered));
         } else {
             takes = peerKnows || STRONGER.compare(peer, local) > 0;
         }

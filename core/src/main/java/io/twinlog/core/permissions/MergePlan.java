@@ -59,7 +59,12 @@ public final class MergePlan {
             return ours.with(ours.value(), stamp.after(stamp.changed(), false));
         }
         Merge.Standing writing = mirrored.contains(true) ? Merge.Standing.BOTH : Merge.Standing.WRITER;
-        return Merge.of(ours, theirs, covering.get(0).spec().peerClusterId(), mirrored.get(0) ? Merge.Standing.STANDBY : writing, ledgered);
+        return Merge.of(
+                ours,
+                theirs,
+                covering.get(0).spec().peerClusterId(),
+                mirrored.get(0) ? Merge.Standing.STANDBY : writing,
+                ledgered);
     }
 
     /** What the writer has never had, or lost before it was linked. */

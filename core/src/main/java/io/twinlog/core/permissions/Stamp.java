@@ -1,8 +1,8 @@
 package io.twinlog.core.permissions;
 
-import java.util.Optional;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 
 /**
@@ -61,7 +61,9 @@ public record Stamp(
 
     /** Empty if nobody has changed it, or both did at the same time. */
     Optional<String> lastChanger() {
-        List<String> last = changed.keySet().stream().filter(cluster -> changed.getOrDefault(cluster, 0L) == latest()).toList();
+        List<String> last = changed.keySet().stream()
+                .filter(cluster -> changed.getOrDefault(cluster, 0L) == latest())
+                .toList();
         return last.size() == 1 ? Optional.of(last.get(0)) : Optional.empty();
     }
 

@@ -1,6 +1,5 @@
 package io.twinlog.core.migration;
 
-import java.util.TreeMap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -13,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -29,10 +29,10 @@ class CutoverTest {
         NO_COMPARISON,
         NO_SYNC,
         NO_MENDING,
- NO_SECOND_LIFTING,
- NO_OUTCOMES,
- NO_WALL_CLOCK
- }
+        NO_SECOND_LIFTING,
+        NO_OUTCOMES,
+        NO_WALL_CLOCK
+    }
 
     @Test
     void everyOrderEndsWithOneWriterAndNothingLostOrTorn() {
@@ -54,10 +54,10 @@ class CutoverTest {
     @EnumSource
     void eachRuleIsNeeded(Weakening weakening) {
         assertThatThrownBy(() -> IntStream.range(0, SEEDS).forEach(seed -> {
- World world = new World(seed, Set.of(weakening));
- world.broken = weakening == Weakening.NO_WALL_CLOCK;
- world.run();
- }))
+                    World world = new World(seed, Set.of(weakening));
+                    world.broken = weakening == Weakening.NO_WALL_CLOCK;
+                    world.run();
+                }))
                 .isInstanceOf(AssertionError.class);
     }
 
@@ -90,7 +90,7 @@ class CutoverTest {
         private final TreeMap<Long, Boolean> markers = new TreeMap<>();
 
         private long abortedFrom = -1;
- private long fencedNanos;
+        private long fencedNanos;
 
         World(int seed, Set<Weakening> weakened) {
             this.seed = seed;
@@ -106,20 +106,23 @@ class CutoverTest {
             assertThat(torn && !overtaken)
                     .as("seed %d tore a transaction", seed)
                     .isFalse();
- if (stored.step() != Step.OPEN) {
+            if (stored.step() != Step.OPEN) {
                 ordered = late == null ? ordered : late;
                 tidy();
             }
             if (stored.order() != null && !stored.order().seenAborted().isEmpty()) {
-                assertThat(markers.ceilingEntry(abortedFrom).getValue()).as("seed %d names a commit as aborted", seed).isFalse();
+                assertThat(markers.ceilingEntry(abortedFrom).getValue())
+                        .as("seed %d names a commit as aborted", seed)
+                        .isFalse();
             }
             assertThat(ordered).as("the fence of seed %d", seed).isEqualTo(stored.step().fence);
-            
+
             return stored.step();
         }
 
         private Cutover newDriver() {
-            return new Cutover(this, this, () -> nanos, () -> weakened.contains(Weakening.NO_WALL_CLOCK) ? 0 : nanos / 1_000_000);
+            return new Cutover(
+                    this, this, () -> nanos, () -> weakened.contains(Weakening.NO_WALL_CLOCK) ? 0 : nanos / 1_000_000);
         }
 
         private void tidy() {
@@ -144,7 +147,9 @@ class CutoverTest {
                     try {
                         driver.advance(stored);
                     } catch (IllegalStateException e) {
-                        assertThat(overdue).as("seed %d keeps the fence beyond its timeout", seed).isFalse();
+                        assertThat(overdue)
+                                .as("seed %d keeps the fence beyond its timeout", seed)
+                                .isFalse();
                         throw e;
                     }
                 } catch (Killed e) {
@@ -220,12 +225,17 @@ class CutoverTest {
         }
 
         @Override
-        public Map<String, Migration.Undecided> openTransactions(Migration migration, Map<PartitionId, SourceRange> before) {
+        public Map<String, Migration.Undecided> openTransactions(
+                Migration migration, Map<PartitionId, SourceRange> before) {
             meanwhile();
             if (broken) {
                 throw new IllegalStateException("unforeseen");
             }
-            return transactionOpen && !weakened.contains(Weakening.NO_DRAIN) ? Map.of("open", new Migration.Undecided("log", 0, 1, before.get(LOG).end())) : Map.of();
+            return transactionOpen && !weakened.contains(Weakening.NO_DRAIN)
+                    ? Map.of(
+                            "open",
+                            new Migration.Undecided("log", 0, 1, before.get(LOG).end()))
+                    : Map.of();
         }
 
         @Override
@@ -233,7 +243,9 @@ class CutoverTest {
             meanwhile();
             abortedFrom = transactions.get("open").fromOffset();
             var marker = markers.ceilingEntry(abortedFrom);
-            return marker == null ? Map.of() : Map.of("open", marker.getValue() && !weakened.contains(Weakening.NO_OUTCOMES));
+            return marker == null
+                    ? Map.of()
+                    : Map.of("open", marker.getValue() && !weakened.contains(Weakening.NO_OUTCOMES));
         }
 
         @Override
@@ -272,7 +284,7 @@ class CutoverTest {
                         .isEqualTo(List.of(end, Level.EVERYTHING, false));
             }
             fencedNanos = next.step() == Step.FENCING ? nanos : fencedNanos;
- stored = next;
+            stored = next;
             meanwhile();
         }
 

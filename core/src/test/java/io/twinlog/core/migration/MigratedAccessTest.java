@@ -1,16 +1,16 @@
 package io.twinlog.core.migration;
 
-import java.util.List;
-import java.util.HashSet;
-import java.util.stream.Collectors;
-import io.twinlog.core.sync.AccessEntry;
-import java.util.Optional;
-import io.twinlog.core.link.NameFilter;
-import java.util.Set;
-import java.util.stream.Stream;
-import java.util.Random;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinlog.core.link.NameFilter;
+import io.twinlog.core.sync.AccessEntry;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Random ACLs on both clusters, judged as Kafka's authorizer would. */
@@ -24,7 +24,8 @@ class MigratedAccessTest {
     void migratedNamesGetTheSourcesAccessAndOthersKeepTheirOwn() {
         for (int seed = 0; seed < 3_000; seed++) {
             Random random = new Random(seed);
-            var filter = new NameFilter(List.of(pick(random, PATTERNS)), random.nextBoolean() ? List.of() : List.of("ac"));
+            var filter =
+                    new NameFilter(List.of(pick(random, PATTERNS)), random.nextBoolean() ? List.of() : List.of("ac"));
             var choice = new Migration.Choice(List.of(), filter, filter, NameFilter.ALL);
             var split = new MigratedAccess.Split(new HashSet<>(), new HashSet<>());
             for (String name : NAMES) {
@@ -34,12 +35,15 @@ class MigratedAccessTest {
                     split.own().add(name);
                 }
             }
-            Set<AccessEntry> source = Stream.generate(() -> acl(random)).limit(random.nextInt(8)).collect(Collectors.toSet());
+            Set<AccessEntry> source =
+                    Stream.generate(() -> acl(random)).limit(random.nextInt(8)).collect(Collectors.toSet());
             boolean openThere = random.nextBoolean();
             boolean openHere = random.nextBoolean();
             var here = new MigratedAccess.Here(split, split, List.of(), Set.of(), Set.of(), Set.of(), openHere);
 
-            Set<AccessEntry> copied = new MigratedAccess(choice, here).plan(source, () -> Optional.of(openThere)).acls();
+            Set<AccessEntry> copied = new MigratedAccess(choice, here)
+                    .plan(source, () -> Optional.of(openThere))
+                    .acls();
 
             for (String type : TYPES) {
                 for (String name : NAMES) {
@@ -72,8 +76,12 @@ class MigratedAccessTest {
                 .filter(acl -> acl.prefix() == null ? acl.key().get(5).equals(name) : name.startsWith(acl.prefix()))
                 .toList();
         return USERS.stream()
-                .map(user -> its.stream().filter(acl -> List.of(user, "User:*").contains(acl.key().get(0))).toList())
-                .map(own -> its.isEmpty() ? open : !own.isEmpty() && own.stream().noneMatch(AccessEntry::denies))
+                .map(user -> its.stream()
+                        .filter(acl ->
+                                List.of(user, "User:*").contains(acl.key().get(0)))
+                        .toList())
+                .map(own ->
+                        its.isEmpty() ? open : !own.isEmpty() && own.stream().noneMatch(AccessEntry::denies))
                 .toList();
     }
 

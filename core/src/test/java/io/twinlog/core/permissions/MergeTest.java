@@ -33,9 +33,11 @@ class MergeTest {
         for (Permission start : List.of(USER, GRANT, DENIAL)) {
             Permission revoked = changed(start, start.equals(DENIAL) ? "" : null, "west", 1);
             Permission granted = changed(start, start.equals(DENIAL) ? null : "second", "east", 99);
-            assertThat(Merge.of(revoked, granted, "east", Standing.STANDBY, false).value())
+            assertThat(Merge.of(revoked, granted, "east", Standing.STANDBY, false)
+                            .value())
                     .isEqualTo(revoked.value());
-            assertThat(Merge.of(granted, revoked, "east", Standing.WRITER, false).value())
+            assertThat(Merge.of(granted, revoked, "east", Standing.WRITER, false)
+                            .value())
                     .isEqualTo(revoked.value());
         }
     }
@@ -47,8 +49,10 @@ class MergeTest {
             Permission made = changed(start, start.exists() ? null : "", "east", 1);
             Permission stuck = start.with(start.value(), made.stamp());
             for (Standing standing : Standing.values()) {
-                assertThat(Merge.of(stuck, made, "east", standing, false).value()).isEqualTo(made.value());
-                assertThat(Merge.of(made, stuck, "west", standing, false).value()).isEqualTo(made.value());
+                assertThat(Merge.of(stuck, made, "east", standing, false).value())
+                        .isEqualTo(made.value());
+                assertThat(Merge.of(made, stuck, "west", standing, false).value())
+                        .isEqualTo(made.value());
             }
         }
     }
@@ -57,9 +61,13 @@ class MergeTest {
     void anAclOnManyNamesIsLimitedOnlyWhereItWasNotMade() {
         Permission absent = GRANT.with(null, Stamp.NONE);
         Permission made = changed(absent, "", "east", 1);
-        assertThat(Merge.of(absent, made, "east", Standing.STANDBY, false).stamp().imported())
+        assertThat(Merge.of(absent, made, "east", Standing.STANDBY, false)
+                        .stamp()
+                        .imported())
                 .isTrue();
-        assertThat(Merge.of(GRANT, made, "east", Standing.STANDBY, false).stamp().imported())
+        assertThat(Merge.of(GRANT, made, "east", Standing.STANDBY, false)
+                        .stamp()
+                        .imported())
                 .isFalse();
     }
 
@@ -93,7 +101,11 @@ class MergeTest {
                 } else {
                     List<Permission> other = past.get(1 - side);
                     next = Merge.of(
-                            now, other.get(random.nextInt(other.size())), "c" + (1 - side),  Standing.values()[random.nextInt(3)], false);
+                            now,
+                            other.get(random.nextInt(other.size())),
+                            "c" + (1 - side),
+                            Standing.values()[random.nextInt(3)],
+                            false);
                 }
                 past.get(side).add(next);
                 assertThat(next.exists() && revoked.get(side).contains(next.value()))
@@ -103,8 +115,8 @@ class MergeTest {
             Permission writer = last(past.get(0));
             Permission standby = last(past.get(1));
             for (int round = 0; round < 2; round++) {
-                writer = Merge.of(writer, standby, "c1",  Standing.WRITER, false);
-                standby = Merge.of(standby, writer, "c0",  Standing.STANDBY, false);
+                writer = Merge.of(writer, standby, "c1", Standing.WRITER, false);
+                standby = Merge.of(standby, writer, "c0", Standing.STANDBY, false);
             }
             assertThat(standby).as("seed %d", seed).isEqualTo(writer);
             assertThat(writer.stamp().pending()).isFalse();
