@@ -3,7 +3,7 @@ package io.twinlog.agent.broker;
 /** What this broker's disks show of how its last run ended. */
 public interface LastRun {
     /**
-     * Whether its logs may lack what they had then: the machine went down with it, or a disk is new or an old image. Later
+     * Whether its logs may lack what they had then: the machine went down with it, or a disk failed, is new or is an old image. Later
      * starts say so too, until {@link #doubtNoted}.
      */
     boolean mayHaveLostTails();

@@ -26,9 +26,15 @@ final class Disks implements LastRun {
     private static final String BOOT = "twinlog-boot";
     private static final String RUN = "twinlog-run";
     private static final String DOUBT = "twinlog-doubt";
+    private static final String FAILED = "twinlog-failed";
 
     private final List<Path> all;
     private final String boot;
+    private final Path aside;
+    private final UUID thisRun = UUID.randomUUID();
+    private final List<Path> earlierSigns = new ArrayList<>();
+    private volatile boolean failed;
+    private boolean failureStored;
     private final List<Path> used = new ArrayList<>();
     private final @Nullable Flaw flaw;
     private volatile boolean unnoted;
@@ -38,8 +44,13 @@ final class Disks implements LastRun {
     /** @param changed see {@link Disks#changed} */
     record Begun(Run run, String changed) {}
 
-    /** Before Kafka loads the logs, which removes its sign of a clean stop. */
-    Disks(List<Path> all, String boot) {
+    /**
+     * Before Kafka loads the logs, which removes its sign of a clean stop.
+     *
+     * @param aside a folder that is on none of the disks, and need not outlast the machine's boot
+     */
+    Disks(List<Path> all, String boot, Path aside) {
+        this.aside = aside;
         this.all = all;
         this.boot = boot;
         flaw = Custody.flawOf(all.stream().map(this::inspect).toList());
@@ -81,20 +92,57 @@ final class Disks implements LastRun {
             Begun last = Files.exists(disk.resolve(RUN))
                     ? Json.read(Files.readString(disk.resolve(RUN)), Begun.class)
                     : new Begun(Run.earlier(all.size()), changed(disk));
-            if (Files.exists(disk.resolve(CleanShutdownFileHandler.CLEAN_SHUTDOWN_FILE_NAME))) {
+            earlierSigns.add(signAside(last.run().id()));
+            if (Files.exists(disk.resolve(FAILED))
+                    || Files.exists(signAside(last.run().id()))) {
+                stoppedCleanly = false;
+                return new Custody.Disk(last.run(), true, false);
+            }
+            if (showsCleanStop(disk)) {
                 // Moved files and an old backup look alike. The standby's comparison tells them apart at little cost.
                 copied |= !last.changed().equals(changed(disk));
                 return new Custody.Disk(last.run(), false, false);
             }
             stoppedCleanly = false;
+            // A clean stop leaves its sign on every disk that has not failed.
             return new Custody.Disk(
                     last.run(),
-                    !hasBoot || !Files.readString(disk.resolve(BOOT)).equals(boot),
+                    !hasBoot
+                            || !Files.readString(disk.resolve(BOOT)).equals(boot)
+                            || all.stream().anyMatch(Disks::showsCleanStop),
                     !last.changed().equals(changed(disk)));
         } catch (IOException | RuntimeException e) {
             LOG.warn("Cannot tell whether {} has lost power", disk, e);
             return new Custody.Disk(null, true, false);
         }
+    }
+
+    private static boolean showsCleanStop(Path disk) {
+        return Files.exists(disk.resolve(CleanShutdownFileHandler.CLEAN_SHUTDOWN_FILE_NAME));
+    }
+
+    /** A disk that fails loses what was not synced, though the machine stays up. Kafka halts at once if it was the last. */
+    synchronized void noteFailure() {
+        if (!failed) {
+            failed = true;
+            try {
+                Files.createFile(signAside(thisRun));
+            } catch (IOException e) {
+                LOG.warn("Could not note in {} that a log directory has failed", aside, e);
+            }
+        }
+    }
+
+    /** Blocks, and is for one thread. The other disks keep that sign too, for a broker that comes back in a new container. */
+    void storeFailure() {
+        if (failed && !failureStored) {
+            store(FAILED, true);
+            failureStored = true;
+        }
+    }
+
+    private Path signAside(UUID run) {
+        return aside.resolve(FAILED + "-" + run);
     }
 
     /** When a file that Kafka leaves alone was last touched. No copy of the files can keep that. */
@@ -123,11 +171,13 @@ final class Disks implements LastRun {
         if (unnoted) {
             store(DOUBT, true);
         }
-        Run run = new Run(UUID.randomUUID(), all.size());
+        Run run = new Run(thisRun, all.size());
         for (Path disk : all) {
             write(disk.resolve(RUN), Json.write(new Begun(run, changed(disk))));
             write(disk.resolve(BOOT), boot);
         }
+        store(FAILED, null);
+        earlierSigns.forEach(sign -> write(sign, ""));
     }
 
     /**

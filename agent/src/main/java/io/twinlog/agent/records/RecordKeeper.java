@@ -32,6 +32,7 @@ public final class RecordKeeper implements Component, History {
     private final Journal journal;
     private final Leftovers leftovers;
     private final QuarantineStore store;
+    private final Disks disks;
     private final Reboots reboots;
     private final Testimonies testimonies;
     private final SyncClock creation = new SyncClock("history and quarantine", System::nanoTime);
@@ -47,7 +48,7 @@ public final class RecordKeeper implements Component, History {
         broker.provide(History.class, this);
         List<Path> logDirs =
                 broker.server().config().logDirs().stream().map(Path::of).toList();
-        Disks disks = new Disks(logDirs, Disks.bootId());
+        disks = new Disks(logDirs, Disks.bootId(), Path.of(System.getProperty("java.io.tmpdir")));
         broker.provide(LastRun.class, disks);
         CatchUps catchUps = new CatchUps(
                 link -> broker.network()
@@ -84,6 +85,8 @@ public final class RecordKeeper implements Component, History {
     public void start() {
         reboots.start();
         RecordHooks.testimonies = testimonies;
+        RecordHooks.disks = disks;
+        broker.threads().repeat("failed-disks", Duration.ofMillis(250), disks::storeFailure);
         broker.threads().repeat("reboots", Testimonies.EVERY, reboots::tend);
         Passes passes = new Passes(broker);
         broker.service(Protections.class)

@@ -22,6 +22,9 @@ class DisksTest {
     @TempDir
     Path spare;
 
+    @TempDir
+    Path aside;
+
     @BeforeEach
     void runOnce() throws IOException {
         Files.writeString(first.resolve("meta.properties"), "");
@@ -55,6 +58,33 @@ class DisksTest {
     }
 
     @Test
+    void aDiskThatMissedACleanStopIsAFlaw() throws IOException {
+        Files.createFile(first.resolve(CleanShutdownFileHandler.CLEAN_SHUTDOWN_FILE_NAME));
+
+        assertThat(start("boot", first, second).doubt()).isEqualTo(Flaw.POWER);
+    }
+
+    @Test
+    void aFailureThatHaltedTheBrokerIsAFlawOnce() {
+        start("boot", first, second).noteFailure();
+
+        assertThat(start("boot", first, second).doubt()).isEqualTo(Flaw.POWER);
+        assertThat(start("boot", first, second).doubt()).isNull();
+        assertThat(aside).isEmptyDirectory();
+    }
+
+    @Test
+    void aFailureIsAFlawInANewContainerToo() {
+        Disks failing = start("boot", first, second);
+        failing.noteFailure();
+        failing.storeFailure();
+        aside = spare;
+
+        assertThat(start("boot", first, second).doubt()).isEqualTo(Flaw.POWER);
+        assertThat(start("boot", first, second).doubt()).isNull();
+    }
+
+    @Test
     void aCopyOfARunningBrokersFilesIsAFlaw() throws IOException {
         Path identity = first.resolve("meta.properties");
         Object before = Files.getAttribute(identity, "unix:ctime");
@@ -73,8 +103,8 @@ class DisksTest {
         assertThat(start("boot", first, second).doubt()).isNull();
     }
 
-    private static Disks start(String boot, Path... all) {
-        Disks disks = new Disks(List.of(all), boot);
+    private Disks start(String boot, Path... all) {
+        Disks disks = new Disks(List.of(all), boot, aside);
         disks.beginRun();
         return disks;
     }

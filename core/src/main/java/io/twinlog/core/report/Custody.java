@@ -31,7 +31,7 @@ public final class Custody {
     public enum Flaw {
         /** One is new, missing, a copy, or from another run than the rest. */
         OTHER_DISKS,
-        /** The broker went down with its machine. */
+        /** The broker went down with its machine, or a disk failed under it. */
         POWER
     }
 

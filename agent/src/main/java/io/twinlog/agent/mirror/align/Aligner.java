@@ -7,6 +7,7 @@ import io.twinlog.agent.log.CleanerReach;
 import io.twinlog.agent.log.InheritedGaps;
 import io.twinlog.agent.log.Logs;
 import io.twinlog.agent.mirror.copy.Copy;
+import io.twinlog.agent.mirror.copy.Copy.Attempt;
 import io.twinlog.agent.mirror.copy.LinkMirror;
 import io.twinlog.agent.mirror.copy.LostMarks;
 import io.twinlog.agent.mirror.copy.Plan;
@@ -64,21 +65,22 @@ public final class Aligner {
     }
 
     /** Blocks for the writer's metadata. Each of its brokers is then handled apart, so a dead one holds up no other. */
-    public void align(Link link, List<Copy> claimed, Supplier<Sources> metadata) {
+    public void align(Link link, List<Attempt> claimed, Supplier<Sources> metadata) {
         orPostpone(claimed, () -> {
             Sources sources = metadata.get();
-            Map<Integer, Map<Copy, Sources.Route>> byBroker = new HashMap<>();
-            for (Copy copy : claimed) {
-                orPostpone(List.of(copy), () -> {
+            Map<Integer, Map<Attempt, Sources.Route>> byBroker = new HashMap<>();
+            for (Attempt attempt : claimed) {
+                orPostpone(List.of(attempt), () -> {
+                    Copy copy = attempt.copy();
                     Sources.Route route = copy.routeIn(sources);
                     if (copy.shadow == null && EpochBands.bandOf(route.sourceEpoch()) > link.generation()) {
                         throw new NoAnswer("the other cluster is past generation " + link.generation());
                     }
                     byBroker.computeIfAbsent(route.leader(), leader -> new LinkedHashMap<>())
-                            .put(copy, route);
+                            .put(attempt, route);
                 });
             }
-            for (Map<Copy, Sources.Route> routes : byBroker.values()) {
+            for (Map<Attempt, Sources.Route> routes : byBroker.values()) {
                 orPostpone(
                         routes.keySet(),
                         () -> broker.threads()
@@ -88,7 +90,9 @@ public final class Aligner {
         });
     }
 
-    private void align(Link link, Sources sources, Map<Copy, Sources.Route> routes) {
+    private void align(Link link, Sources sources, Map<Attempt, Sources.Route> attempts) {
+        Map<Copy, Sources.Route> routes = new LinkedHashMap<>();
+        attempts.forEach((attempt, route) -> routes.put(attempt.copy(), route));
         Map<Copy, Long> starts =
                 routes.keySet().stream().collect(Collectors.toMap(copy -> copy, copy -> copy.leader.highestStart()));
         AtomicBoolean restored = new AtomicBoolean();
@@ -108,14 +112,15 @@ public final class Aligner {
                 broker.service(CleanerReach.class).now(broker);
         Iterator<SourceLogs.@Nullable SourceLog> logs = described.logs().iterator();
         List<Plan> plans = new ArrayList<>();
-        routes.forEach((copy, route) -> orPostpone(List.of(copy), () -> {
+        attempts.forEach((attempt, route) -> orPostpone(List.of(attempt), () -> {
+            Copy copy = attempt.copy();
             SourceLogs.SourceLog source = logs.next();
             if (source == null) {
                 throw new NoAnswer("its leader on the writer is not ready");
             }
             if (source.damagedNear() != null) {
                 copy.compaction.aligned();
-                copy.postpone(Copy.Trouble.fault("the log of the writer's broker " + route.leader()
+                attempt.postpone(Copy.Trouble.fault("the log of the writer's broker " + route.leader()
                         + " is corrupt near offset " + source.damagedNear()));
                 return;
             }
@@ -123,7 +128,7 @@ public final class Aligner {
             noteHold(copy, source, asked);
             Plan plan = planner.plan(
                     link,
-                    copy,
+                    attempt,
                     route,
                     link.state().hasRejoinOrder() ? source.forOldWriter(link.generation()) : source,
                     Logs.describe(
@@ -148,7 +153,7 @@ public final class Aligner {
         List<Plan> aligned = new ArrayList<>();
         for (Plan plan : plans) {
             if (truncator.awaitsFollowers(plan, restored)) {
-                plan.copy().postpone(null);
+                plan.attempt().postpone(null);
             } else {
                 (plan.changesLog() || kept.contains(plan.copy()) ? changes : aligned).add(plan);
             }
@@ -170,9 +175,12 @@ public final class Aligner {
             distrustAbsent(link, changes);
         }
         changes.removeIf(Aligner::awaitsCauses);
-        List<Copy> shrinking = changes.stream()
-                .filter(plan -> plan.alignment().keepBelow() < plan.own().end() || plan.copiesAgain())
+        List<Plan> reported = changes.stream()
                 .filter(plan -> !plan.copy().isStale(broker, link))
+                .toList();
+        lastReplica.confirmLeaders(reported);
+        List<Copy> shrinking = reported.stream()
+                .filter(plan -> plan.alignment().keepBelow() < plan.own().end() || plan.copiesAgain())
                 .map(Plan::copy)
                 .toList();
         broker.service(IntactCopies.class).drop(link, shrinking, () -> truncator.change(link, described, changes));
@@ -214,7 +222,7 @@ public final class Aligner {
                                     + plan.own().end()
                             : " starts at " + plan.sourceStart() + ", and the copy at "
                                     + plan.own().start();
-            plan.copy().postpone(new Copy.Trouble(Copy.Trouble.Kind.RESTORED, writer + difference));
+            plan.attempt().postpone(new Copy.Trouble(Copy.Trouble.Kind.RESTORED, writer + difference));
         }
         changes.removeIf(held);
     }
@@ -232,7 +240,7 @@ public final class Aligner {
         boolean waits = plan.alignment().restart() != Restart.NONE
                 && deletesBelow > Math.max(plan.own().start(), plan.copy().startLimit());
         if (waits) {
-            plan.copy().strand();
+            plan.attempt().strand();
         }
         return waits;
     }

@@ -57,16 +57,15 @@ final class Attacher {
         if (refilled.isEmpty()) {
             return;
         }
-        orPostpone(refilled.stream().map(Plan::copy).toList(), () -> {
+        orPostpone(refilled.stream().map(Plan::attempt).toList(), () -> {
             Set<Plan> gapless = refilled.stream()
                     .filter(plan -> !planner.takesGaps(link, plan))
                     .collect(Collectors.toSet());
             Map<Leader, Refills.Step> steps = refills.prepare(link, refilled, gapless::contains);
             for (Plan plan : refilled) {
-                Copy copy = plan.copy();
-                switch (Objects.requireNonNull(steps.get(copy.leader))) {
-                    case WAIT -> copy.postpone(null);
-                    case RAISE_EPOCH -> copy.truncated();
+                switch (Objects.requireNonNull(steps.get(plan.copy().leader))) {
+                    case WAIT -> plan.attempt().postpone(null);
+                    case RAISE_EPOCH -> plan.attempt().truncated();
                     case FETCH -> tap(plan, !gapless.contains(plan), taps);
                 }
             }
@@ -74,7 +73,7 @@ final class Attacher {
     }
 
     private void tap(Plan plan, boolean takesGaps, List<Tap> taps) {
-        orPostpone(List.of(plan.copy()), () -> {
+        orPostpone(List.of(plan.attempt()), () -> {
             UnifiedLog log = plan.copy().leader.log();
             gaps.forgetIfEmpty(log);
             reach.lowerToEnd(log);
@@ -84,7 +83,10 @@ final class Attacher {
                         .startsFromNothing(plan.route().leader(), plan.source().log());
                 gaps.raise(log, plan.source().highWatermark());
             }
-            taps.add(tap(plan));
+            Tap tap = tap(plan);
+            if (plan.attempt().attach(tap)) {
+                taps.add(tap);
+            }
         });
     }
 
@@ -102,9 +104,7 @@ final class Attacher {
             dropDeleted(log);
             EpochCheckpoints.dropEmptyEpoch(log, nextEpoch);
         });
-        Tap tap = new Tap(copy, owner.feed(plan.route()), plan.route(), plan.source());
-        copy.attach(tap);
-        return tap;
+        return new Tap(copy, owner.feed(plan.route()), plan.route(), plan.source());
     }
 
     /** What lies behind an empty log's start was never compared. A crash, or putting a copy back, would show it again. */

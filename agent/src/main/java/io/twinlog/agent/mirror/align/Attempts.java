@@ -24,26 +24,30 @@ final class Attempts {
     static List<Plan> inParallel(List<Plan> plans, Executor threads, Consumer<Plan> step) {
         List<CompletableFuture<Boolean>> steps = plans.stream()
                 .map(plan -> CompletableFuture.supplyAsync(
-                        () -> orPostpone(List.of(plan.copy()), () -> step.accept(plan)), threads))
+                        () -> orPostpone(List.of(plan.attempt()), () -> step.accept(plan)), threads))
                 .toList();
         Iterator<Boolean> succeeded = Futures.await(Futures.all(steps)).iterator();
         return plans.stream().filter(plan -> succeeded.next()).toList();
     }
 
-    static boolean orPostpone(Collection<Copy> copies, Runnable work) {
+    static boolean orPostpone(Collection<Copy.Attempt> attempts, Runnable work) {
         try {
             work.run();
             return true;
         } catch (RuntimeException e) {
             boolean passing = e instanceof NoAnswer
                     || e instanceof Refusal
-                    || copies.stream().noneMatch(copy -> copy.leader.leads());
+                    || attempts.stream()
+                            .noneMatch(attempt -> attempt.copy().leader.leads());
             if (!passing) {
-                LOG.warn("Could not align {}", copies.iterator().next().leader.name(), e);
+                LOG.warn(
+                        "Could not align {}",
+                        attempts.iterator().next().copy().leader.name(),
+                        e);
             }
             Copy.Trouble trouble =
                     passing ? Copy.Trouble.source(Futures.message(e)) : Copy.Trouble.fault(Futures.message(e));
-            copies.forEach(copy -> copy.postpone(trouble));
+            attempts.forEach(attempt -> attempt.postpone(trouble));
             return false;
         }
     }

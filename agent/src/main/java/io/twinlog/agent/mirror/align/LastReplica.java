@@ -44,7 +44,7 @@ final class LastReplica {
     Set<Copy> compare(Link link, LinkState writer, List<Plan> plans, boolean restored) {
         Set<Copy> kept = new HashSet<>();
         List<Comparison> found = new ArrayList<>();
-        List<Leader> vouching = new ArrayList<>();
+        List<Plan> reported = new ArrayList<>();
         for (Plan plan : plans) {
             Claim claim = plan.source().claim();
             if (claim == null) {
@@ -55,15 +55,14 @@ final class LastReplica {
                 kept.add(plan.copy());
                 if (!restored) {
                     found.add(comparison(plan, lastEpoch(plan)));
+                    reported.add(plan);
                 }
             } else if (claim.closed()) {
                 found.add(comparison(plan, null));
-                vouching.add(plan.copy().leader);
+                reported.add(plan);
             }
         }
-        if (!vouching.isEmpty()) {
-            confirmLeaders(vouching);
-        }
+        confirmLeaders(reported);
         if (!found.isEmpty()) {
             Sources.call(
                     broker,
@@ -74,10 +73,13 @@ final class LastReplica {
         return kept;
     }
 
-    /** A leader that was replaced while it slept would vouch for less than its successor holds. */
-    private void confirmLeaders(List<Leader> leaders) {
-        broker.service(Restores.class).awaitCommitted();
-        for (Leader leader : leaders) {
+    /** Blocks, unless there is no plan. A leader that was replaced while it slept must not speak for its successor's log. */
+    void confirmLeaders(List<Plan> plans) {
+        if (!plans.isEmpty()) {
+            broker.service(Restores.class).awaitCommitted();
+        }
+        for (Plan plan : plans) {
+            Leader leader = plan.copy().leader;
             PartitionRegistration state = Logs.registration(broker, leader.name());
             if (state == null || state.leaderEpoch != leader.localEpoch()) {
                 throw new NoAnswer("the leader of " + leader.name() + " has changed");

@@ -26,17 +26,18 @@ final class Planner {
     /** @param highestStart among the copy's in-sync replicas, before the source was asked */
     Plan plan(
             Link link,
-            Copy copy,
+            Copy.Attempt attempt,
             Sources.Route route,
             SourceLogs.SourceLog source,
             Alignment.Log own,
             long highestStart) {
+        Copy copy = attempt.copy();
         Alignment.Log theirs = new Alignment.Log(
                 source.log().lineage(),
                 copy.compaction.cleanedBelow(route.leader(), source.log()),
                 source.log().conflict());
         Alignment alignment = Alignment.of(own, theirs, link.generation(), source.cutIn(own.lineage()));
-        Plan plan = new Plan(copy, route, source, own.lineage(), highestStart, alignment);
+        Plan plan = new Plan(attempt, route, source, own.lineage(), highestStart, alignment);
         // The copy is aligned again once its suffix is gone, and what is left can then be kept while it is copied
         // again.
         boolean suffixFirst = plan.hasSuffix() && copy.shadow == null;

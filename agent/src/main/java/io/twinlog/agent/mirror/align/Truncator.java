@@ -106,7 +106,7 @@ final class Truncator {
         attacher.attach(
                 link,
                 inParallel(saved, repairs, this::apply).stream()
-                        .filter(plan -> plan.copy().state() == Copy.State.ALIGNING)
+                        .filter(plan -> plan.attempt().isUnderWay())
                         .toList());
         offsets.afterTruncation();
     }
@@ -226,7 +226,8 @@ final class Truncator {
         Copy copy = plan.copy();
         Leader leader = copy.leader;
         boolean applied = leader.exclusive(
-                () -> copy.mayChange()
+                () -> plan.attempt().isUnderWay()
+                        && copy.mayChange()
                         && leader.log().logEndOffset() == plan.own().end(),
                 () -> {
                     if (plan.alignment().restart() == Restart.NONE) {
@@ -250,9 +251,9 @@ final class Truncator {
         }
         // The new epoch also shows this broker its own note of a refill.
         if (applied && (plan.copiesAgain() || (plan.hasSuffix() && copy.shadow == null))) {
-            copy.truncated();
+            plan.attempt().truncated();
         } else if (!applied || plan.dropsSuffixOnly() || plan.dropsReusedEpochs()) {
-            copy.postpone(null);
+            plan.attempt().postpone(null);
         }
     }
 }

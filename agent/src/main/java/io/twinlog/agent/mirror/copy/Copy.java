@@ -18,6 +18,7 @@ import io.twinlog.core.mirror.StaleShadows;
 import io.twinlog.core.report.PartitionLag;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
@@ -59,6 +60,7 @@ public final class Copy {
 
     private final LinkMirror owner;
     private volatile State state = State.WAITING;
+    private volatile @Nullable Attempt attempt;
     private volatile @Nullable Tap tap;
     private volatile @Nullable Trouble trouble;
     private volatile long sourceEnd;
@@ -157,15 +159,63 @@ public final class Copy {
     }
 
     /** Claims it for an alignment, if one is due. */
-    synchronized boolean claim(long nowNanos) {
-        boolean due = state == State.WAITING && nowNanos - retryAtNanos >= 0;
-        if (due) {
-            state = State.ALIGNING;
+    synchronized Optional<Attempt> claim(long nowNanos) {
+        if (state != State.WAITING || nowNanos - retryAtNanos < 0) {
+            return Optional.empty();
         }
-        return due;
+        Attempt claimed = new Attempt();
+        attempt = claimed;
+        state = State.ALIGNING;
+        return Optional.of(claimed);
     }
 
-    public synchronized void attach(Tap aligned) {
+    /** One alignment's hold on the copy. It ends once, so nothing that it does afterwards reaches the next alignment. */
+    public final class Attempt {
+        private Attempt() {}
+
+        public Copy copy() {
+            return Copy.this;
+        }
+
+        public boolean isUnderWay() {
+            return attempt == this;
+        }
+
+        /** Returns whether the copy took the tap. */
+        public boolean attach(Tap aligned) {
+            return endWith(() -> fetchThrough(aligned));
+        }
+
+        public void truncated() {
+            endWith(() -> state = State.TRUNCATED);
+        }
+
+        /** For one that may empty the log only once the source's start is safe. */
+        public void strand() {
+            endWith(() -> {
+                stranded = true;
+                retry(null);
+            });
+        }
+
+        /** For one that led to nothing. */
+        public void postpone(@Nullable Trouble why) {
+            endWith(() -> retry(why));
+        }
+
+        private boolean endWith(Runnable outcome) {
+            synchronized (Copy.this) {
+                boolean underWay = isUnderWay();
+                if (underWay) {
+                    outcome.run();
+                    attempt = null;
+                }
+                return underWay;
+            }
+        }
+    }
+
+    private void fetchThrough(Tap aligned) {
         stranded = false;
         doubted = shadow == null && aligned.source().inDoubt();
         compaction.aligned();
@@ -196,16 +246,6 @@ public final class Copy {
         }
     }
 
-    public synchronized void truncated() {
-        state = State.TRUNCATED;
-    }
-
-    /** Ends an alignment that may empty the log only once the source's start is safe. */
-    public synchronized void strand() {
-        stranded = true;
-        postpone(null);
-    }
-
     public boolean isStranded() {
         return stranded;
     }
@@ -214,13 +254,6 @@ public final class Copy {
     public boolean lacksHead(Tap through) {
         // The source's start is read last, since the replicas' follow it.
         return leader.highestStart() > Math.max(sourceStart, through.source().neededFrom());
-    }
-
-    /** Ends an alignment that led to nothing. */
-    public synchronized void postpone(@Nullable Trouble why) {
-        if (state == State.ALIGNING) {
-            retry(why);
-        }
     }
 
     /** Ends a tap, unless it has ended already. No append of it is under way afterwards. */

@@ -80,7 +80,7 @@ public final class LinkMirror {
 
     /** Gives each of the claimed copies a {@link Tap}, or postpones it. */
     public interface Aligning {
-        void align(Link link, List<Copy> claimed, Supplier<Sources> metadata);
+        void align(Link link, List<Copy.Attempt> claimed, Supplier<Sources> metadata);
     }
 
     public LinkMirror(
@@ -211,7 +211,7 @@ public final class LinkMirror {
             findLeaders(link);
         }
         boolean mayClaim = locating.get() < MOST_LOCATING;
-        List<Copy> claimed = new ArrayList<>();
+        List<Copy.Attempt> claimed = new ArrayList<>();
         List<Store.Bump> bumps = new ArrayList<>();
         List<Tap> unheard = new ArrayList<>();
         List<Tap> fetching = new ArrayList<>();
@@ -230,11 +230,8 @@ public final class LinkMirror {
                 tap.release(null);
             } else if (tap != null && !tap.feed().isAnswering()) {
                 unheard.add(tap);
-            } else if (!isHalted(link, copy.leader.name().topic())
-                    && mayClaim
-                    && isInBand(link, copy)
-                    && copy.claim(now)) {
-                claimed.add(copy);
+            } else if (!isHalted(link, copy.leader.name().topic()) && mayClaim && isInBand(link, copy)) {
+                copy.claim(now).ifPresent(claimed::add);
             }
         }
         turn.dialAhead(link, copies.values(), now);
@@ -262,19 +259,23 @@ public final class LinkMirror {
     }
 
     /** Never blocks, since receipts wait for this thread. Those that have tried no route yet take those found ahead. */
-    private void align(Link link, List<Copy> claimed, long now) {
+    private void align(Link link, List<Copy.Attempt> claimed, long now) {
         Sources guess = turn.sources(link, now).orElse(null);
-        Map<Boolean, List<Copy>> guessed = claimed.stream()
-                .collect(Collectors.partitioningBy(copy ->
-                        guess != null && copy.isUntried() && guess.find(copy).isPresent()));
+        Map<Boolean, List<Copy.Attempt>> guessed = claimed.stream()
+                .collect(Collectors.partitioningBy(attempt -> guess != null
+                        && attempt.copy().isUntried()
+                        && guess.find(attempt.copy()).isPresent()));
         if (guess != null) {
             aligner.align(link, guessed.getOrDefault(true, List.of()), () -> guess);
         }
-        List<Copy> rest = guessed.getOrDefault(false, List.of());
+        List<Copy.Attempt> rest = guessed.getOrDefault(false, List.of());
         if (!rest.isEmpty()) {
             locating.incrementAndGet();
             CompletableFuture<Sources> asked = CompletableFuture.completedFuture(link)
-                    .thenApplyAsync(same -> locate(same, rest), broker.threads().workers());
+                    .thenApplyAsync(
+                            same -> locate(
+                                    same, rest.stream().map(Copy.Attempt::copy).toList()),
+                            broker.threads().workers());
             asked.whenComplete((sources, failure) -> {
                 locating.decrementAndGet();
                 aligner.align(link, rest, () -> Futures.await(asked));

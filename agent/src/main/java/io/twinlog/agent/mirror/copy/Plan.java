@@ -14,15 +14,19 @@ import io.twinlog.core.mirror.Lineage;
  * @param highestStart among the copy's in-sync replicas
  */
 public record Plan(
-        Copy copy,
+        Copy.Attempt attempt,
         Sources.Route route,
         SourceLogs.SourceLog source,
         Lineage own,
         long highestStart,
         Alignment alignment) {
 
+    public Copy copy() {
+        return attempt.copy();
+    }
+
     public Plan with(Restart restart) {
-        return new Plan(copy, route, source, own, highestStart, new Alignment(alignment.keepBelow(), restart));
+        return new Plan(attempt, route, source, own, highestStart, new Alignment(alignment.keepBelow(), restart));
     }
 
     public long sourceStart() {
@@ -82,9 +86,9 @@ public record Plan(
     public Past sourcesPast() {
         if (dropsReusedEpochs()) {
             Lineage kept = new Lineage(own.start(), alignment.keepBelow(), own.eras());
-            return new Past(copy.leader.id(), kept, lastEpoch() + 1);
+            return new Past(copy().leader.id(), kept, lastEpoch() + 1);
         }
-        return new Past(copy.leader.id(), source.log().lineage(), route.sourceEpoch());
+        return new Past(copy().leader.id(), source.log().lineage(), route.sourceEpoch());
     }
 
     public boolean passesGap() {
