@@ -1,4 +1,4 @@
-"""After a lossless failover, the new writer loses one marker of a commit with its power, and aborts that part as hanging.
+"""After a lossless failover, the new writer loses one marker of a commit. Once chosen, it aborts that part as hanging.
 `lost` must count its record."""
 
 import os
@@ -6,6 +6,7 @@ import os
 from books import brief, come_back, fail_over, lost
 from lib import main, need, pair, until
 from markers import Unmarked
+from restores import await_problem
 from synchronous import high_watermark, make_synchronous
 
 
@@ -20,6 +21,8 @@ def check():
         p.act("kill", "west")
         os.truncate(torn.segment("west"), torn.size)
         p.act("start", "west")
+        await_problem(p.west, "writer-short", "torn-0")
+        p.command("link accept-restore", p.west)
         until(lambda: any(one["kind"] == "hanging" for one in p.command("history", p.west)["events"]), "its abort")
         until(lambda: high_watermark(p.west, "torn") == 2, "the marker")
 

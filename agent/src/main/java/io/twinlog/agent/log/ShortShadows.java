@@ -1,5 +1,8 @@
 package io.twinlog.agent.log;
 
+import io.twinlog.core.report.FlipReport;
+import io.twinlog.core.link.Phase;
+import io.twinlog.core.link.Order;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.core.NoAnswer;
@@ -12,7 +15,7 @@ import java.util.stream.Collectors;
 import org.apache.kafka.common.TopicPartition;
 
 /**
- * Keeps a coordinator from settling a synchronous switchover from a shadow that has lost its end. The old writer still has all
+ * Keeps a coordinator from settling a switchover from a shadow that has lost its end. The old writer still has all
  * of it, and would give that up for the result. So the operator chooses, as for any short log.
  */
 public final class ShortShadows {
@@ -45,7 +48,7 @@ public final class ShortShadows {
         Note found = new Note(link.state().localBand(), shadow, partition, false);
         Note stored = broker.attachment(link.name(), found.key(), Note.class).orElse(null);
         boolean waits = !whole
-                && link.state().protection().beganWithHandover()
+                && isHandedOver(broker, link)
                 && !found.choose().equals(stored);
         if (waits != found.equals(stored)) {
             Attachments.store(broker, link, Map.of(found.key(), waits ? Json.write(found) : ""));
@@ -53,6 +56,18 @@ public final class ShortShadows {
         if (waits) {
             throw new NoAnswer("the shadow of " + found.log() + " has lost records that the old writer holds");
         }
+    }
+
+    /** Whether this cluster is being promoted by a switchover, or was, so that the old writer has all that it took over. */
+    public static boolean isHandedOver(Broker broker, Link link) {
+        if (link.spec().synchronous()) {
+            return link.state().protection().beganWithHandover();
+        }
+        Order order = link.state().order();
+        return link.phase() == Phase.PROMOTING
+            ? order != null && order.kind() == FlipReport.Kind.SWITCHOVER
+            : broker.attachment(link.name(), FlipReport.KEY, FlipReport.class)
+                .filter(last -> last.generation() == link.generation() && last.kind() == FlipReport.Kind.SWITCHOVER).isPresent();
     }
 
     public static List<Note> awaitingChoice(LinkView view, Link link) {

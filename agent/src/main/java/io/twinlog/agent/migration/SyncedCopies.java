@@ -1,5 +1,6 @@
 package io.twinlog.agent.migration;
 
+import io.twinlog.agent.log.SyncedLogs;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.call.Access;
@@ -28,8 +29,7 @@ import org.apache.kafka.storage.internals.log.UnifiedLog;
 final class SyncedCopies {
     private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
-    /** A file system commits the syncs that overlap together. */
-    private static final int AT_ONCE = 64;
+    
 
     /** To each broker. */
     record SyncCopies(UUID migration) implements Call<Done> {}
@@ -54,24 +54,7 @@ final class SyncedCopies {
         if (migration == null || !migration.spec().id().equals(call.migration())) {
             throw new NoAnswer("broker " + broker.brokerId() + " has another migration");
         }
-        List<UnifiedLog> unsynced = Stream.concat(
-                        migration.topics().keySet().stream(), Stream.of(Topic.GROUP_METADATA_TOPIC_NAME))
-                .flatMap(topic ->
-                        view.partitions(topic).keySet().stream().map(index -> new TopicPartition(topic, index)))
-                .flatMap(name -> Logs.partition(broker, name).stream())
-                .map(partition -> partition.localLogOrException())
-                .filter(log -> log.recoveryPoint() < log.logEndOffset())
-                .toList();
-        Futures.await(Futures.all(IntStream.range(0, Math.min(AT_ONCE, unsynced.size()))
-                .mapToObj(first -> CompletableFuture.runAsync(
-                        () -> {
-                            for (int i = first; i < unsynced.size(); i += AT_ONCE) {
-                                unsynced.get(i).flush(false);
-                            }
-                        },
-                        broker.threads().workers()))
-                .toList()));
-        Internals.checkpointLogs(broker);
+SyncedLogs.sync(broker, SyncedLogs.replicas(broker, Stream.concat(migration.topics().keySet().stream(), Stream.of(Topic.GROUP_METADATA_TOPIC_NAME))));
         return Done.DONE;
     }
 }

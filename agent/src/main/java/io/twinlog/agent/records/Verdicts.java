@@ -83,13 +83,13 @@ final class Verdicts {
     private Verdict answer(AskVerdict call) {
         LinkView view = broker.view();
         Link link = opened(view, call.link(), call.generation());
-        return view.attachment(call.link(), FlipReport.KEY, FlipReport.class)
-                .filter(report -> report.generation() == call.generation() && report.lossless())
-                .map(report -> new Verdict(
-                        true,
-                        aborted(view, link).orElse(null),
-                        Outcomes.Stored.of(broker, link).outcomes()))
-                .orElse(Verdict.LOSSY);
+        boolean lossless = view.attachment(call.link(), FlipReport.KEY, FlipReport.class).filter(report -> report.generation() == call.generation() && report.lossless()).isPresent();
+        if (!lossless) { return Verdict.LOSSY; }
+        // A partition that has yet to be cut may turn out short, and the asker keeps its answer.
+        if (view.cuts(link).filter(cuts -> !cuts.pending().isEmpty()).isPresent()) {
+            throw new NoAnswer("the new writer has closed partitions, so it is not known yet whether its failover was lossless; 'twinlog check' there says how to open them");
+        }
+        return new Verdict(true, aborted(view, link).orElse(null), Outcomes.Stored.of(broker, link).outcomes());
     }
 
     private Optional<Set<Long>> aborted(LinkView view, Link link) {

@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Makes a standby the writer. The cuts are made while the old writer's leases run out.
  *
- * <p>No straggler holds up the rest for long. A partition that is not cut in time stays closed until {@link #finish}
+ * <p>No straggler holds up the rest for long, except for {@link DurableCuts}. A partition that is not cut in time stays closed until {@link #finish}
  * has cut it, and a coordinator that was not settled in time settles itself from the stored cuts before it serves.
  */
 final class Promotion {
@@ -47,7 +47,8 @@ final class Promotion {
     private Stragglers stragglers;
     private final Findings found = new Findings();
     private final Set<Long> aborting = new HashSet<>();
-    private boolean transactionsSettled;
+    private final Set<Integer> leaders = new HashSet<>();
+private boolean transactionsSettled;
     private boolean transactionsWait;
 
     Promotion(Job job) {
@@ -70,7 +71,7 @@ final class Promotion {
         CompletableFuture<Done> patience = job.sleep(PATIENCE)
                 .thenCompose(
                         least -> fenced.applyToEither(job.sleep(LIMIT.minus(PATIENCE.multipliedBy(2))), done -> done));
-        return (link.state().abortsOpen() ? settleAborting(order, patience) : cutAndSettle(order, patience, gaps))
+        return (link.state().abortsOpen() ? settleAborting(order, patience) : cutAndSettle(order, patience, gaps)).thenCompose(cuts -> durable(cuts, order, null))
                 .thenCompose(cuts -> {
                     job.doing(fenced.isDone() ? "opening" : awaited(order));
                     FlipReport report = Reports.of(link, order, generation, false, found, Map.of());
@@ -139,12 +140,17 @@ final class Promotion {
         found.outcomes = Outcomes.Stored.of(job.site.cluster, link).outcomes();
         Unjudged.of(job.site, link).ifPresent(stored -> found.aborted.addAll(stored.open()));
         return (earlier.pending().isEmpty() ? awaitCoordinators(earlier) : job.retry(() -> cutPending(earlier)))
-                .thenCompose(cuts -> settleGroups(cuts)
-                        .thenCompose(settled -> commit(
+                .thenCompose(cuts -> settleGroups(cuts).thenCompose(settled -> durable(cuts, order, earlier.pending())).thenCompose(synced -> commit(
                                 Transitions.cutLate(link),
                                 cuts,
                                 Reports.of(link, order, report.generation(), false, found, Map.of()),
                                 completedFuture(report.phaseMs()))));
+    }
+
+    /** After a switchover the old writer is the standby, and a log that may have lost its end is compared with that. */
+    private CompletableFuture<Cuts> durable(Cuts cuts, Order order, @Nullable Set<PartitionId> only) {
+        return order.kind() == FlipReport.Kind.FAILOVER
+            ? new DurableCuts(job, stragglers, leaders, only).make().thenApply(synced -> cuts) : completedFuture(cuts);
     }
 
     /**
@@ -233,8 +239,9 @@ final class Promotion {
         Steps.CutPartitions step = new Steps.CutPartitions(link.at(), only, false);
         return Rounds.ask(
                 job.site,
-                toEach(step, timeout),
-                found::add,
+                id -> toEach(step, timeout).apply(id).thenApply(cut -> {
+    if (!cut.positions().byPartition().isEmpty()) { leaders.add(id); }
+    return cut; }), found::add,
                 () -> found.cuts.keySet().containsAll(wanted));
     }
 

@@ -33,12 +33,12 @@ final class Stragglers {
         return guarded;
     }
 
-    private void greet(int broker, CompletableFuture<?> guarded) {
-        greetings
-                .computeIfAbsent(
-                        broker, id -> site.call(new Address.Broker(id), new DriverCalls.GreetCluster(), SILENT_AFTER))
-                .whenComplete((greeted, failure) -> {
-                    if (failure != null) {
+    CompletableFuture<Boolean> isSilent(int broker) {
+        return greetings.computeIfAbsent(broker, id -> site.call(new Address.Broker(id), new DriverCalls.GreetCluster(), SILENT_AFTER))
+            .handle((greeted, failure) -> failure != null);
+    }
+
+    private void greet(int broker, CompletableFuture<?> guarded) { isSilent(broker).thenAccept(silent -> { if (silent) {
                         site.sleep(Duration.ofMillis(100))
                                 .thenRun(() -> guarded.completeExceptionally(new NoAnswer("it is silent")));
                     }

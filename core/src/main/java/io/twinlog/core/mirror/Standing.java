@@ -28,7 +28,7 @@ public record Standing(PartitionId partition, int leaderEpoch, int serial, Kind 
         WHOLE,
         /** Its leader may have lost its tail, and the standby has yet to compare. */
         DOUBTED,
-        /** The standby has records that it lacks. */
+        /** It lacks records that the standby has, or that its cut kept. */
         SHORT,
         /** Someone enabled or ordered an unclean election, or gave their word, so the standby drops what it lacks. */
         CHOSEN

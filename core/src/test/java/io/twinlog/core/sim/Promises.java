@@ -27,6 +27,8 @@ final class Promises {
         SWITCHOVER_LOSES_NOTHING,
         /** P1: a cut that is stored never moves, and its partition never closes again. */
         CUT_IS_FINAL,
+        /** P7: a failover opens a partition only once some replica has synced it since its cut. */
+        CUT_IS_DURABLE,
         /** P2: brokers of both clusters never accept writes at the same instant. */
         ONE_WRITER,
         /** P3 and P4: a cluster opens with a coordinator unsettled only after it has waited for that straggler. */
@@ -188,6 +190,15 @@ final class Promises {
         }
     }
 
+    /** Every broker has a replica of every partition. */
+    void synced(SimCluster cluster, Link link, Steps.SyncLogs step) {
+        for (int partition = 0; partition < SimBroker.TOPIC.partitions(); partition++) {
+            if (isDone(cluster, link, Steps.CutPartitions.class, partition)) {
+                stepDone(cluster, link, step, partition);
+            }
+        }
+    }
+
     void answered(Call<?> call, Throwable failure) {
         if (failure != null
                 && !(Futures.cause(failure) instanceof Refusal || Futures.cause(failure) instanceof NoAnswer)) {
@@ -309,6 +320,9 @@ final class Promises {
         }
         if (cuts.positions().byPartition().size() + cuts.pending().size() != SimBroker.TOPIC.partitions()) {
             fail(Invariant.CUT_OR_CLOSED, "a partition is neither cut nor closed in " + cuts);
+        }
+        if (promoting.state().order().kind() == FlipReport.Kind.FAILOVER && !cuts.positions().byPartition().keySet().stream().allMatch(id -> isDone(cluster, promoting, Steps.SyncLogs.class, id.index()))) {
+            fail(Invariant.CUT_IS_DURABLE, cluster.id + " opened a partition that no broker had synced");
         }
         promotions.add(new Promoted(cluster, promoting.spec().id(), cuts.generation()));
         if (cuts.lossy() || promoting.state().order().lossless()) {

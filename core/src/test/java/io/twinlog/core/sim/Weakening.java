@@ -70,6 +70,8 @@ enum Weakening {
     DEPOSED_GRANTS,
     /** A switchover takes a broker that does not answer to be fenced. */
     SILENCE_CONFIRMS_FENCE,
+    /** A failover takes a broker that is slow to have synced its logs. */
+    SILENCE_CONFIRMS_SYNC,
     /** A switchover takes a standby that does not answer to be merely slow. */
     SILENCE_IS_SLOWNESS,
     /** A new link or witness is armed although a broker has not heard of it. */
@@ -138,7 +140,8 @@ enum Weakening {
                     UNCONFIRMED_STAMP_RISES -> Promises.Invariant.OLD_METADATA_SERVES_NOBODY;
             case REHEARSAL_PASSES, UNFIT_COPY_IS_LISTED, ANY_LOOK_PROVES -> Promises.Invariant.SWITCHOVER_LOSES_NOTHING;
             case RESUMES_BY_OWN_GRANTS -> Promises.Invariant.RESUMES_ONLY_IF_UNTOUCHED;
-            case SILENCE_IS_SLOWNESS -> Promises.Invariant.NO_LONG_PAUSE_FOR_THE_SILENT;
+            case SILENCE_CONFIRMS_SYNC -> Promises.Invariant.CUT_IS_DURABLE;
+case SILENCE_IS_SLOWNESS -> Promises.Invariant.NO_LONG_PAUSE_FOR_THE_SILENT;
             case DROPS_WHILE_LEVEL -> Promises.Invariant.NOT_LEVEL_BEFORE_A_DROP;
             default -> synchronous() ? Promises.Invariant.LOSSLESS_TAKES_NOTHING_BACK : Promises.Invariant.ONE_WRITER;
         };

@@ -100,7 +100,7 @@ final class LastReplica {
         return plan.alignment().keepBelow() < plan.own().end()
                 && lastEpoch(plan) >= claim.droppableBelow()
                 && (claim.closed() || hasFollowed(link, plan.copy()))
-                && (plan.copy().shadow != null || endsInWritersHistory(link, plan));
+                && (plan.copy().shadow != null || endsInWritersHistory(link, plan) || (claim.closed() && holdsLostCut(plan)));
     }
 
     /**
@@ -108,10 +108,11 @@ final class LastReplica {
      * that. Once the writer has gone on alone, it has more.
      */
     private boolean mayLackSettlement(Link link, LinkState writer, Plan plan, Claim claim) {
-        return claim.closed()
-                && link.state().turnsRound()
-                && !writer.protection().degraded()
-                && plan.copy().isStale(broker, link);
+        // Only a synchronous link notes when each shadow has caught up.
+        boolean stale = link.spec().synchronous()
+            ? link.state().turnsRound() && !writer.protection().degraded() && plan.copy().isStale(broker, link)
+            : link.state().justHandedOver() && plan.copy().shadow != null;
+        return claim.closed() && stale;
     }
 
     /** Otherwise it may be left from another time, and whoever linked it or ordered its rejoin chose the writer's log. */
@@ -136,7 +137,10 @@ final class LastReplica {
         Leader leader = plan.copy().leader;
         return plan.source().cut() < 0 || band < 0
                 ? broker.service(Coverage.class).marked(link, leader.id()) != null
-                : plan.source().lacksItsCut()
-                        && plan.alignment().keepBelow() < plan.source().cutIn(plan.own());
+                : holdsLostCut(plan); }
+
+    /** Whether the copy has records that the writer's cut kept, and its log has lost since. */
+    private static boolean holdsLostCut(Plan plan) {
+        return plan.source().lacksItsCut() && plan.alignment().keepBelow() < plan.source().cutIn(plan.own());
     }
 }

@@ -1,5 +1,6 @@
 package io.twinlog.agent.mirror.replicas;
 
+import io.twinlog.agent.broker.Doubts;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Leases;
 import io.twinlog.agent.broker.LinkView;
@@ -179,7 +180,7 @@ public final class Elections {
         return !unfinished.isEmpty() && unfinished.containsKey(partition.topicPartition());
     }
 
-    /** Like any write, an abort marker needs the lease. */
+    /** Like any write, an abort marker needs the lease, and a log that is not in doubt. */
     public void finishCuts() {
         unfinished.values().removeIf(cut -> {
             Leader leader = cut.leader();
@@ -190,7 +191,7 @@ public final class Elections {
                     || leader.exclusive(
                             () -> link == null
                                     || (link.phase().takesWrites()
-                                            && broker.service(Leases.class).holds(link)),
+                                            && broker.service(Leases.class).holds(link) && !broker.service(Doubts.class).isInDoubt(link, leader.id())),
                             () -> leader.abortBelow(cut.oldGenerationEnd()));
         });
     }

@@ -1,5 +1,6 @@
 package io.twinlog.agent.mirror.replicas;
 
+import io.twinlog.core.link.Protection;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Coverage;
 import io.twinlog.agent.broker.Levels;
@@ -68,6 +69,14 @@ public final class IntactCopies {
             shrunk.add(name);
         } else if (link != null && Logs.shadowNamed(link, name.topic()) == Shadow.OFFSETS) {
             unread.add(name);
+        }
+    }
+
+    /** As this broker begins to lead a writer's log that has lost what its cut kept. Once a standby follows, that has it. */
+    public void endsBelowCut(TopicPartition name) {
+        Link link = broker.view().linkOfTopic(name.topic());
+        if (link != null && isLossless(link) && link.state().protection().equals(Protection.NONE)) {
+            shrunk.add(name);
         }
     }
 

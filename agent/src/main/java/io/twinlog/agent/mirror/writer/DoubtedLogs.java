@@ -1,5 +1,7 @@
 package io.twinlog.agent.mirror.writer;
 
+import org.apache.kafka.storage.internals.log.UnifiedLog;
+import io.twinlog.core.link.Position;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Doubts;
 import io.twinlog.agent.broker.LinkView;
@@ -33,7 +35,7 @@ import org.slf4j.LoggerFactory;
  * <pre>
  * any              DOUBTED  a replica is elected that may have lost its tail
  * DOUBTED, SHORT   WHOLE    the standby has found its copy in the log
- * any              SHORT    the standby has records that the log lacks, and that nobody chose to give up
+ * any              SHORT    the log lacks records that the standby has or its cut kept, and that nobody chose to give up
  * any              CHOSEN   an unclean election was enabled or ordered; or the operator's word, see {@link Choices}
  * </pre>
  */
@@ -76,6 +78,33 @@ public final class DoubtedLogs implements Doubts {
                 standings.add(link, Standing.atElection(id, state.leaderEpoch, Kind.CHOSEN));
             } else if (suspect && mayHaveBeenCopied(view, link)) {
                 standings.add(link, Standing.atElection(id, state.leaderEpoch, Kind.DOUBTED));
+            }
+        }
+    }
+
+    /**
+     * Whether a writer's log lacks records that its promotion kept, and has yet to issue their offsets again. That takes no
+     * standby to tell.
+     */
+    public boolean endsBelowCut(UnifiedLog log) {
+        LinkView view = broker.view();
+        Link link = view.linkOfTopic(log.topicPartition().topic());
+        if (link == null || !link.state().inOffice() || !isSpoken(view)) {
+            return false;
+        }
+        Position cut = view.cuts(link).map(cuts -> cuts.positions().get(LinkView.id(log))).orElse(null);
+        long end = log.logEndOffset();
+        return cut != null && end < cut.offset() && Logs.lineage(log).startOfBand(link.generation()) >= end;
+    }
+
+    /** Closes such a log, unless someone has chosen it since it last may have lost records. */
+    public void electedBelowCut(UnifiedLog log, int localEpoch, boolean suspect) {
+        PartitionId id = LinkView.id(log);
+        for (Link link : WrittenLogs.linksOf(broker.view(), log.topicPartition().topic())) {
+            Standing last = standings.of(link, id);
+            if (last == null || last.closes() || (suspect && last.leaderEpoch() < localEpoch)) {
+                LOG.warn("{} ends below the cut of link {}, and serves it nothing", log.topicPartition(), link.name());
+                standings.add(link, Standing.after(last, id, localEpoch, Kind.SHORT, localEpoch));
             }
         }
     }
@@ -144,7 +173,9 @@ public final class DoubtedLogs implements Doubts {
     private void settle(Link link, TopicPartition name, Comparison found) {
         Standing last = standings.of(link, found.partition());
         Integer lacked = found.lackedEpoch();
-        if (lacked == null && last != null && last.closes()) {
+        // A standby that is new, or short itself, cannot vouch for what the cut kept.
+        boolean belowCut = Logs.partition(broker, name).filter(local -> endsBelowCut(local.localLogOrException())).isPresent();
+        if (lacked == null && last != null && last.closes() && !belowCut) {
             standings.add(link, Standing.after(last, found.partition(), found.sourceEpoch(), Kind.WHOLE, 0));
         } else if (lacked != null && (last == null || (last.kind() != Kind.SHORT && lacked >= last.droppableBelow()))) {
             LOG.warn("{} lacks records that the standby of link {} holds, and serves it nothing", name, link.name());

@@ -1,5 +1,6 @@
 package io.twinlog.agent.mirror.writer;
 
+import io.twinlog.agent.log.ShortShadows;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.call.Access;
@@ -232,7 +233,7 @@ public final class SourceLogs {
     /** The old writer gives up its own transactions for a copy of this log, which must therefore hold them. */
     private boolean awaitsSettlement(Link link, TopicPartition log) {
         return log.topic().equals(Shadow.TRANSACTIONS.sourceTopic())
-                && link.state().protection().beganWithHandover()
+                && ShortShadows.isHandedOver(broker, link)
                 && Settled.isOwed(broker, link, log.partition());
     }
 
