@@ -13,11 +13,12 @@ from logs import create, state
 from nodes import nodes, pids
 from synchronous import await_zero_loss
 
+PLAIN = {"enable.idempotence": False}  # Compaction keeps each known producer's last batch.
 COMPACTED = {"cleanup.policy": "compact", "segment.ms": "500", "min.cleanable.dirty.ratio": "0.01"}
 
 
 def compacts_past(p, offset):
-    send(p.east, "table", [{"key": "key", "value": "value"}])
+    send(p.east, "table", [{"key": "key", "value": "value"}], **PLAIN)
     folders = [Path(node["log_dir"], "table-0") for node in nodes(p, "east")]
     return all(next(batches(folder), [0])[0] > offset for folder in folders)
 
@@ -25,7 +26,7 @@ def compacts_past(p, offset):
 def check():
     with pair("--mode", "sync", "--set", "log.cleaner.backoff.ms=500", brokers=2) as p:
         create(p, "table", COMPACTED)
-        send(p.east, "table", [{"key": "key", "value": "value"}])
+        send(p.east, "table", [{"key": "key", "value": "value"}], **PLAIN)
         await_zero_loss(p)
         leader, (*brokers, controller) = state(p.west, "table").leader, pids(p, "west")
         sleeper = dict(zip((node["id"] for node in nodes(p, "west")), brokers))[leader]

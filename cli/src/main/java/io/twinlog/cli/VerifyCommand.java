@@ -1,5 +1,7 @@
 package io.twinlog.cli;
 
+import java.util.stream.Stream;
+import io.twinlog.core.call.LocalCluster;
 import io.twinlog.cli.verify.Share;
 import io.twinlog.cli.verify.Verdict;
 import io.twinlog.cli.verify.Verifier;
@@ -70,7 +72,7 @@ final class VerifyCommand extends ClusterCommand {
             Verdict verdict = new Verifier(cluster, peer, link.peerClusterId(), output::progress)
                     .verify(
                             new Verifier.Scope(
-                                    topic -> link.coversTopic(topic) && chosen.matches(topic),
+                                    topic -> link.coversTopic(topic) && chosen.matches(topic), () -> listed(info, peer),
                                     share,
                                     since == null ? null : System.currentTimeMillis() - since.toMillis(),
                                     info.link().state().inOffice()),
@@ -84,6 +86,12 @@ final class VerifyCommand extends ClusterCommand {
             output.result(verdict, () -> text(verdict));
             failIf(!verdict.identical());
         }
+    }
+
+    /** A standby may not have the writer's newest topics yet. */
+    private static List<LocalCluster.Topic> listed(Operator.LinkInfo here, Remote peer) {
+        return here.link().state().inOffice() ? here.topics()
+            : Stream.concat(here.topics().stream(), peer.ask(new DescribeLink(here.link().name())).topics().stream()).toList();
     }
 
     private String text(Verdict verdict) {

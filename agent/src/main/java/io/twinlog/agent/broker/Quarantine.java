@@ -33,6 +33,9 @@ public interface Quarantine {
      */
     boolean mayHoldLostCommit(Link link, UnifiedLog log);
 
+    /** Blocks. At a rejoin, before a range is saved of which the new writer's cut had kept some. */
+    void noteLostCut(Link link);
+
     /** Blocks until it is stored, in place of what was noted under that name for the same generation. */
     void noteReads(String name, Quarantined.Reads reads);
 

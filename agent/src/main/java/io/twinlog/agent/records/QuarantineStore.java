@@ -1,5 +1,6 @@
 package io.twinlog.agent.records;
 
+import io.twinlog.core.link.Internal;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.broker.Quarantine;
@@ -249,6 +250,9 @@ final class QuarantineStore implements Quarantine {
     }
 
     @Override
+    public void noteLostCut(Link link) { verdicts.noteLostCut(link); }
+
+    @Override
     public boolean mayHoldLostCommit(Link link, UnifiedLog log) {
         return isOldWriters(link, log) && TransactionParts.endsInTransaction(log);
     }
@@ -312,8 +316,8 @@ final class QuarantineStore implements Quarantine {
         index.put(READS + reads.link() + "/" + reads.generation() + "/" + name, reads);
     }
 
-    private List<Saved> all(Predicate<Saved> wanted) {
-        return ranges.values().stream().filter(wanted).toList();
+    /** Release 0.5.0 could save the tail of a shadow, which no client wrote. */
+    private List<Saved> all(Predicate<Saved> wanted) { return ranges.values().stream().filter(saved -> !Internal.isTwinlogs(saved.range().topic())).filter(wanted).toList();
     }
 
     private Quarantined.PieceLeaders locate(Caller caller) {

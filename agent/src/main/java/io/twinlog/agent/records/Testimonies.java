@@ -76,8 +76,8 @@ final class Testimonies {
             if (link.state().hasRejoinOrder()) {
                 give(link);
             } else if (reboots.isAhead(link.spec().id())) {
-                catchUps.refresh(link);
-            }
+                catchUps.refresh(link); }
+  OldHolders.note(broker, link, reboots.custody(link).isProven() && hasAllDisks() && !tails.hasAny(link));
         }
     }
 
@@ -167,7 +167,7 @@ final class Testimonies {
             saveTails(link, verdicts.cuts(link, link.generation()));
         }
         String key = KEY + link.name() + "/" + link.generation() + "/" + broker.brokerId();
-        journal.put(key, new Testimony(link.name(), link.generation(), broker.brokerId(), holders(view, link)));
+        journal.put(key, new Testimony(link.name(), link.generation(), broker.brokerId(), OldHolders.awaited(view, link)));
         verdicts.note(link);
         given.put(link.spec().id(), link.generation());
     }
@@ -222,15 +222,6 @@ final class Testimonies {
             });
         }
         return partitions;
-    }
-
-    private static Set<Integer> holders(LinkView view, Link link) {
-        return Stream.concat(
-                        view.topics(link).stream(),
-                        Stream.ofNullable(view.image().topics().getTopic(Topic.TRANSACTION_STATE_TOPIC_NAME)))
-                .flatMap(topic -> topic.partitions().values().stream())
-                .flatMap(partition -> Replicas.toList(partition.replicas).stream())
-                .collect(Collectors.toCollection(TreeSet::new));
     }
 
     private void record(Link link, String kind, String id, String summary, List<Suffix> ranges) {

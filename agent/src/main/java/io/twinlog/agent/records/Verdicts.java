@@ -1,5 +1,6 @@
 package io.twinlog.agent.records;
 
+import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.call.Access;
@@ -41,9 +42,12 @@ final class Verdicts {
     /** To any broker of the new writer. */
     record AskVerdict(String link, int generation) implements Call<Verdict> {}
 
-    /** @param aborted the producer IDs whose transactions it aborted; null until every coordinator has settled */
-    record Verdict(boolean lossless, @Nullable Set<Long> aborted, Outcomes outcomes) {
-        static final Verdict LOSSY = new Verdict(false, null, Outcomes.NONE);
+    /**
+     * @param aborted the producer IDs whose transactions it aborted; null until every coordinator has settled
+     * @param watched whether it is withdrawn if a log comes to end below its cut, as from release 0.5.1
+     */
+    record Verdict(boolean lossless, @Nullable Set<Long> aborted, Outcomes outcomes, boolean watched) {
+        static final Verdict LOSSY = new Verdict(false, null, Outcomes.NONE, false);
 
         boolean finished(AbortedTransaction open) {
             return aborted != null && !outcomes.aborts(open, aborted);
@@ -89,7 +93,7 @@ final class Verdicts {
         if (view.cuts(link).filter(cuts -> !cuts.pending().isEmpty()).isPresent()) {
             throw new NoAnswer("the new writer has closed partitions, so it is not known yet whether its failover was lossless; 'twinlog check' there says how to open them");
         }
-        return new Verdict(true, aborted(view, link).orElse(null), Outcomes.Stored.of(broker, link).outcomes());
+        return new Verdict(true, aborted(view, link).orElse(null), Outcomes.Stored.of(broker, link).outcomes(), view.protocol() >= ProtocolVersion.SIXTH);
     }
 
     private Optional<Set<Long>> aborted(LinkView view, Link link) {
@@ -106,9 +110,20 @@ final class Verdicts {
         }
     }
 
-    /** Blocks. Call it before an old writer's range is saved. */
+    /**
+     * Blocks. Call it before an old writer's range is saved. A backup's may lie below the cut only because the new writer has
+     * deleted those records since, so that is asked whether its verdict still stands.
+     */
     void noteIfBelowCut(Link link, PartitionId id, long start) {
-        if (of(link).lossless() && isBelowCut(link, link.generation(), id, start)) {
+        if (of(link).lossless() && isBelowCut(link, link.generation(), id, start)
+            && (!of(link).watched() || !ask(link, link.generation()).lossless())) {
+            noteLostCut(link);
+        }
+    }
+
+    /** Blocks. */
+    void noteLostCut(Link link) {
+        if (of(link).lossless()) {
             record(
                     link,
                     Event.BELOW_CUT,
@@ -117,7 +132,7 @@ final class Verdicts {
         }
     }
 
-    /** Blocks. A new writer's log is that short only if all of its replicas have since lost their ends. */
+    /** Blocks. */
     boolean isBelowCut(Link link, int generation, PartitionId id, long offset) {
         Position cut = cut(link, generation, id);
         return cut != null && offset < cut.offset();

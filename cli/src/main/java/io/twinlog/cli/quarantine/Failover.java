@@ -1,5 +1,6 @@
 package io.twinlog.cli.quarantine;
 
+import io.twinlog.core.link.Internal;
 import io.twinlog.cli.Remote;
 import io.twinlog.cli.Text;
 import io.twinlog.cli.quarantine.Fates.Held;
@@ -91,6 +92,10 @@ record Failover(
         Event event = successor == null
                 ? null
                 : successor.flip(link.name(), Kind.FAILOVER, generation).orElseThrow();
+        List<String> pending = event == null ? List.of() : Objects.requireNonNull(event.report()).pending();
+        if (!pending.isEmpty() && deposed == null) {
+            unknown.add("the new writer has yet to open " + Text.some(pending, 5) + "; see 'twinlog check' there");
+        }
         Remote writer = sides.entrySet().stream()
                 .filter(side -> side.getValue().state().inOffice())
                 .max(Comparator.comparingInt(side -> side.getValue().generation()))
@@ -106,13 +111,13 @@ record Failover(
                 successor == null ? List.of() : cutOff(successor, generation, Objects.requireNonNull(event), unknown),
                 deposed == null ? null : reads(deposed, link, generation),
                 unknown,
-                // The old writer knows best what it has acknowledged.
-                Optional.ofNullable(deposed)
-                        .flatMap(old -> old.flip(link.name(), Kind.REJOIN, generation))
-                        .or(() -> Optional.ofNullable(event))
-                        .map(Event::report)
-                        .filter(FlipReport::lossless)
-                        .isPresent());
+                isLossless(event, deposed == null ? null : deposed.flip(link.name(), Kind.REJOIN, generation).orElseThrow())); }
+
+    /** Either cluster may know better than the verdict. A partition that has yet to be cut may still turn out short. */
+    private static boolean isLossless(@Nullable Event failover, @Nullable Event rejoin) {
+        return Stream.concat(Stream.ofNullable(failover), Stream.ofNullable(rejoin))
+            .map(event -> Objects.requireNonNull(event.report()))
+            .allMatch(report -> report.lossless() && (rejoin != null || report.pending().isEmpty()));
     }
 
     private static Link peerSide(Link link, Remote peer) {
@@ -168,7 +173,8 @@ record Failover(
         deposed.events().stream()
                 .filter(event -> event.kind().equals("tail") && event.generation() == generation)
                 .forEach(event -> all.addAll(event.ranges()));
-        checkKept(all, held, unknown);
+        all.removeIf(range -> Internal.isTwinlogs(range.topic()));
+checkKept(all, held, unknown);
         return held;
     }
 

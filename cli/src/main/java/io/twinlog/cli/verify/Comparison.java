@@ -95,7 +95,8 @@ final class Comparison {
 
     /** Takes the offsets that each copy holds now. */
     void bound(Range here, Range there) {
-        long start = Math.max(here.start(), there.start());
+        // A copy that ends before the other starts has not caught up, though nothing is left to compare.
+        long start = Math.min(Math.max(here.start(), there.start()), Math.min(here.end(), there.end()));
         long longer = Math.max(here.end(), there.end());
         if (start > position) {
             position = start;

@@ -76,6 +76,14 @@ public final class Side {
                 .map(partition -> new TopicPartition(partition.topic(), partition.partition()));
     }
 
+    /** Kafka says that a topic is forbidden only when it is asked for by name. */
+    void requireVisible(Stream<String> topics) {
+        List<String> unseen = topics.filter(topic -> !cluster.topics().contains(topic)).distinct().toList();
+        if (!unseen.isEmpty()) {
+            remote.<MetadataResponse>request(new MetadataRequest.Builder(unseen, false)).errors().forEach((topic, error) -> succeeded(error.code(), topic));
+        }
+    }
+
     boolean has(TopicPartition partition) {
         return cluster.partition(partition) != null;
     }

@@ -1,5 +1,8 @@
 package io.twinlog.cli.verify;
 
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import io.twinlog.core.call.LocalCluster;
 import io.twinlog.cli.Remote;
 import io.twinlog.client.Endpoint;
 import io.twinlog.core.Futures;
@@ -38,9 +41,12 @@ public final class Verifier {
     private static final Duration ROUND_PAUSE = Duration.ofMillis(200);
     private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(2);
 
-    /** @param sinceMs where to start by the records' timestamps; null for the whole logs */
+    /**
+     * @param listed the link's own list of topics. Kafka's leaves out those that the caller may not see
+     * @param sinceMs where to start by the records' timestamps; null for the whole logs
+     */
     public record Scope(
-            Predicate<String> topics, Share share, @Nullable Long sinceMs, boolean writesHere) {}
+            Predicate<String> topics, Supplier<List<LocalCluster.Topic>> listed, Share share, @Nullable Long sinceMs, boolean writesHere) {}
 
     private record Leaders(Endpoint here, Endpoint there) {}
 
@@ -109,6 +115,9 @@ public final class Verifier {
 
     private Heads plan(Side here, Side there, Scope scope) {
         Predicate<String> topics = scope.topics();
+        List<LocalCluster.Topic> listed = scope.listed().get().stream().filter(topic -> topics.test(topic.name())).toList();
+        Stream.of(here, there).forEach(side -> side.requireVisible(listed.stream().map(LocalCluster.Topic::name)));
+        Stream<TopicPartition> expected = listed.stream().flatMap(topic -> IntStream.range(0, topic.partitions()).mapToObj(index -> new TopicPartition(topic.name(), index)));
         Map<String, Side.Cleanup> ours = here.cleanups(topics);
         Map<String, Side.Cleanup> theirs = there.cleanups(topics);
         Set<String> compacted = Stream.concat(ours.entrySet().stream(), theirs.entrySet().stream())
@@ -117,7 +126,7 @@ public final class Verifier {
                 .collect(Collectors.toCollection(HashSet::new));
         // A topic's gaps stay when its policy changes.
         Stream.of(here, there).forEach(side -> compacted.addAll(side.cleaned()));
-        Stream.concat(here.partitions(topics), there.partitions(topics))
+        Stream.of(expected, here.partitions(topics), there.partitions(topics)).flatMap(some -> some)
                 .distinct()
                 .filter(scope.share()::has)
                 .sorted(Comparator.comparing(TopicPartition::topic).thenComparingInt(TopicPartition::partition))

@@ -80,7 +80,16 @@ class ComparisonTest {
     }
 
     @Test
-    void onlyACompactedTopicMayLackAReplacedRecord() {
+    void aCopyThatEndsBeforeAnEmptyLogStartsIsNotEqual() {
+        Comparison comparison = new Comparison(new TopicPartition("orders", 0), false);
+
+        comparison.bound(new Range(0, 50), new Range(100, 100));
+        assertThat(comparison.done()).isFalse();
+        comparison.bound(new Range(100, 100), new Range(100, 100));
+        assertThat(comparison.done()).isTrue();
+    }
+
+    @Test void onlyACompactedTopicMayLackAReplacedRecord() {
         List<MemoryRecords> whole = List.of(batch(0, "a=1"), batch(1, "a=2"));
         List<MemoryRecords> cleaned = List.of(batch(1, "a=2"));
 

@@ -100,7 +100,7 @@ final class LastReplica {
         return plan.alignment().keepBelow() < plan.own().end()
                 && lastEpoch(plan) >= claim.droppableBelow()
                 && (claim.closed() || hasFollowed(link, plan.copy()))
-                && (plan.copy().shadow != null || endsInWritersHistory(link, plan) || (claim.closed() && holdsLostCut(plan)));
+                && (plan.copy().shadow != null || endsInWritersHistory(link, plan) || (claim.closed() && plan.dropsLostCut()));
     }
 
     /**
@@ -137,10 +137,7 @@ final class LastReplica {
         Leader leader = plan.copy().leader;
         return plan.source().cut() < 0 || band < 0
                 ? broker.service(Coverage.class).marked(link, leader.id()) != null
-                : holdsLostCut(plan); }
+                : plan.dropsLostCut(); }
 
-    /** Whether the copy has records that the writer's cut kept, and its log has lost since. */
-    private static boolean holdsLostCut(Plan plan) {
-        return plan.source().lacksItsCut() && plan.alignment().keepBelow() < plan.source().cutIn(plan.own());
-    }
+    
 }

@@ -36,7 +36,8 @@ import org.slf4j.LoggerFactory;
  * any              DOUBTED  a replica is elected that may have lost its tail
  * DOUBTED, SHORT   WHOLE    the standby has found its copy in the log
  * any              SHORT    the log lacks records that the standby has or its cut kept, and that nobody chose to give up
- * any              CHOSEN   an unclean election was enabled or ordered; or the operator's word, see {@link Choices}
+ * any but SHORT    CHOSEN   an unclean election was ordered, or enabled before the log closed
+ * DOUBTED, SHORT   CHOSEN   the operator's word, see {@link Choices}
  * </pre>
  */
 public final class DoubtedLogs implements Doubts {
@@ -74,7 +75,7 @@ public final class DoubtedLogs implements Doubts {
         }
         PartitionId id = WrittenLogs.id(view, name).orElseThrow();
         for (Link link : isSpoken(view) ? WrittenLogs.linksOf(view, name.topic()) : List.<Link>of()) {
-            if (UncleanSettings.allows(broker, view, name.topic())) {
+            if (UncleanSettings.allows(broker, view, name.topic()) && !standings.closes(link, id)) {
                 standings.add(link, Standing.atElection(id, state.leaderEpoch, Kind.CHOSEN));
             } else if (suspect && mayHaveBeenCopied(view, link)) {
                 standings.add(link, Standing.atElection(id, state.leaderEpoch, Kind.DOUBTED));
@@ -102,7 +103,8 @@ public final class DoubtedLogs implements Doubts {
         PartitionId id = LinkView.id(log);
         for (Link link : WrittenLogs.linksOf(broker.view(), log.topicPartition().topic())) {
             Standing last = standings.of(link, id);
-            if (last == null || last.closes() || (suspect && last.leaderEpoch() < localEpoch)) {
+            boolean chosen = UncleanSettings.allows(broker, broker.view(), log.topicPartition().topic()) || (last != null && (!suspect || last.leaderEpoch() >= localEpoch));
+  if (!chosen || standings.closes(link, id)) {
                 LOG.warn("{} ends below the cut of link {}, and serves it nothing", log.topicPartition(), link.name());
                 standings.add(link, Standing.after(last, id, localEpoch, Kind.SHORT, localEpoch));
             }
@@ -129,12 +131,14 @@ public final class DoubtedLogs implements Doubts {
             return null;
         }
         PartitionId id = sharedId(leader);
-        boolean enabled = UncleanSettings.allows(broker, view, leader.name().topic());
+        
         Standing last = standings.of(link, id);
-        if (last != null && last.closes() && (enabled || !compares)) {
+        if (last != null && last.closes() && !compares) {
             standings.add(link, Standing.after(last, id, leader.localEpoch(), Kind.CHOSEN, last.lostBelow()));
             last = standings.of(link, id);
         }
+        // A log that had closed before the setting was turned on awaits a word for its own loss.
+        boolean enabled = UncleanSettings.allows(broker, view, leader.name().topic()) && !standings.closes(link, id);
         int chosen = enabled ? Integer.MAX_VALUE : last == null ? Integer.MIN_VALUE : last.droppableBelow();
         return new Claim(last != null && last.closes(), Math.max(chosen, outdatedBelow(view, link, id)));
     }
