@@ -1,5 +1,6 @@
 # A standby's broker woke from a freeze, and had a sound writer close its logs
 
+IDs: 0.5.0 K73
 State: fixed
 Found by: a model running [a drill on separate machines](../synchronous-on-separate-machines.md)
 
@@ -21,6 +22,7 @@ A plan counts only if the broker still leads in the same epoch after it has read
 
 `DeposedLeaderIT`, which fails without the fix, on an asynchronous link. The same freeze at 2 x 48 then closed nothing, once.
 
-## Left
+## The coordinators' logs
 
-A closed log is compared again only when its copy next aligns. That is probably why the two coordinator logs stayed closed, since their shadows were fetching undisturbed. It was not traced.
+A closed topic refuses the mirror's fetch, and so is compared again. A coordinator's log serves other links too, so in release 0.5.0 its shadow went on fetching, and nothing opened it.
+Each leader of shadows now asks the writer every 2 s which are closed, and compares those again. Refusing the fetch would have stopped other links' shadows. `ComparisonsIT` sends the false report itself.

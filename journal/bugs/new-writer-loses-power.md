@@ -1,5 +1,6 @@
 # A new writer that lost power in a switchover spoilt the old writer's coordinators
 
+IDs: 0.5.0 K154
 State: fixed
 Found by: a model checking its record of clients' requests against the promises (find 25)
 
@@ -22,11 +23,13 @@ Reading found a second way: power fails just after a sound settlement. That log 
 | A `SHORT` standing for the coordinator's log | The next comparison would find it whole |
 | **Do not settle until the operator has chosen** (`ShortShadows`), and **let no stale shadow vouch** (`LastReplica`) | Chosen. Both show as `writer-short`, and end with a failover or `link accept-restore` |
 
-The second rule also closes a coordinator whose only replica rebooted in those moments and lost nothing. An asynchronous switchover still settles from a short shadow, with a warning.
+The second rule also closes a coordinator whose only replica rebooted in those moments and lost nothing.
+
+Release 0.5.0 had these rules only for synchronous links. An asynchronous one notes no stale shadows, so none of its shadows vouches until the rejoin has ended. Its old writer's failover is lossy, as ever.
 
 ## Test
 
-`flips/new_writer_loses_power.py` has both moments and both choices.
+`flips/new_writer_loses_power.py` has both moments and both choices. `flips/asynchronous_writer_loses_power.py` has the first moment.
 
 It failed once, when the kill came before the standby had heard of the handover, and the random loss spared the offsets' shadow. Only the transactions' log was named, which was right.
 Its second part now tears both shadows. That order of events was then forced once with a round trip of 900 ms, and passed.

@@ -1,5 +1,6 @@
 # A synchronous standby that must truncate levels again before it has
 
+IDs: 0.5.0 K141
 State: fixed
 Found by: `producers/commit_without_its_marker.py`, in two of six runs. No release had it
 
@@ -20,6 +21,7 @@ A copy that must drop records stays in doubt until it fetches again, and levelli
 
 That case then passed eight times in eight. The four runs whose logs were read each degraded once for the truncation. `SynchronousTest` has the wait, and was not run without it.
 
-## What is left
+## A new leader
 
-The doubt is in the leader's memory. A new leader of such a copy has none until its first alignment.
+The doubt is in the leader's memory, so in release 0.5.0 a new leader had none until its first alignment. A standby now does not end its levelling while a leader has yet to compare its copy.
+So it also waits while that copy's source has no leader. `ComparisonsIT` holds the comparison.

@@ -4,24 +4,16 @@ If the operator chooses the new writer instead, that must go on."""
 
 import os
 import signal
-from pathlib import Path
 
 from lib import committed, main, need, pair
 from logs import commit
 from misspelling import before_west
-from nodes import SPARE, Log, begin, nodes, pids
-from restores import await_problem
+from nodes import SPARE, Log, begin, pids
+from restores import ONE_EACH, await_problem, tear_shadows
 from synchronous import await_zero_loss, make_synchronous
 from wire import Wire
 
 LOGS = ("__consumer_offsets", "__transaction_state")
-ONE_EACH = ("--set", "offsets.topic.num.partitions=1", "--set", "transaction.state.log.num.partitions=1")
-
-
-def tear_shadows(p):
-    """A loss of power may spare one, and a standby that had yet to hear of the handover then rightly settles from it."""
-    for segment in Path(nodes(p, "west")[0]["log_dir"]).glob("__twinlog.main.*/*.log"):
-        os.truncate(segment, max(0, segment.stat().st_size - 1))
 
 
 def lose_power(p, line, cluster, phase):

@@ -1,5 +1,5 @@
 """The writer's only broker comes back with a new disk, and the operator orders a preferred election. That gives no word for
-a loss, so the standby must keep its records and the group's offset.
+a loss, so the standby must keep its records and the group's offset. Nor does turning unclean elections on afterwards.
 
 Kafka leaves such a partition without a leader if it unfences the broker before it hears of the new directory. A proxy
 delays that message.
@@ -11,6 +11,7 @@ from confluent_kafka import ElectionType
 
 from lib import admin, committed, main, named, need, pair, read, until, write
 from logs import commit, extent, state
+from logs import configure as configure_topic
 from nodes import SPARE, Gateway, acknowledged, checked, configure, nodes
 from restores import await_problem
 from synchronous import await_zero_loss
@@ -64,7 +65,9 @@ def check():
         need(kept == named("pay", 0, 200), f"the standby has {len(kept)} of 200 acknowledged records")
         await_problem(p.east, "writer-short", "pay-0", "__consumer_offsets")
         need(committed(p.west, "books", "pay") == 150, "the standby has dropped the group's offset")
-        need(not acknowledged(p.east, "pay", 3), "the writer uses the offsets again")
+        configure_topic(p.east, "pay", {"unclean.leader.election.enable": "true"})
+        need(not acknowledged(p.east, "pay", 12), "the writer uses the offsets again")
+        need(read(p.west, "pay") == kept, "the standby took a setting for a word on an earlier loss")
         return "the standby keeps all 200 records and the group's offset"
 
 

@@ -8,6 +8,15 @@ from nodes import checked
 from wire import Wire, text
 
 
+ONE_EACH = ("--set", "offsets.topic.num.partitions=1", "--set", "transaction.state.log.num.partitions=1")
+
+
+def tear_shadows(p):
+    """A loss of power may spare one, and a standby that had yet to hear of the handover then rightly settles from it."""
+    for segment in Path(nodes(p, "west")[0]["log_dir"]).glob("__twinlog.main.*/*.log"):
+        os.truncate(segment, max(0, segment.stat().st_size - 1))
+
+
 def await_problem(cluster, code, *logs):
     """Until `check` names these logs under that code."""
 

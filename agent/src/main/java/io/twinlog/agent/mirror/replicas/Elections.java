@@ -1,5 +1,6 @@
 package io.twinlog.agent.mirror.replicas;
 
+import io.twinlog.core.link.Shadow;
 import io.twinlog.agent.broker.Doubts;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Leases;
@@ -73,7 +74,8 @@ public final class Elections {
         electing = null;
         List<Absences.Note> notes = newLeader ? absences.of(log) : List.of();
         if (!Logs.isMirrored(broker.view(), log.topicPartition().topic()) && notes.isEmpty()) {
-            return false;
+    // A start replays the last run's leaders, and Kafka would move that epoch's start to the log's end. Shadows align by it.
+    return Shadow.ofSource(log.topicPartition().topic()).isPresent() && !broker.links().isEmpty() && !broker.isCurrent(broker.view());
         }
         if (newLeader) {
             EpochCheckpoints.recoverEarliest(log);

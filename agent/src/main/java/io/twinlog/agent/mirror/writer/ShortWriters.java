@@ -1,5 +1,14 @@
 package io.twinlog.agent.mirror.writer;
 
+import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
+import java.util.stream.Collectors;
+import java.util.concurrent.CompletableFuture;
+import java.util.Set;
+import java.util.Objects;
+import io.twinlog.core.link.Shadow;
+import io.twinlog.core.link.PartitionId;
+import io.twinlog.core.Futures;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.call.Access;
@@ -14,7 +23,7 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 
-/** Tells the driver of a standby that may fail over by itself whether its writer, which still renews its lease, is short. */
+/** Tells a standby which logs its writer, which still renews its lease, has closed. */
 public final class ShortWriters {
     private final Broker broker;
     private final Standings standings;
@@ -24,7 +33,8 @@ public final class ShortWriters {
     /** To any broker of the writer. */
     record AskShortfall(UUID link, int generation) implements Call<Shortfall> {}
 
-    record Shortfall(boolean exists) {}
+    /** @param closedCoordinators short or doubted; null before release 0.5.1 */
+    record Shortfall(boolean exists, @Nullable Set<PartitionId> closedCoordinators) {}
 
     public ShortWriters(Broker broker, Standings standings) {
         this.broker = broker;
@@ -37,7 +47,15 @@ public final class ShortWriters {
         Link link = Restores.written(view, call.link(), call.generation());
         return new Shortfall(standings.closed(link).stream()
                 .anyMatch(log -> log.kind() == Standing.Kind.SHORT
-                        && WrittenLogs.name(view, link, log.partition()).isPresent()));
+                        && WrittenLogs.name(view, link, log.partition()).isPresent()),
+        standings.closed(link).stream().map(Standing::partition).filter(id -> Stream.of(Shadow.values()).anyMatch(shadow -> shadow.pointId().equals(id.topic()))).collect(Collectors.toSet())); }
+
+    public CompletableFuture<Set<PartitionId>> closedCoordinators(Link link) {
+        return send(link).thenApply(answer -> Objects.requireNonNullElse(answer.closedCoordinators(), Set.of()));
+    }
+
+    private CompletableFuture<Shortfall> send(Link link) {
+        return broker.network().call(Address.peer(link.spec()), new AskShortfall(link.spec().id(), link.generation()), Attachments.TIMEOUT);
     }
 
     /** Blocks. Only a synchronous link's failover can be lossless, and all of its nodes know this call. */
@@ -48,12 +66,7 @@ public final class ShortWriters {
                     && link.phase() == Phase.FOLLOWING
                     && link.spec().synchronous()
                     && link.spec().failover().automatic() != FailoverPolicy.Mode.OFF
-                    && broker.network()
-                            .await(
-                                    Address.peer(link.spec()),
-                                    new AskShortfall(link.spec().id(), link.generation()),
-                                    Attachments.TIMEOUT)
-                            .exists();
+                    && Futures.await(send(link)).exists();
         } finally {
             if (exists) {
                 found.put(link.spec().id(), link.generation());

@@ -1,0 +1,25 @@
+# A start moved an epoch's beginning in a coordinator's log
+
+IDs: 0.5.0 K89
+State: fixed
+Found by: a model running the drill `power-loss` on release 0.5.0, with seed 8008
+
+## How it showed
+
+One replica of `__transaction_state` had an epoch filed at offset 378, where its log had ended after a loss of power. Its records said 167.
+
+## Cause
+
+A starting broker replays metadata in which it still leads. Kafka then files that epoch again, at the log's end. Linked topics were kept from that, but the coordinators' logs were not.
+
+## Fix
+
+They are too, while the cluster has a link.
+
+## Cost
+
+None.
+
+## Test
+
+`logs/coordinators_epochs.py`.
