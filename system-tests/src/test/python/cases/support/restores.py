@@ -1,10 +1,12 @@
 """For cases in which the writer is restored, or loses the ends of its logs."""
 
+import os
 import struct
 import time
+from pathlib import Path
 
 from lib import admin, attempt, named, need, pair, read, until, write
-from nodes import checked
+from nodes import checked, nodes
 from wire import Wire, text
 
 
