@@ -119,7 +119,7 @@ final class World {
     }
 
     Promises run() {
-        protocol -= random.nextInt(8) == 0 ? 1 : 0;
+        protocol = Math.min(protocol, ProtocolVersion.OLDEST + random.nextInt(8));
 
         begin();
         operator.start();
