@@ -12,9 +12,11 @@ public class Drain {
     public static void main(String[] args) throws Exception {
         try (Admin admin = Admin.create(Map.of("bootstrap.servers", args[0]))) {
             var target = Optional.of(new NewPartitionReassignment(List.of(Integer.parseInt(args[1]))));
-            var names = admin.listTopics(new ListTopicsOptions().listInternal(true)).names();
+            var names =
+                    admin.listTopics(new ListTopicsOptions().listInternal(true)).names();
             var moves = new HashMap<TopicPartition, Optional<NewPartitionReassignment>>();
-            for (var topic : admin.describeTopics(names.get()).allTopicNames().get().values()) {
+            for (var topic :
+                    admin.describeTopics(names.get()).allTopicNames().get().values()) {
                 topic.partitions().forEach(one -> moves.put(new TopicPartition(topic.name(), one.partition()), target));
             }
             admin.alterPartitionReassignments(moves).all().get();

@@ -1,11 +1,10 @@
 package io.twinlog.cli;
 
-import java.util.stream.Stream;
-import io.twinlog.core.call.LocalCluster;
 import io.twinlog.cli.verify.Share;
 import io.twinlog.cli.verify.Verdict;
 import io.twinlog.cli.verify.Verifier;
 import io.twinlog.core.Refusal;
+import io.twinlog.core.call.LocalCluster;
 import io.twinlog.core.call.Operator;
 import io.twinlog.core.call.Operator.DescribeLink;
 import io.twinlog.core.link.LinkSpec;
@@ -13,6 +12,7 @@ import io.twinlog.core.link.NameFilter;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -72,7 +72,8 @@ final class VerifyCommand extends ClusterCommand {
             Verdict verdict = new Verifier(cluster, peer, link.peerClusterId(), output::progress)
                     .verify(
                             new Verifier.Scope(
-                                    topic -> link.coversTopic(topic) && chosen.matches(topic), () -> listed(info, peer),
+                                    topic -> link.coversTopic(topic) && chosen.matches(topic),
+                                    () -> listed(info, peer),
                                     share,
                                     since == null ? null : System.currentTimeMillis() - since.toMillis(),
                                     info.link().state().inOffice()),
@@ -90,8 +91,12 @@ final class VerifyCommand extends ClusterCommand {
 
     /** A standby may not have the writer's newest topics yet. */
     private static List<LocalCluster.Topic> listed(Operator.LinkInfo here, Remote peer) {
-        return here.link().state().inOffice() ? here.topics()
-            : Stream.concat(here.topics().stream(), peer.ask(new DescribeLink(here.link().name())).topics().stream()).toList();
+        return here.link().state().inOffice()
+                ? here.topics()
+                : Stream.concat(
+                                here.topics().stream(),
+                                peer.ask(new DescribeLink(here.link().name())).topics().stream())
+                        .toList();
     }
 
     private String text(Verdict verdict) {

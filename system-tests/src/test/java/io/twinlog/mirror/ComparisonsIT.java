@@ -1,36 +1,37 @@
 package io.twinlog.mirror;
 
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.io.CleanupMode;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.AfterAll;
-import org.apache.kafka.common.TopicPartition;
-import java.util.UUID;
-import java.util.Objects;
-import java.util.Map;
-import java.util.List;
-import java.time.Duration;
-import java.nio.file.Path;
-import io.twinlog.lab.sandbox.SandboxOptions;
-import io.twinlog.lab.sandbox.Sandbox;
-import io.twinlog.lab.sandbox.Node;
-import io.twinlog.groups.Breakpoint;
-import io.twinlog.core.link.Shadow;
-import io.twinlog.core.link.PartitionId;
-import io.twinlog.core.link.LinkMode;
-import io.twinlog.core.link.EpochBands;
-import io.twinlog.core.call.Store;
-import io.twinlog.core.call.Operator;
-import io.twinlog.core.call.Envelope;
-import io.twinlog.core.call.Done;
-import io.twinlog.core.Call;
-import io.twinlog.client.Endpoint;
-import io.twinlog.client.Dialer;
-import io.twinlog.client.Connections;
-import io.twinlog.client.Carrier;
 import static io.twinlog.mirror.Site.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twinlog.client.Carrier;
+import io.twinlog.client.Connections;
+import io.twinlog.client.Dialer;
+import io.twinlog.client.Endpoint;
+import io.twinlog.core.Call;
+import io.twinlog.core.call.Done;
+import io.twinlog.core.call.Envelope;
+import io.twinlog.core.call.Operator;
+import io.twinlog.core.call.Store;
+import io.twinlog.core.link.EpochBands;
+import io.twinlog.core.link.LinkMode;
+import io.twinlog.core.link.PartitionId;
+import io.twinlog.core.link.Shadow;
+import io.twinlog.groups.Breakpoint;
+import io.twinlog.lab.sandbox.Node;
+import io.twinlog.lab.sandbox.Sandbox;
+import io.twinlog.lab.sandbox.SandboxOptions;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.UUID;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
 
 /** What must wait for the standby to compare a log, and what must make it compare again. */
 class ComparisonsIT {
@@ -47,7 +48,14 @@ class ComparisonsIT {
 
     @BeforeAll
     static void start(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) throws Exception {
-        sandbox = Sandbox.up(dir, new SandboxOptions().brokers(1).combined().internalPartitions(1).mode(LinkMode.SYNC).jvmOption(Breakpoint.OPTION));
+        sandbox = Sandbox.up(
+                dir,
+                new SandboxOptions()
+                        .brokers(1)
+                        .combined()
+                        .internalPartitions(1)
+                        .mode(LinkMode.SYNC)
+                        .jvmOption(Breakpoint.OPTION));
         east = new Site(sandbox, Sandbox.EAST);
         west = new Site(sandbox, Sandbox.WEST);
     }
@@ -67,8 +75,11 @@ class ComparisonsIT {
         var id = Objects.requireNonNull(west.describeAll().get("pay")).topicId();
         var copy = new PartitionId(new UUID(id.getMostSignificantBits(), id.getLeastSignificantBits()), 0);
 
-        try (var asking = new Breakpoint(sandbox, west.broker(201), "io.twinlog.agent.mirror.copy.Sources", "describe")) {
-            send(sandbox.west().controllers().get(0).address(Node.CONTROLLER), new Store.BumpEpochs(List.of(new Store.Bump(copy, EpochBands.firstEpoch(1)))));
+        try (var asking =
+                new Breakpoint(sandbox, west.broker(201), "io.twinlog.agent.mirror.copy.Sources", "describe")) {
+            send(
+                    sandbox.west().controllers().get(0).address(Node.CONTROLLER),
+                    new Store.BumpEpochs(List.of(new Store.Bump(copy, EpochBands.firstEpoch(1)))));
             asking.await();
             asking.letOthersPass();
             east.twinlog("link", "alter", "--mode", "sync");
@@ -84,12 +95,18 @@ class ComparisonsIT {
     @Test
     void aSoundCoordinatorsLogThatWasClosedOpensAgain() {
         eventually().until(ComparisonsIT::isLevel);
-        UUID link = send(sandbox.east().direct(), new Operator.DescribeLink(null)).link().spec().id();
+        UUID link = send(sandbox.east().direct(), new Operator.DescribeLink(null))
+                .link()
+                .spec()
+                .id();
         var offsets = new PartitionId(Shadow.OFFSETS.pointId(), 0);
 
         send(sandbox.east().direct(), new ReportComparisons(link, 0, List.of(new Comparison(offsets, 0, 0))));
 
-        eventually().untilAsserted(() -> assertThat(east.twinlog("status").path("problems").findValuesAsText("code")).doesNotContain("writer-short"));
+        eventually()
+                .untilAsserted(
+                        () -> assertThat(east.twinlog("status").path("problems").findValuesAsText("code"))
+                                .doesNotContain("writer-short"));
     }
 
     private static boolean isLevel() {
@@ -98,7 +115,8 @@ class ComparisonsIT {
 
     private static <R> R send(String address, Call<R> call) {
         try (Connections connections = new Connections(Dialer.of(Map::of))) {
-            return Carrier.send(connections, Endpoint.parse(address), Envelope.of(call, Duration.ofSeconds(30), null)).open(call);
+            return Carrier.send(connections, Endpoint.parse(address), Envelope.of(call, Duration.ofSeconds(30), null))
+                    .open(call);
         }
     }
 }

@@ -1,13 +1,13 @@
 package io.twinlog.agent.log;
 
-import io.twinlog.core.report.FlipReport;
-import io.twinlog.core.link.Phase;
-import io.twinlog.core.link.Order;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.core.NoAnswer;
 import io.twinlog.core.link.Link;
+import io.twinlog.core.link.Order;
+import io.twinlog.core.link.Phase;
 import io.twinlog.core.link.Shadow;
+import io.twinlog.core.report.FlipReport;
 import io.twinlog.core.store.Json;
 import java.util.List;
 import java.util.Map;
@@ -47,9 +47,7 @@ public final class ShortShadows {
     public static void check(Broker broker, Link link, Shadow shadow, int partition, boolean whole) {
         Note found = new Note(link.state().localBand(), shadow, partition, false);
         Note stored = broker.attachment(link.name(), found.key(), Note.class).orElse(null);
-        boolean waits = !whole
-                && isHandedOver(broker, link)
-                && !found.choose().equals(stored);
+        boolean waits = !whole && isHandedOver(broker, link) && !found.choose().equals(stored);
         if (waits != found.equals(stored)) {
             Attachments.store(broker, link, Map.of(found.key(), waits ? Json.write(found) : ""));
         }
@@ -65,9 +63,11 @@ public final class ShortShadows {
         }
         Order order = link.state().order();
         return link.phase() == Phase.PROMOTING
-            ? order != null && order.kind() == FlipReport.Kind.SWITCHOVER
-            : broker.attachment(link.name(), FlipReport.KEY, FlipReport.class)
-                .filter(last -> last.generation() == link.generation() && last.kind() == FlipReport.Kind.SWITCHOVER).isPresent();
+                ? order != null && order.kind() == FlipReport.Kind.SWITCHOVER
+                : broker.attachment(link.name(), FlipReport.KEY, FlipReport.class)
+                        .filter(last ->
+                                last.generation() == link.generation() && last.kind() == FlipReport.Kind.SWITCHOVER)
+                        .isPresent();
     }
 
     public static List<Note> awaitingChoice(LinkView view, Link link) {

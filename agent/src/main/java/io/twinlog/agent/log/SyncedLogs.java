@@ -22,14 +22,16 @@ public final class SyncedLogs {
     /** Led or not. */
     public static Stream<UnifiedLog> replicas(Broker broker, Stream<String> topics) {
         LinkView view = broker.view();
-        return topics.flatMap(topic -> view.partitions(topic).keySet().stream().map(index -> new TopicPartition(topic, index)))
+        return topics.flatMap(topic ->
+                        view.partitions(topic).keySet().stream().map(index -> new TopicPartition(topic, index)))
                 .flatMap(name -> Logs.partition(broker, name).stream())
                 .flatMap(partition -> scala.jdk.javaapi.OptionConverters.toJava(partition.log()).stream());
     }
 
     /** Blocks. */
     public static void sync(Broker broker, Stream<UnifiedLog> logs) {
-        List<UnifiedLog> unsynced = logs.filter(log -> log.recoveryPoint() < log.logEndOffset()).toList();
+        List<UnifiedLog> unsynced =
+                logs.filter(log -> log.recoveryPoint() < log.logEndOffset()).toList();
         Futures.await(Futures.all(IntStream.range(0, Math.min(AT_ONCE, unsynced.size()))
                 .mapToObj(first -> CompletableFuture.runAsync(
                         () -> {

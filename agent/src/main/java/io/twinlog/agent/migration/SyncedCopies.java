@@ -1,11 +1,9 @@
 package io.twinlog.agent.migration;
 
-import io.twinlog.agent.log.SyncedLogs;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.call.Access;
-import io.twinlog.agent.log.Internals;
-import io.twinlog.agent.log.Logs;
+import io.twinlog.agent.log.SyncedLogs;
 import io.twinlog.core.Call;
 import io.twinlog.core.Futures;
 import io.twinlog.core.NoAnswer;
@@ -13,14 +11,9 @@ import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Done;
 import io.twinlog.core.migration.Migration;
 import java.time.Duration;
-import java.util.List;
 import java.util.UUID;
-import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.internals.Topic;
-import org.apache.kafka.storage.internals.log.UnifiedLog;
 
 /**
  * Puts the copies and their offsets on every replica's disk before they open. Kafka leaves that to the kernel, so a loss of
@@ -28,8 +21,6 @@ import org.apache.kafka.storage.internals.log.UnifiedLog;
  */
 final class SyncedCopies {
     private static final Duration TIMEOUT = Duration.ofSeconds(30);
-
-    
 
     /** To each broker. */
     record SyncCopies(UUID migration) implements Call<Done> {}
@@ -54,7 +45,12 @@ final class SyncedCopies {
         if (migration == null || !migration.spec().id().equals(call.migration())) {
             throw new NoAnswer("broker " + broker.brokerId() + " has another migration");
         }
-SyncedLogs.sync(broker, SyncedLogs.replicas(broker, Stream.concat(migration.topics().keySet().stream(), Stream.of(Topic.GROUP_METADATA_TOPIC_NAME))));
+        SyncedLogs.sync(
+                broker,
+                SyncedLogs.replicas(
+                        broker,
+                        Stream.concat(
+                                migration.topics().keySet().stream(), Stream.of(Topic.GROUP_METADATA_TOPIC_NAME))));
         return Done.DONE;
     }
 }

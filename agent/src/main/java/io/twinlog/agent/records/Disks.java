@@ -64,7 +64,9 @@ final class Disks implements LastRun {
     }
 
     /** Whether no broker has run on any of them. */
-    boolean areNew() { return used.isEmpty(); }
+    boolean areNew() {
+        return used.isEmpty();
+    }
 
     @Override
     public boolean mayHaveLostTails() {
@@ -98,7 +100,8 @@ final class Disks implements LastRun {
             earlierSigns.add(signAside(last.run().id()));
             if (Files.exists(disk.resolve(FAILED))
                     || Files.exists(signAside(last.run().id()))) {
-                stoppedCleanly = false; return new Custody.Disk(last.run(), true, false);
+                stoppedCleanly = false;
+                return new Custody.Disk(last.run(), true, false);
             }
             if (showsCleanStop(disk)) {
                 // Moved files and an old backup look alike. The standby's comparison tells them apart at little cost.

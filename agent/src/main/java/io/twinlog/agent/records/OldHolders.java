@@ -1,20 +1,21 @@
 package io.twinlog.agent.records;
 
-import org.apache.kafka.metadata.Replicas;
-import org.apache.kafka.common.internals.Topic;
-import java.util.stream.Stream;
-import java.util.stream.Collectors;
-import java.util.TreeSet;
-import java.util.Set;
-import java.util.Optional;
-import java.util.Map;
-import java.util.HashMap;
-import io.twinlog.core.store.Json;
-import io.twinlog.core.link.Phase;
-import io.twinlog.core.link.Link;
-import io.twinlog.agent.log.Attachments;
-import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.broker.LinkView;
+import io.twinlog.agent.log.Attachments;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.link.Phase;
+import io.twinlog.core.store.Json;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.kafka.common.internals.Topic;
+import org.apache.kafka.metadata.Replicas;
+
 /**
  * Remembers which brokers held a writer's logs when it was deposed, since replicas may move before its rejoin. A broker that
  * is added later has lost none of them, and one that is retired must have vouched for its own.
@@ -57,7 +58,9 @@ final class OldHolders {
     static Set<Integer> awaited(LinkView view, Link link) {
         Set<Integer> all = now(view, link);
         Set<String> names = view.attachmentNames(link.name());
-        then(view, link).orElse(Set.of()).stream().filter(broker -> !names.contains(VOUCHED + broker)).forEach(all::add);
+        then(view, link).orElse(Set.of()).stream()
+                .filter(broker -> !names.contains(VOUCHED + broker))
+                .forEach(all::add);
         return all;
     }
 
@@ -66,9 +69,11 @@ final class OldHolders {
     }
 
     private static Set<Integer> now(LinkView view, Link link) {
-        return Stream.concat(view.topics(link).stream(), Stream.ofNullable(view.image().topics().getTopic(Topic.TRANSACTION_STATE_TOPIC_NAME)))
-            .flatMap(topic -> topic.partitions().values().stream())
-            .flatMap(partition -> Replicas.toList(partition.replicas).stream())
-            .collect(Collectors.toCollection(TreeSet::new));
+        return Stream.concat(
+                        view.topics(link).stream(),
+                        Stream.ofNullable(view.image().topics().getTopic(Topic.TRANSACTION_STATE_TOPIC_NAME)))
+                .flatMap(topic -> topic.partitions().values().stream())
+                .flatMap(partition -> Replicas.toList(partition.replicas).stream())
+                .collect(Collectors.toCollection(TreeSet::new));
     }
 }

@@ -1,6 +1,5 @@
 package io.twinlog.agent.records;
 
-import io.twinlog.core.link.Internal;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.broker.Quarantine;
@@ -18,6 +17,7 @@ import io.twinlog.core.call.Quarantined.Listing;
 import io.twinlog.core.call.Quarantined.Piece;
 import io.twinlog.core.call.Quarantined.Saved;
 import io.twinlog.core.link.EpochBands;
+import io.twinlog.core.link.Internal;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.report.AbortedTransaction;
 import io.twinlog.core.report.Suffix;
@@ -250,7 +250,9 @@ final class QuarantineStore implements Quarantine {
     }
 
     @Override
-    public void noteLostCut(Link link) { verdicts.noteLostCut(link); }
+    public void noteLostCut(Link link) {
+        verdicts.noteLostCut(link);
+    }
 
     @Override
     public boolean mayHoldLostCommit(Link link, UnifiedLog log) {
@@ -317,7 +319,11 @@ final class QuarantineStore implements Quarantine {
     }
 
     /** Release 0.5.0 could save the tail of a shadow, which no client wrote. */
-    private List<Saved> all(Predicate<Saved> wanted) { return ranges.values().stream().filter(saved -> !Internal.isTwinlogs(saved.range().topic())).filter(wanted).toList();
+    private List<Saved> all(Predicate<Saved> wanted) {
+        return ranges.values().stream()
+                .filter(saved -> !Internal.isTwinlogs(saved.range().topic()))
+                .filter(wanted)
+                .toList();
     }
 
     private Quarantined.PieceLeaders locate(Caller caller) {

@@ -20,14 +20,10 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.internals.Topic;
 import org.apache.kafka.image.TopicImage;
 import org.apache.kafka.metadata.LeaderRecoveryState;
 import org.apache.kafka.metadata.Replicas;
@@ -76,8 +72,9 @@ final class Testimonies {
             if (link.state().hasRejoinOrder()) {
                 give(link);
             } else if (reboots.isAhead(link.spec().id())) {
-                catchUps.refresh(link); }
-  OldHolders.note(broker, link, reboots.custody(link).isProven() && hasAllDisks() && !tails.hasAny(link));
+                catchUps.refresh(link);
+            }
+            OldHolders.note(broker, link, reboots.custody(link).isProven() && hasAllDisks() && !tails.hasAny(link));
         }
     }
 
@@ -167,7 +164,8 @@ final class Testimonies {
             saveTails(link, verdicts.cuts(link, link.generation()));
         }
         String key = KEY + link.name() + "/" + link.generation() + "/" + broker.brokerId();
-        journal.put(key, new Testimony(link.name(), link.generation(), broker.brokerId(), OldHolders.awaited(view, link)));
+        journal.put(
+                key, new Testimony(link.name(), link.generation(), broker.brokerId(), OldHolders.awaited(view, link)));
         verdicts.note(link);
         given.put(link.spec().id(), link.generation());
     }

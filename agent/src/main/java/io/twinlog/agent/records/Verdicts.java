@@ -1,12 +1,12 @@
 package io.twinlog.agent.records;
 
-import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.call.Access;
 import io.twinlog.core.Call;
 import io.twinlog.core.NoAnswer;
 import io.twinlog.core.call.Address;
+import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.core.call.Unsupported;
 import io.twinlog.core.link.Cuts;
 import io.twinlog.core.link.Link;
@@ -87,13 +87,22 @@ final class Verdicts {
     private Verdict answer(AskVerdict call) {
         LinkView view = broker.view();
         Link link = opened(view, call.link(), call.generation());
-        boolean lossless = view.attachment(call.link(), FlipReport.KEY, FlipReport.class).filter(report -> report.generation() == call.generation() && report.lossless()).isPresent();
-        if (!lossless) { return Verdict.LOSSY; }
+        boolean lossless = view.attachment(call.link(), FlipReport.KEY, FlipReport.class)
+                .filter(report -> report.generation() == call.generation() && report.lossless())
+                .isPresent();
+        if (!lossless) {
+            return Verdict.LOSSY;
+        }
         // A partition that has yet to be cut may turn out short, and the asker keeps its answer.
         if (view.cuts(link).filter(cuts -> !cuts.pending().isEmpty()).isPresent()) {
-            throw new NoAnswer("the new writer has closed partitions, so it is not known yet whether its failover was lossless; 'twinlog check' there says how to open them");
+            throw new NoAnswer(
+                    "the new writer has closed partitions, so it is not known yet whether its failover was lossless; 'twinlog check' there says how to open them");
         }
-        return new Verdict(true, aborted(view, link).orElse(null), Outcomes.Stored.of(broker, link).outcomes(), view.protocol() >= ProtocolVersion.SIXTH);
+        return new Verdict(
+                true,
+                aborted(view, link).orElse(null),
+                Outcomes.Stored.of(broker, link).outcomes(),
+                view.protocol() >= ProtocolVersion.SIXTH);
     }
 
     private Optional<Set<Long>> aborted(LinkView view, Link link) {
@@ -115,8 +124,9 @@ final class Verdicts {
      * deleted those records since, so that is asked whether its verdict still stands.
      */
     void noteIfBelowCut(Link link, PartitionId id, long start) {
-        if (of(link).lossless() && isBelowCut(link, link.generation(), id, start)
-            && (!of(link).watched() || !ask(link, link.generation()).lossless())) {
+        if (of(link).lossless()
+                && isBelowCut(link, link.generation(), id, start)
+                && (!of(link).watched() || !ask(link, link.generation()).lossless())) {
             noteLostCut(link);
         }
     }

@@ -1,6 +1,5 @@
 package io.twinlog.cli.quarantine;
 
-import io.twinlog.core.link.Internal;
 import io.twinlog.cli.Remote;
 import io.twinlog.cli.Text;
 import io.twinlog.cli.quarantine.Fates.Held;
@@ -9,10 +8,10 @@ import io.twinlog.core.Refusal;
 import io.twinlog.core.call.Operator;
 import io.twinlog.core.call.Quarantined;
 import io.twinlog.core.call.Quarantined.Saved;
+import io.twinlog.core.link.Internal;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.Phase;
 import io.twinlog.core.report.Event;
-import io.twinlog.core.report.FlipReport;
 import io.twinlog.core.report.FlipReport.Kind;
 import io.twinlog.core.report.Suffix;
 import java.util.ArrayList;
@@ -22,7 +21,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -92,7 +90,9 @@ record Failover(
         Event event = successor == null
                 ? null
                 : successor.flip(link.name(), Kind.FAILOVER, generation).orElseThrow();
-        List<String> pending = event == null ? List.of() : Objects.requireNonNull(event.report()).pending();
+        List<String> pending = event == null
+                ? List.of()
+                : Objects.requireNonNull(event.report()).pending();
         if (!pending.isEmpty() && deposed == null) {
             unknown.add("the new writer has yet to open " + Text.some(pending, 5) + "; see 'twinlog check' there");
         }
@@ -111,13 +111,20 @@ record Failover(
                 successor == null ? List.of() : cutOff(successor, generation, Objects.requireNonNull(event), unknown),
                 deposed == null ? null : reads(deposed, link, generation),
                 unknown,
-                isLossless(event, deposed == null ? null : deposed.flip(link.name(), Kind.REJOIN, generation).orElseThrow())); }
+                isLossless(
+                        event,
+                        deposed == null
+                                ? null
+                                : deposed.flip(link.name(), Kind.REJOIN, generation)
+                                        .orElseThrow()));
+    }
 
     /** Either cluster may know better than the verdict. A partition that has yet to be cut may still turn out short. */
     private static boolean isLossless(@Nullable Event failover, @Nullable Event rejoin) {
         return Stream.concat(Stream.ofNullable(failover), Stream.ofNullable(rejoin))
-            .map(event -> Objects.requireNonNull(event.report()))
-            .allMatch(report -> report.lossless() && (rejoin != null || report.pending().isEmpty()));
+                .map(event -> Objects.requireNonNull(event.report()))
+                .allMatch(report ->
+                        report.lossless() && (rejoin != null || report.pending().isEmpty()));
     }
 
     private static Link peerSide(Link link, Remote peer) {
@@ -174,7 +181,7 @@ record Failover(
                 .filter(event -> event.kind().equals("tail") && event.generation() == generation)
                 .forEach(event -> all.addAll(event.ranges()));
         all.removeIf(range -> Internal.isTwinlogs(range.topic()));
-checkKept(all, held, unknown);
+        checkKept(all, held, unknown);
         return held;
     }
 

@@ -78,9 +78,13 @@ public final class Side {
 
     /** Kafka says that a topic is forbidden only when it is asked for by name. */
     void requireVisible(Stream<String> topics) {
-        List<String> unseen = topics.filter(topic -> !cluster.topics().contains(topic)).distinct().toList();
+        List<String> unseen = topics.filter(topic -> !cluster.topics().contains(topic))
+                .distinct()
+                .toList();
         if (!unseen.isEmpty()) {
-            remote.<MetadataResponse>request(new MetadataRequest.Builder(unseen, false)).errors().forEach((topic, error) -> succeeded(error.code(), topic));
+            remote.<MetadataResponse>request(new MetadataRequest.Builder(unseen, false))
+                    .errors()
+                    .forEach((topic, error) -> succeeded(error.code(), topic));
         }
     }
 

@@ -1,12 +1,10 @@
 package io.twinlog.cli.verify;
 
-import java.util.function.Supplier;
-import java.util.stream.IntStream;
-import io.twinlog.core.call.LocalCluster;
 import io.twinlog.cli.Remote;
 import io.twinlog.client.Endpoint;
 import io.twinlog.core.Futures;
 import io.twinlog.core.Refusal;
+import io.twinlog.core.call.LocalCluster;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -22,8 +20,10 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
@@ -46,7 +46,11 @@ public final class Verifier {
      * @param sinceMs where to start by the records' timestamps; null for the whole logs
      */
     public record Scope(
-            Predicate<String> topics, Supplier<List<LocalCluster.Topic>> listed, Share share, @Nullable Long sinceMs, boolean writesHere) {}
+            Predicate<String> topics,
+            Supplier<List<LocalCluster.Topic>> listed,
+            Share share,
+            @Nullable Long sinceMs,
+            boolean writesHere) {}
 
     private record Leaders(Endpoint here, Endpoint there) {}
 
@@ -115,9 +119,14 @@ public final class Verifier {
 
     private Heads plan(Side here, Side there, Scope scope) {
         Predicate<String> topics = scope.topics();
-        List<LocalCluster.Topic> listed = scope.listed().get().stream().filter(topic -> topics.test(topic.name())).toList();
-        Stream.of(here, there).forEach(side -> side.requireVisible(listed.stream().map(LocalCluster.Topic::name)));
-        Stream<TopicPartition> expected = listed.stream().flatMap(topic -> IntStream.range(0, topic.partitions()).mapToObj(index -> new TopicPartition(topic.name(), index)));
+        List<LocalCluster.Topic> listed = scope.listed().get().stream()
+                .filter(topic -> topics.test(topic.name()))
+                .toList();
+        Stream.of(here, there)
+                .forEach(side -> side.requireVisible(listed.stream().map(LocalCluster.Topic::name)));
+        Stream<TopicPartition> expected = listed.stream()
+                .flatMap(topic -> IntStream.range(0, topic.partitions())
+                        .mapToObj(index -> new TopicPartition(topic.name(), index)));
         Map<String, Side.Cleanup> ours = here.cleanups(topics);
         Map<String, Side.Cleanup> theirs = there.cleanups(topics);
         Set<String> compacted = Stream.concat(ours.entrySet().stream(), theirs.entrySet().stream())
@@ -126,7 +135,8 @@ public final class Verifier {
                 .collect(Collectors.toCollection(HashSet::new));
         // A topic's gaps stay when its policy changes.
         Stream.of(here, there).forEach(side -> compacted.addAll(side.cleaned()));
-        Stream.of(expected, here.partitions(topics), there.partitions(topics)).flatMap(some -> some)
+        Stream.of(expected, here.partitions(topics), there.partitions(topics))
+                .flatMap(some -> some)
                 .distinct()
                 .filter(scope.share()::has)
                 .sorted(Comparator.comparing(TopicPartition::topic).thenComparingInt(TopicPartition::partition))

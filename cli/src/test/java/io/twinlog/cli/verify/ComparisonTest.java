@@ -89,7 +89,8 @@ class ComparisonTest {
         assertThat(comparison.done()).isTrue();
     }
 
-    @Test void onlyACompactedTopicMayLackAReplacedRecord() {
+    @Test
+    void onlyACompactedTopicMayLackAReplacedRecord() {
         List<MemoryRecords> whole = List.of(batch(0, "a=1"), batch(1, "a=2"));
         List<MemoryRecords> cleaned = List.of(batch(1, "a=2"));
 

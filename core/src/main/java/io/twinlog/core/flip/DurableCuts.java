@@ -33,20 +33,23 @@ final class DurableCuts {
 
     CompletableFuture<?> make() {
         job.doing("syncing the logs");
-        return job.timed("sync", () -> Futures.all(new TreeSet<>(job.site.cluster.liveBrokers())
-                .stream().map(broker -> job.retry(() -> ask(broker))).toList()));
+        return job.timed(
+                "sync",
+                () -> Futures.all(new TreeSet<>(job.site.cluster.liveBrokers())
+                        .stream().map(broker -> job.retry(() -> ask(broker))).toList()));
     }
 
     private CompletableFuture<Done> ask(int broker) {
         if (!job.site.cluster.liveBrokers().contains(broker) && !isDriver(broker)) {
             return completedFuture(Done.DONE);
         }
-        CompletableFuture<Done> synced = job.call(new Address.Broker(broker), step, Site.QUICK).exceptionally(failure -> {
-            if (Futures.cause(failure) instanceof Unsupported) {
-                return Done.DONE;
-            }
-            throw new NoAnswer("broker " + broker + " has not finished; stop it if its disks hang");
-        });
+        CompletableFuture<Done> synced = job.call(new Address.Broker(broker), step, Site.QUICK)
+                .exceptionally(failure -> {
+                    if (Futures.cause(failure) instanceof Unsupported) {
+                        return Done.DONE;
+                    }
+                    throw new NoAnswer("broker " + broker + " has not finished; stop it if its disks hang");
+                });
         if (leaders.contains(broker) || isDriver(broker)) {
             return synced;
         }

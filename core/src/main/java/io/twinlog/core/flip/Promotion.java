@@ -48,7 +48,7 @@ final class Promotion {
     private final Findings found = new Findings();
     private final Set<Long> aborting = new HashSet<>();
     private final Set<Integer> leaders = new HashSet<>();
-private boolean transactionsSettled;
+    private boolean transactionsSettled;
     private boolean transactionsWait;
 
     Promotion(Job job) {
@@ -71,7 +71,8 @@ private boolean transactionsSettled;
         CompletableFuture<Done> patience = job.sleep(PATIENCE)
                 .thenCompose(
                         least -> fenced.applyToEither(job.sleep(LIMIT.minus(PATIENCE.multipliedBy(2))), done -> done));
-        return (link.state().abortsOpen() ? settleAborting(order, patience) : cutAndSettle(order, patience, gaps)).thenCompose(cuts -> durable(cuts, order, null))
+        return (link.state().abortsOpen() ? settleAborting(order, patience) : cutAndSettle(order, patience, gaps))
+                .thenCompose(cuts -> durable(cuts, order, null))
                 .thenCompose(cuts -> {
                     job.doing(fenced.isDone() ? "opening" : awaited(order));
                     FlipReport report = Reports.of(link, order, generation, false, found, Map.of());
@@ -140,7 +141,9 @@ private boolean transactionsSettled;
         found.outcomes = Outcomes.Stored.of(job.site.cluster, link).outcomes();
         Unjudged.of(job.site, link).ifPresent(stored -> found.aborted.addAll(stored.open()));
         return (earlier.pending().isEmpty() ? awaitCoordinators(earlier) : job.retry(() -> cutPending(earlier)))
-                .thenCompose(cuts -> settleGroups(cuts).thenCompose(settled -> durable(cuts, order, earlier.pending())).thenCompose(synced -> commit(
+                .thenCompose(cuts -> settleGroups(cuts)
+                        .thenCompose(settled -> durable(cuts, order, earlier.pending()))
+                        .thenCompose(synced -> commit(
                                 Transitions.cutLate(link),
                                 cuts,
                                 Reports.of(link, order, report.generation(), false, found, Map.of()),
@@ -150,7 +153,8 @@ private boolean transactionsSettled;
     /** After a switchover the old writer is the standby, and a log that may have lost its end is compared with that. */
     private CompletableFuture<Cuts> durable(Cuts cuts, Order order, @Nullable Set<PartitionId> only) {
         return order.kind() == FlipReport.Kind.FAILOVER
-            ? new DurableCuts(job, stragglers, leaders, only).make().thenApply(synced -> cuts) : completedFuture(cuts);
+                ? new DurableCuts(job, stragglers, leaders, only).make().thenApply(synced -> cuts)
+                : completedFuture(cuts);
     }
 
     /**
@@ -240,8 +244,12 @@ private boolean transactionsSettled;
         return Rounds.ask(
                 job.site,
                 id -> toEach(step, timeout).apply(id).thenApply(cut -> {
-    if (!cut.positions().byPartition().isEmpty()) { leaders.add(id); }
-    return cut; }), found::add,
+                    if (!cut.positions().byPartition().isEmpty()) {
+                        leaders.add(id);
+                    }
+                    return cut;
+                }),
+                found::add,
                 () -> found.cuts.keySet().containsAll(wanted));
     }
 

@@ -34,14 +34,18 @@ final class Stragglers {
     }
 
     CompletableFuture<Boolean> isSilent(int broker) {
-        return greetings.computeIfAbsent(broker, id -> site.call(new Address.Broker(id), new DriverCalls.GreetCluster(), SILENT_AFTER))
-            .handle((greeted, failure) -> failure != null);
+        return greetings
+                .computeIfAbsent(
+                        broker, id -> site.call(new Address.Broker(id), new DriverCalls.GreetCluster(), SILENT_AFTER))
+                .handle((greeted, failure) -> failure != null);
     }
 
-    private void greet(int broker, CompletableFuture<?> guarded) { isSilent(broker).thenAccept(silent -> { if (silent) {
-                        site.sleep(Duration.ofMillis(100))
-                                .thenRun(() -> guarded.completeExceptionally(new NoAnswer("it is silent")));
-                    }
-                });
+    private void greet(int broker, CompletableFuture<?> guarded) {
+        isSilent(broker).thenAccept(silent -> {
+            if (silent) {
+                site.sleep(Duration.ofMillis(100))
+                        .thenRun(() -> guarded.completeExceptionally(new NoAnswer("it is silent")));
+            }
+        });
     }
 }

@@ -327,7 +327,9 @@ final class Promises {
         if (cuts.positions().byPartition().size() + cuts.pending().size() != SimBroker.TOPIC.partitions()) {
             fail(Invariant.CUT_OR_CLOSED, "a partition is neither cut nor closed in " + cuts);
         }
-        if (promoting.state().order().kind() == FlipReport.Kind.FAILOVER && !cuts.positions().byPartition().keySet().stream().allMatch(id -> isDone(cluster, promoting, Steps.SyncLogs.class, id.index()))) {
+        if (promoting.state().order().kind() == FlipReport.Kind.FAILOVER
+                && !cuts.positions().byPartition().keySet().stream()
+                        .allMatch(id -> isDone(cluster, promoting, Steps.SyncLogs.class, id.index()))) {
             fail(Invariant.CUT_IS_DURABLE, cluster.id + " opened a partition that no broker had synced");
         }
         promotions.add(new Promoted(cluster, promoting.spec().id(), cuts.generation()));

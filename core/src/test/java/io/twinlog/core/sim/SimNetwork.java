@@ -80,7 +80,8 @@ final class SimNetwork {
 
     private void timeOut(Call<?> call, CompletableFuture<Object> answer) {
         if ((call instanceof Steps.ConfirmFence && world.weakened(Weakening.SILENCE_CONFIRMS_FENCE))
-                || (call instanceof Steps.SyncLogs && world.weakened(Weakening.SILENCE_CONFIRMS_SYNC)) || (call instanceof DriverCalls.ConfirmView
+                || (call instanceof Steps.SyncLogs && world.weakened(Weakening.SILENCE_CONFIRMS_SYNC))
+                || (call instanceof DriverCalls.ConfirmView
                         && (world.weakened(Weakening.SILENCE_CONFIRMS_LINK)
                                 || world.weakened(Weakening.SILENCE_CONFIRMS_RETURN)
                                 || world.weakened(Weakening.SILENCE_CONFIRMS_PIN)))) {

@@ -100,7 +100,9 @@ final class LastReplica {
         return plan.alignment().keepBelow() < plan.own().end()
                 && lastEpoch(plan) >= claim.droppableBelow()
                 && (claim.closed() || hasFollowed(link, plan.copy()))
-                && (plan.copy().shadow != null || endsInWritersHistory(link, plan) || (claim.closed() && plan.dropsLostCut()));
+                && (plan.copy().shadow != null
+                        || endsInWritersHistory(link, plan)
+                        || (claim.closed() && plan.dropsLostCut()));
     }
 
     /**
@@ -110,8 +112,10 @@ final class LastReplica {
     private boolean mayLackSettlement(Link link, LinkState writer, Plan plan, Claim claim) {
         // Only a synchronous link notes when each shadow has caught up.
         boolean stale = link.spec().synchronous()
-            ? link.state().turnsRound() && !writer.protection().degraded() && plan.copy().isStale(broker, link)
-            : link.state().justHandedOver() && plan.copy().shadow != null;
+                ? link.state().turnsRound()
+                        && !writer.protection().degraded()
+                        && plan.copy().isStale(broker, link)
+                : link.state().justHandedOver() && plan.copy().shadow != null;
         return claim.closed() && stale;
     }
 
@@ -137,7 +141,6 @@ final class LastReplica {
         Leader leader = plan.copy().leader;
         return plan.source().cut() < 0 || band < 0
                 ? broker.service(Coverage.class).marked(link, leader.id()) != null
-                : plan.dropsLostCut(); }
-
-    
+                : plan.dropsLostCut();
+    }
 }

@@ -166,8 +166,11 @@ final class Truncator {
         List<AbortedTransaction> undone = broker.service(Quarantine.class)
                 .undoneCommits(
                         link, link.generation(), leader.log(), plan.alignment().keepBelow());
-        try { if (link.state().hasRejoinOrder() && plan.dropsLostCut()) { broker.service(Quarantine.class).noteLostCut(link); }
- leader.save(link, plan.alignment().keepBelow(), plan.own().end(), undone);
+        try {
+            if (link.state().hasRejoinOrder() && plan.dropsLostCut()) {
+                broker.service(Quarantine.class).noteLostCut(link);
+            }
+            leader.save(link, plan.alignment().keepBelow(), plan.own().end(), undone);
         } catch (RuntimeException e) {
             throw new IllegalStateException("its suffix cannot be quarantined (" + Futures.message(e) + ")", e);
         }

@@ -79,7 +79,7 @@ public final class Copy {
     private volatile boolean oversized;
     private volatile boolean doubted;
     private volatile boolean stranded;
-private volatile boolean described;
+    private volatile boolean described;
     /** Whether its last tap ended with no sign that the logs differ, and they have not been compared since. */
     private volatile boolean cutOff;
     /** This cluster's stamp when the source last looked restored; see {@link Restores}. */
@@ -356,10 +356,15 @@ private volatile boolean described;
     }
 
     /** The source has described its log anew, so nothing that the last tap heard counts. */
-    public void described() { cutOff = false; described = true; }
+    public void described() {
+        cutOff = false;
+        described = true;
+    }
 
     /** Whether this leader has ever compared it. */
-    public boolean wasDescribed() { return described; }
+    public boolean wasDescribed() {
+        return described;
+    }
 
     private void followStart(BooleanSupplier allowed) {
         if (leader.leads() && sourceStart > leader.log().logStartOffset() && !awaitsChoice()) {

@@ -38,7 +38,9 @@ public record Plan(
     }
 
     /** Whether it drops records that the writer's cut kept, and its log has lost since. */
-    public boolean dropsLostCut() { return source.lacksItsCut() && alignment.keepBelow() < source.cutIn(own); }
+    public boolean dropsLostCut() {
+        return source.lacksItsCut() && alignment.keepBelow() < source.cutIn(own);
+    }
 
     /** Whether it goes back for records that the source has too. */
     public boolean copiesAgain() {

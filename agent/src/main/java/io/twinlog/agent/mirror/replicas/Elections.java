@@ -1,8 +1,7 @@
 package io.twinlog.agent.mirror.replicas;
 
-import io.twinlog.core.link.Shadow;
-import io.twinlog.agent.broker.Doubts;
 import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.broker.Doubts;
 import io.twinlog.agent.broker.Leases;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.broker.Openings;
@@ -16,6 +15,7 @@ import io.twinlog.core.link.Cuts;
 import io.twinlog.core.link.EpochBands;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.Position;
+import io.twinlog.core.link.Shadow;
 import io.twinlog.core.mirror.Lineage;
 import java.util.List;
 import java.util.Map;
@@ -74,8 +74,11 @@ public final class Elections {
         electing = null;
         List<Absences.Note> notes = newLeader ? absences.of(log) : List.of();
         if (!Logs.isMirrored(broker.view(), log.topicPartition().topic()) && notes.isEmpty()) {
-    // A start replays the last run's leaders, and Kafka would move that epoch's start to the log's end. Shadows align by it.
-    return Shadow.ofSource(log.topicPartition().topic()).isPresent() && !broker.links().isEmpty() && !broker.isCurrent(broker.view());
+            // A start replays the last run's leaders, and Kafka would move that epoch's start to the log's end. Shadows
+            // align by it.
+            return Shadow.ofSource(log.topicPartition().topic()).isPresent()
+                    && !broker.links().isEmpty()
+                    && !broker.isCurrent(broker.view());
         }
         if (newLeader) {
             EpochCheckpoints.recoverEarliest(log);
@@ -193,7 +196,8 @@ public final class Elections {
                     || leader.exclusive(
                             () -> link == null
                                     || (link.phase().takesWrites()
-                                            && broker.service(Leases.class).holds(link) && !broker.service(Doubts.class).isInDoubt(link, leader.id())),
+                                            && broker.service(Leases.class).holds(link)
+                                            && !broker.service(Doubts.class).isInDoubt(link, leader.id())),
                             () -> leader.abortBelow(cut.oldGenerationEnd()));
         });
     }

@@ -1,6 +1,5 @@
 package io.twinlog.agent.mirror.replicas;
 
-import io.twinlog.core.link.Protection;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Coverage;
 import io.twinlog.agent.broker.Levels;
@@ -12,6 +11,7 @@ import io.twinlog.agent.records.ShadowEnds;
 import io.twinlog.core.Futures;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.PartitionId;
+import io.twinlog.core.link.Protection;
 import io.twinlog.core.link.Shadow;
 import io.twinlog.core.link.ShrunkCopies;
 import io.twinlog.core.producers.Settled;

@@ -116,8 +116,8 @@ public final class Choices {
                     .add(new Problem(
                             "writer-short",
                             true,
-                            "The writer has lost records that the other cluster holds or wrote, and serves nothing of " + lacking
-                                    + ".",
+                            "The writer has lost records that the other cluster holds or wrote, and serves nothing of "
+                                    + lacking + ".",
                             Restores.REMEDY));
         }
         if (!doubted.isEmpty()) {

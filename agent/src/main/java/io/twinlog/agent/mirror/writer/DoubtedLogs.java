@@ -1,7 +1,5 @@
 package io.twinlog.agent.mirror.writer;
 
-import org.apache.kafka.storage.internals.log.UnifiedLog;
-import io.twinlog.core.link.Position;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Doubts;
 import io.twinlog.agent.broker.LinkView;
@@ -16,6 +14,7 @@ import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.core.link.EpochBands;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.PartitionId;
+import io.twinlog.core.link.Position;
 import io.twinlog.core.link.Shadow;
 import io.twinlog.core.mirror.Standing;
 import io.twinlog.core.mirror.Standing.Kind;
@@ -24,6 +23,7 @@ import java.util.UUID;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.metadata.LeaderRecoveryState;
 import org.apache.kafka.metadata.PartitionRegistration;
+import org.apache.kafka.storage.internals.log.UnifiedLog;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -93,7 +93,9 @@ public final class DoubtedLogs implements Doubts {
         if (link == null || !link.state().inOffice() || !isSpoken(view)) {
             return false;
         }
-        Position cut = view.cuts(link).map(cuts -> cuts.positions().get(LinkView.id(log))).orElse(null);
+        Position cut = view.cuts(link)
+                .map(cuts -> cuts.positions().get(LinkView.id(log)))
+                .orElse(null);
         long end = log.logEndOffset();
         return cut != null && end < cut.offset() && Logs.lineage(log).startOfBand(link.generation()) >= end;
     }
@@ -103,8 +105,10 @@ public final class DoubtedLogs implements Doubts {
         PartitionId id = LinkView.id(log);
         for (Link link : WrittenLogs.linksOf(broker.view(), log.topicPartition().topic())) {
             Standing last = standings.of(link, id);
-            boolean chosen = UncleanSettings.allows(broker, broker.view(), log.topicPartition().topic()) || (last != null && (!suspect || last.leaderEpoch() >= localEpoch));
-  if (!chosen || standings.closes(link, id)) {
+            boolean chosen = UncleanSettings.allows(
+                            broker, broker.view(), log.topicPartition().topic())
+                    || (last != null && (!suspect || last.leaderEpoch() >= localEpoch));
+            if (!chosen || standings.closes(link, id)) {
                 LOG.warn("{} ends below the cut of link {}, and serves it nothing", log.topicPartition(), link.name());
                 standings.add(link, Standing.after(last, id, localEpoch, Kind.SHORT, localEpoch));
             }
@@ -131,7 +135,7 @@ public final class DoubtedLogs implements Doubts {
             return null;
         }
         PartitionId id = sharedId(leader);
-        
+
         Standing last = standings.of(link, id);
         if (last != null && last.closes() && !compares) {
             standings.add(link, Standing.after(last, id, leader.localEpoch(), Kind.CHOSEN, last.lostBelow()));
@@ -178,7 +182,9 @@ public final class DoubtedLogs implements Doubts {
         Standing last = standings.of(link, found.partition());
         Integer lacked = found.lackedEpoch();
         // A standby that is new, or short itself, cannot vouch for what the cut kept.
-        boolean belowCut = Logs.partition(broker, name).filter(local -> endsBelowCut(local.localLogOrException())).isPresent();
+        boolean belowCut = Logs.partition(broker, name)
+                .filter(local -> endsBelowCut(local.localLogOrException()))
+                .isPresent();
         if (lacked == null && last != null && last.closes() && !belowCut) {
             standings.add(link, Standing.after(last, found.partition(), found.sourceEpoch(), Kind.WHOLE, 0));
         } else if (lacked != null && (last == null || (last.kind() != Kind.SHORT && lacked >= last.droppableBelow()))) {

@@ -1,27 +1,28 @@
 package io.twinlog.agent.mirror.writer;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
-import org.jspecify.annotations.Nullable;
-import org.apache.kafka.storage.internals.log.UnifiedLog;
-import org.apache.kafka.image.TopicImage;
-import java.util.stream.Stream;
-import java.util.concurrent.CompletableFuture;
-import java.util.UUID;
-import java.util.Set;
-import java.util.Map;
-import java.util.HashMap;
-import io.twinlog.core.link.Shadow;
-import io.twinlog.core.link.PartitionId;
-import io.twinlog.core.link.LinkState;
-import io.twinlog.core.link.Link;
-import io.twinlog.core.call.Steps;
-import io.twinlog.core.call.Done;
-import io.twinlog.core.Futures;
-import io.twinlog.agent.log.SyncedLogs;
-import io.twinlog.agent.call.Access;
-import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.broker.LinkView;
+import io.twinlog.agent.call.Access;
+import io.twinlog.agent.log.SyncedLogs;
+import io.twinlog.core.Futures;
+import io.twinlog.core.call.Done;
+import io.twinlog.core.call.Steps;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.link.LinkState;
+import io.twinlog.core.link.PartitionId;
+import io.twinlog.core.link.Shadow;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.apache.kafka.image.TopicImage;
+import org.apache.kafka.storage.internals.log.UnifiedLog;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /** Syncs a link's logs whenever this cluster comes to hold, or may soon hold, the only copy of what two regions had confirmed. */
 public final class LoneWriters {
     private static final Logger LOG = LoggerFactory.getLogger(LoneWriters.class);
@@ -34,7 +35,9 @@ public final class LoneWriters {
 
     public LoneWriters(Broker broker) {
         this.broker = broker;
-        broker.calls().serveAsync(Steps.SyncLogs.class, Access.NODE, (call, caller) -> once(broker.awaitLink(call.link()), call));
+        broker.calls()
+                .serveAsync(
+                        Steps.SyncLogs.class, Access.NODE, (call, caller) -> once(broker.awaitLink(call.link()), call));
     }
 
     private synchronized CompletableFuture<Done> once(Link link, Steps.SyncLogs call) {
@@ -67,16 +70,21 @@ public final class LoneWriters {
     }
 
     private CompletableFuture<Done> sync(LinkView view, Link link, @Nullable Set<PartitionId> only) {
-        Stream<UnifiedLog> topics = SyncedLogs.replicas(broker, view.topics(link).stream().map(TopicImage::name))
+        Stream<UnifiedLog> topics = SyncedLogs.replicas(
+                        broker, view.topics(link).stream().map(TopicImage::name))
                 .filter(log -> only == null || only.contains(LinkView.id(log)));
-        Stream<UnifiedLog> coordinators = SyncedLogs.replicas(broker, Stream.of(Shadow.values())
-                .flatMap(shadow -> Stream.of(shadow.sourceTopic(), shadow.topic(link.spec()))));
+        Stream<UnifiedLog> coordinators = SyncedLogs.replicas(
+                broker,
+                Stream.of(Shadow.values())
+                        .flatMap(shadow -> Stream.of(shadow.sourceTopic(), shadow.topic(link.spec()))));
         // Unlike supplyAsync, this throws nothing if no worker is free.
         return CompletableFuture.completedFuture(Done.DONE)
-                .thenApplyAsync(done -> {
-                    SyncedLogs.sync(broker, Stream.concat(topics, coordinators));
-                    return done;
-                }, broker.threads().workers())
+                .thenApplyAsync(
+                        done -> {
+                            SyncedLogs.sync(broker, Stream.concat(topics, coordinators));
+                            return done;
+                        },
+                        broker.threads().workers())
                 .whenComplete((done, failure) -> {
                     if (failure == null) {
                         LOG.info("Synced the logs of link {}", link.name());

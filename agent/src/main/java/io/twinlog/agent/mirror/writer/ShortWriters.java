@@ -1,27 +1,27 @@
 package io.twinlog.agent.mirror.writer;
 
-import org.jspecify.annotations.Nullable;
-import java.util.stream.Stream;
-import java.util.stream.Collectors;
-import java.util.concurrent.CompletableFuture;
-import java.util.Set;
-import java.util.Objects;
-import io.twinlog.core.link.Shadow;
-import io.twinlog.core.link.PartitionId;
-import io.twinlog.core.Futures;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.call.Access;
 import io.twinlog.agent.log.Attachments;
 import io.twinlog.core.Call;
+import io.twinlog.core.Futures;
 import io.twinlog.core.call.Address;
 import io.twinlog.core.link.FailoverPolicy;
 import io.twinlog.core.link.Link;
+import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Phase;
+import io.twinlog.core.link.Shadow;
 import io.twinlog.core.mirror.Standing;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Tells a standby which logs its writer, which still renews its lease, has closed. */
 public final class ShortWriters {
@@ -45,17 +45,27 @@ public final class ShortWriters {
     private Shortfall answer(AskShortfall call) {
         LinkView view = broker.view();
         Link link = Restores.written(view, call.link(), call.generation());
-        return new Shortfall(standings.closed(link).stream()
-                .anyMatch(log -> log.kind() == Standing.Kind.SHORT
-                        && WrittenLogs.name(view, link, log.partition()).isPresent()),
-        standings.closed(link).stream().map(Standing::partition).filter(id -> Stream.of(Shadow.values()).anyMatch(shadow -> shadow.pointId().equals(id.topic()))).collect(Collectors.toSet())); }
+        return new Shortfall(
+                standings.closed(link).stream()
+                        .anyMatch(log -> log.kind() == Standing.Kind.SHORT
+                                && WrittenLogs.name(view, link, log.partition()).isPresent()),
+                standings.closed(link).stream()
+                        .map(Standing::partition)
+                        .filter(id -> Stream.of(Shadow.values())
+                                .anyMatch(shadow -> shadow.pointId().equals(id.topic())))
+                        .collect(Collectors.toSet()));
+    }
 
     public CompletableFuture<Set<PartitionId>> closedCoordinators(Link link) {
         return send(link).thenApply(answer -> Objects.requireNonNullElse(answer.closedCoordinators(), Set.of()));
     }
 
     private CompletableFuture<Shortfall> send(Link link) {
-        return broker.network().call(Address.peer(link.spec()), new AskShortfall(link.spec().id(), link.generation()), Attachments.TIMEOUT);
+        return broker.network()
+                .call(
+                        Address.peer(link.spec()),
+                        new AskShortfall(link.spec().id(), link.generation()),
+                        Attachments.TIMEOUT);
     }
 
     /** Blocks. Only a synchronous link's failover can be lossless, and all of its nodes know this call. */

@@ -1,6 +1,5 @@
 package io.twinlog.agent.mirror.writer;
 
-import io.twinlog.agent.log.ShortShadows;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.call.Access;
@@ -10,6 +9,7 @@ import io.twinlog.agent.log.CleanerReach;
 import io.twinlog.agent.log.Leader;
 import io.twinlog.agent.log.LocalMarks;
 import io.twinlog.agent.log.Logs;
+import io.twinlog.agent.log.ShortShadows;
 import io.twinlog.core.Call;
 import io.twinlog.core.NoAnswer;
 import io.twinlog.core.link.Cuts;
