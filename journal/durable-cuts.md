@@ -28,7 +28,8 @@ The verdict is left alone once the link has been protected again, since the stan
 
 ## Cost
 
-COST
+A failover now takes as long as its slowest broker needs to sync, where that is longer than the lease wait. It was not measured at full size.
+A log below its cut waits for `link accept-restore`, and so does the rejoin.
 
 ## Checks
 
