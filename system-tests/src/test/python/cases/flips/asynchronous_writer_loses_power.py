@@ -12,7 +12,6 @@ from synchronous import Attempt
 from wire import Wire
 
 
-
 def check():
     with pair("--mode", "async", "--combined", *ONE_EACH, rtt_ms=600) as p:
         p.topics(pay=1)

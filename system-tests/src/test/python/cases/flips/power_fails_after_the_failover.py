@@ -43,7 +43,10 @@ def check():
             need(read(p.west, "pay", partition) == named("p", 0, EACH), f"pay-{partition} has lost records")
         need(committed(p.west, "books", "pay") == 7, "a commit is gone")
         third = Wire(p.west, name="teller")
-        need(third.start() == 0 and (third.producer_id, third.epoch) == (successor.producer_id, successor.epoch + 1), "a start is gone")
+        need(
+            third.start() == 0 and (third.producer_id, third.epoch) == (successor.producer_id, successor.epoch + 1),
+            "a start is gone",
+        )
 
         come_back(p, "east")
         await_zero_loss(p)

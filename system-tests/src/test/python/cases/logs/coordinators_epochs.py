@@ -23,7 +23,9 @@ def check():
         begun = {}
         for base, _, epoch, *_ in batches(folder):
             begun.setdefault(epoch, base)
-        filed = dict(map(int, line.split()) for line in (folder / "leader-epoch-checkpoint").read_text().splitlines()[2:])
+        filed = dict(
+            map(int, line.split()) for line in (folder / "leader-epoch-checkpoint").read_text().splitlines()[2:]
+        )
         need(filed == begun, f"the file has {filed}, but the epochs begin at {begun}")
         return f"the epochs are filed at {filed}"
 

@@ -28,7 +28,10 @@ def check():
     with pair("--mode", "sync", "--log-dirs", 2) as p:
         disks = nodes(p, "east")[0]["log_dirs"]
         p.topics(killed=1, halted=1)
-        for topic, failing, logged in (("killed", disks[1:], "Stopping serving logs"), ("halted", disks, "Shutdown broker because")):
+        for topic, failing, logged in (
+            ("killed", disks[1:], "Stopping serving logs"),
+            ("halted", disks, "Shutdown broker because"),
+        ):
             write(p.east, topic, named("r", 0, 20), **{"batch.num.messages": 1})
             await_zero_loss(p)
             p.lag()

@@ -14,7 +14,9 @@ ONE_LOG = ("--set", "offsets.topic.num.partitions=1")
 
 def lengthen_shadow(node):
     """Adds its last batch again, as a leader may have fetched one that no follower got. Returns the file and its old size."""
-    (segment,) = (file for file in Path(node["log_dir"]).glob("__twinlog.main.*offsets*-0/*.log") if file.stat().st_size)
+    (segment,) = (
+        file for file in Path(node["log_dir"]).glob("__twinlog.main.*offsets*-0/*.log") if file.stat().st_size
+    )
     data, at = segment.read_bytes(), 0
     while at + 12 + (size := int.from_bytes(data[at + 8 : at + 12])) < len(data):
         at += 12 + size

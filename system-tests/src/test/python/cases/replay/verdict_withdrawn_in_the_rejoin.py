@@ -52,7 +52,10 @@ def check():
         need(rejoin.wait(120) == 0, "inconclusive: the rejoin failed")
 
         _, report = lost(p, "west")
-        need((report["records"], report["lossless"]) == (20, False), f"20 records are gone, but lost gives {brief(report)}")
+        need(
+            (report["records"], report["lossless"]) == (20, False),
+            f"20 records are gone, but lost gives {brief(report)}",
+        )
         need(early[0] == 1, f"before the last cut, lost gave {brief(early[1])}")
         outcome = replay(p, "east", "west", "--all")
         need(read(p.west, "pay") == named("p", 0, 20), f"the replay gives {outcome}")

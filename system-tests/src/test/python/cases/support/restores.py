@@ -9,7 +9,6 @@ from lib import admin, attempt, named, need, pair, read, until, write
 from nodes import checked, nodes
 from wire import Wire, text
 
-
 ONE_EACH = ("--set", "offsets.topic.num.partitions=1", "--set", "transaction.state.log.num.partitions=1")
 
 
