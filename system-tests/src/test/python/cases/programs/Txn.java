@@ -1,6 +1,8 @@
 import java.io.*;
 import java.util.*;
+import org.apache.kafka.clients.consumer.*;
 import org.apache.kafka.clients.producer.*;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.StringSerializer;
 
 /** Transactional producers that obey lines of "NAME ORDER ARGS", and answer each with "ok" or the exception. */
@@ -28,6 +30,10 @@ public class Txn {
                         p.send(new ProducerRecord<>(w[2], w.length > 4 ? Integer.parseInt(w[4]) : 0, null, w[3]))
                                 .get();
                     case "queue" -> p.send(new ProducerRecord<>(w[2], 0, null, w[3]));
+                    case "offsets" ->
+                        p.sendOffsetsToTransaction(
+                                Map.of(new TopicPartition(w[2], 0), new OffsetAndMetadata(Long.parseLong(w[3]))),
+                                new ConsumerGroupMetadata(w[0]));
                     case "commit" -> p.commitTransaction();
                     case "abort" -> p.abortTransaction();
                     default -> throw new IllegalArgumentException(line);

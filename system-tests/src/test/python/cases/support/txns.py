@@ -10,8 +10,8 @@ JAVA_3 = f"{OLDER}/java_3_9.jar:{OLDER}/slf4j-api.jar"
 
 
 class Txns(Java):
-    def __init__(self, p, name="txn", jars=JARS):
-        super().__init__(p, name, "Txn", p.clients, jars=jars)
+    def __init__(self, p, name="txn", jars=JARS, servers=None):
+        super().__init__(p, name, "Txn", servers or p.clients, jars=jars)
 
     def start(self, order):
         self.asked, self.order = len(self.lines), order

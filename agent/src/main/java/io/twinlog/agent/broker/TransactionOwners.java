@@ -5,6 +5,6 @@ import java.util.Optional;
 
 /** Whose a transaction is. Kafka knows neither whose offsets it holds, nor what it wrote once it has ended. */
 public interface TransactionOwners {
-    /** Whether an ID's latest transaction is the link's. Empty if this broker has not seen it. */
+    /** Whether an ID's latest transaction is the link's. Empty if that is not stored, as for one from before the link. */
     Optional<Boolean> belongs(String transactionalId, Link link);
 }

@@ -190,14 +190,7 @@ public final class AddedWrites {
     }
 
     private CompletableFuture<Done> answer(AwaitAdding call) {
-        return logs.entryCrossed(broker.view().chosen(call.link()), logOf(call), call.transactionalId())
-                .orTimeout(CoordinatorGate.LIMIT.toMillis(), TimeUnit.MILLISECONDS)
-                .handle((crossed, failure) -> {
-                    if (failure != null) {
-                        throw new NoAnswer("the transaction has yet to reach the standby");
-                    }
-                    return Done.DONE;
-                });
+        return logs.awaitEntry(broker.view().chosen(call.link()), logOf(call), call.transactionalId());
     }
 
     private int logOf(AwaitAdding call) {

@@ -1,5 +1,8 @@
 package io.twinlog.agent.fence;
 
+import io.twinlog.core.call.Done;
+import io.twinlog.core.NoAnswer;
+import java.util.concurrent.TimeUnit;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Doubts;
 import io.twinlog.agent.broker.Receipts;
@@ -25,6 +28,18 @@ public interface CoordinatorLogs {
     /** The same, for what it holds of one transactional ID. */
     default CompletableFuture<Void> entryCrossed(Link link, int partition, String transactionalId) {
         return crossed(link, Shadow.TRANSACTIONS, partition);
+    }
+
+    /** The same, for as long as an answer may wait. */
+    default CompletableFuture<Done> awaitEntry(Link link, int partition, String transactionalId) {
+        return entryCrossed(link, partition, transactionalId)
+                .orTimeout(CoordinatorGate.LIMIT.toMillis(), TimeUnit.MILLISECONDS)
+                .handle((crossed, failure) -> {
+                    if (failure != null) {
+                        throw new NoAnswer("the transaction has yet to reach the standby");
+                    }
+                    return Done.DONE;
+                });
     }
 
     static CoordinatorLogs of(Broker broker) {

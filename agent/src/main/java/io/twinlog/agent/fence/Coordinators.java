@@ -10,7 +10,7 @@ public final class Coordinators implements Component {
         Statements statements =
                 new Statements(broker, new Listeners(broker), id -> TransactionFence.topicsOf(broker, id));
         broker.provide(CoordinatorLogs.class, logs);
-        broker.provide(Statements.class, statements);
+        broker.provide(OffsetLinks.class, statements.offsets);
         new AddedWrites(broker, logs).register();
         new CoordinatorGate(
                         broker.requests(),

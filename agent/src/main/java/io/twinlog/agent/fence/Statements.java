@@ -1,5 +1,9 @@
 package io.twinlog.agent.fence;
 
+import java.util.stream.Collectors;
+import io.twinlog.agent.broker.LinkView;
+import io.twinlog.agent.point.OffsetSource;
+import io.twinlog.agent.producers.Owners;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.TransactionOwners;
 import io.twinlog.core.link.Internal;
@@ -53,7 +57,7 @@ import org.apache.kafka.network.Request;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the {@link Statement}s in a coordinator's answer, and the links that this cluster writes for each. */
-public final class Statements {
+final class Statements {
     static final List<ApiKeys> APIS = List.of(
             ApiKeys.OFFSET_COMMIT,
             ApiKeys.OFFSET_FETCH,
@@ -94,16 +98,14 @@ public final class Statements {
             Errors.GROUP_AUTHORIZATION_FAILED,
             Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED);
 
-    private static final int MAX_REMEMBERED = 100_000;
+    final OffsetLinks offsets;
 
     private final Broker broker;
     private final Listeners listeners;
     private final Function<String, List<String>> topicsOfTransaction;
-    /** By producer ID, the group of its last offsets, since a marker names none. */
-    private final Recent<Long, String> committedFor = new Recent<>(MAX_REMEMBERED);
-
     Statements(Broker broker, Listeners listeners, Function<String, List<String>> topicsOfTransaction) {
         this.broker = broker;
+        offsets = new OffsetLinks(broker);
         this.listeners = listeners;
         this.topicsOfTransaction = topicsOfTransaction;
     }
@@ -113,7 +115,7 @@ public final class Statements {
     Statement expected(Request request) {
         String group = groupOf(request);
         if (group != null) {
-            return ofGroup(group, null);
+            return ofGroup(group, offsetsIn(request), null);
         }
         TransactionRequest asked = TransactionRequest.of(request);
         return asked == null ? null : ofProducer(request, asked);
@@ -126,17 +128,34 @@ public final class Statements {
         }
         Set<Errors> errors = response.errorCounts().keySet();
         if (request.body().data() instanceof TxnOffsetCommitRequestData commit && errors.contains(Errors.NONE)) {
-            committedFor.put(commit.producerId(), commit.groupId());
+            offsets.committed(
+                    commit.producerId(),
+                    broker.server().groupCoordinator().partitionFor(commit.groupId()),
+                    offsetsIn(request));
         }
         // It only confirms what the member's sync was told.
         boolean confirms = request.header().apiKey() == ApiKeys.HEARTBEAT && errors.contains(Errors.NONE);
         return confirms || saysNothing(errors) ? List.of() : List.of(whole);
     }
 
-    /** The links whose offsets a producer's marker may end: all, unless this broker took them. */
-    public List<Link> linksOfMarker(long producerId) {
-        String group = committedFor.get(producerId);
-        return group == null ? written() : linksOfGroup(group);
+    /** Empty unless the request is only about one group's offsets on the topics that it names. */
+    private Set<OffsetSource> offsetsIn(Request request) {
+        LinkView view = broker.view();
+        if (request.body() instanceof OffsetFetchRequest fetch && fetch.groups().size() == 1) {
+            var asked = fetch.groups().get(0);
+            return Stream.ofNullable(asked.topics())
+                    .flatMap(List::stream)
+                    .map(topic -> OffsetSource.of(view, asked.groupId(), topic.name(), topic.topicId()))
+                    .collect(Collectors.toSet());
+        }
+        if (request.body().data() instanceof OffsetCommitRequestData commit && Owners.areStored(view)) {
+            return commit.topics().stream()
+                    .map(topic -> OffsetSource.of(view, commit.groupId(), topic.name(), topic.topicId()))
+                    .collect(Collectors.toSet());
+        }
+        return request.body().data() instanceof TxnOffsetCommitRequestData commit
+                ? OffsetSource.in(view, commit)
+                : Set.of();
     }
 
     private static boolean saysNothing(Collection<Errors> errors) {
@@ -173,6 +192,7 @@ public final class Statements {
                     .forEach(group -> addGroup(
                             all,
                             group.groupId(),
+                            offsetsIn(request),
                             group.errorCode(),
                             error -> group.setErrorCode(error).setTopics(List.of())));
         } else if (answer instanceof DeleteGroupsResponseData deleted) {
@@ -211,8 +231,12 @@ public final class Statements {
     }
 
     private void addGroup(List<Statement> all, String group, short error, Consumer<Short> withdraw) {
+        addGroup(all, group, Set.of(), error, withdraw);
+    }
+
+    private void addGroup(List<Statement> all, String group, Set<OffsetSource> named, short error, Consumer<Short> withdraw) {
         if (!SAYING_NOTHING.contains(Errors.forCode(error))) {
-            all.add(ofGroup(group, instead -> withdraw.accept(instead.code())));
+            all.add(ofGroup(group, named, instead -> withdraw.accept(instead.code())));
         }
     }
 
@@ -240,7 +264,7 @@ public final class Statements {
             }
             List<Link> links = owners(
                             request, id, () -> result.topicResults().stream().map(topic -> topic.name()))
-                    .orElseGet(this::written);
+                    .orElseGet(this::inOffice);
             Statement added = ofId(
                     id,
                     links,
@@ -265,14 +289,17 @@ public final class Statements {
                     .forEach(partition -> all.add(new Statement(
                             Shadow.OFFSETS,
                             partition.partitionIndex(),
-                            linksOfMarker(marker.producerId()),
+                            offsets.ofMarker(marker.producerId(), partition.partitionIndex()),
                             List.of(),
                             error -> partition.setErrorCode(Errors.NOT_LEADER_OR_FOLLOWER.code()))));
         }
     }
 
-    private Statement ofGroup(String group, @Nullable Consumer<Errors> withdraw) {
-        List<Link> links = linksOfGroup(group);
+    /** Offsets on unlinked topics never cross, whatever their group is called. */
+    private Statement ofGroup(String group, Set<OffsetSource> named, @Nullable Consumer<Errors> withdraw) {
+        List<Link> links = named.isEmpty()
+                ? linksOfGroup(group)
+                : written(OffsetSource.carriers(broker.view(), named).stream());
         int partition =
                 links.isEmpty() ? -1 : broker.server().groupCoordinator().partitionFor(group);
         return new Statement(Shadow.OFFSETS, partition, links, List.of(), withdraw);
@@ -285,12 +312,21 @@ public final class Statements {
                 asked.id(),
                 () -> Stream.concat(asked.topics().stream(), topicsOfTransaction.apply(asked.id()).stream()));
         if (request.header().apiKey() == ApiKeys.INIT_PRODUCER_ID) {
-            return ofId(asked.id(), owners.orElse(List.of()), written(), null);
+            List<Link> links = owners.orElseGet(() -> hasFenced(asked.id()) ? inOffice() : List.of());
+            return ofId(asked.id(), links, inOffice(), null);
         }
-        List<Link> links = request.body().data() instanceof AddOffsetsToTxnRequestData add
-                ? linksOfGroup(add.groupId())
-                : owners.orElseGet(this::written);
+        List<Link> links = owners.orElseGet(() -> request.body().data() instanceof AddOffsetsToTxnRequestData add
+                ? linksOfGroup(add.groupId()).stream().filter(inOffice()::contains).toList()
+                : inOffice());
         return ofId(asked.id(), links, List.of(), null);
+    }
+
+    /** If a failover lost such a start, the instance before it would go on. */
+    private boolean hasFenced(String id) {
+        return TransactionFence.entry(broker, id)
+                .filter(entry -> entry.producerEpoch() > 0
+                        || (entry.prevProducerId() >= 0 && entry.prevProducerId() != entry.producerId()))
+                .isPresent();
     }
 
     private Statement ofId(String id, List<Link> links, List<Link> possible, @Nullable Consumer<Errors> withdraw) {
@@ -305,7 +341,7 @@ public final class Statements {
             return Optional.of(written(Stream.of(followed)));
         }
         List<Link> written = written();
-        if (written.stream().allMatch(link -> link.spec().topics().equals(NameFilter.ALL))) {
+        if (written.stream().allMatch(link -> link.spec().coversAll())) {
             return Optional.of(written);
         }
         List<String> named =
@@ -317,11 +353,17 @@ public final class Statements {
         return admitted.belongs(id, written.get(0))
                 .map(known -> written.stream()
                         .filter(link -> admitted.belongs(id, link).orElse(true))
-                        .toList());
+                        .toList())
+                .or(() -> Optional.of(written).filter(all -> Owners.hasAllTopics(all.get(0))));
     }
 
     private List<Link> linksOfGroup(String group) {
         return written(Stream.ofNullable(broker.view().linkOfGroup(group)));
+    }
+
+    /** For a guess. A link that this cluster has lost would never give a receipt. */
+    private List<Link> inOffice() {
+        return broker.links().stream().filter(link -> link.state().inOffice()).toList();
     }
 
     private List<Link> written() {

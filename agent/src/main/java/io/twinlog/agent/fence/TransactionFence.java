@@ -1,5 +1,6 @@
 package io.twinlog.agent.fence;
 
+import io.twinlog.agent.producers.Owners;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.broker.TransactionOwners;
@@ -152,8 +153,15 @@ final class TransactionFence {
         if (!topics.isEmpty()) {
             return topics.stream().anyMatch(link.spec()::coversTopic);
         }
+        // Under a link of all topics, whatever an ID does next is most likely the link's.
+        boolean goesByOwner = request.header().apiKey() == ApiKeys.END_TXN || !Owners.hasAllTopics(link);
+        if (goesByOwner
+                && link.phase() != Phase.PROMOTING
+                && !broker.service(TransactionOwners.class).belongs(transaction.id(), link).orElse(true)) {
+            return false;
+        }
         // An ID that names no topic yet may be another's, so a partial link delays it only for the moment of a flip.
-        return link.spec().topics().equals(NameFilter.ALL)
+        return Owners.hasAllTopics(link)
                 || link.phase() == Phase.FENCED
                 || link.phase() == Phase.PROMOTING
                 || (request.body().data() instanceof EndTxnRequestData end

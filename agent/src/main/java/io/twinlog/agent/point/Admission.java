@@ -1,5 +1,16 @@
 package io.twinlog.agent.point;
 
+import java.util.concurrent.CompletableFuture;
+import io.twinlog.agent.fence.CoordinatorLogs;
+import java.util.concurrent.Executor;
+import io.twinlog.core.NoAnswer;
+import java.util.Objects;
+import java.util.OptionalLong;
+import io.twinlog.agent.producers.Owners;
+import java.util.stream.Stream;
+import java.util.function.Supplier;
+import java.util.concurrent.TimeUnit;
+import org.apache.kafka.coordinator.transaction.TxnTransitMetadata;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.broker.TransactionOwners;
@@ -28,46 +39,51 @@ import org.apache.kafka.coordinator.transaction.TransactionState;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import io.twinlog.core.producers.Outcomes.Epoch;
 
 /**
- * Decides, at its coordinator, whether a transaction may take in more. One that spans links, or a link and unlinked
- * topics, is refused, since no flip could keep it whole.
+ * Decides, at its coordinator, whether a transaction may take in more, and has its owner stored first. One that spans links, or
+ * a link and unlinked topics, is refused, since no flip could keep it whole. Partitions and offsets are judged under the entry's lock.
  */
-final class Admission implements TransactionOwners {
+final class Admission {
     private static final Logger LOG = LoggerFactory.getLogger(Admission.class);
     private static final String UNLINKED = "no link";
     private static final String JOINING = "'s joining topics";
-    private static final int MAX_REMEMBERED = 100_000;
+    private static final int PAUSE_MS = 2;
+    private static final int MAX_PAUSES = 250;
 
-    /** From a group's coordinator, since Kafka does not tell a transaction's whose offsets it commits. */
+    /**
+     * From a group's coordinator, since Kafka does not tell a transaction's whose offsets it commits.
+     *
+     * @param producer null from a broker before 0.5.1
+     */
     record AdmitOffsets(
             String transactionalId,
             Set<String> owners,
-            @Nullable Set<OffsetSource> sources) implements Call<Admitted> {
-        Set<String> ownersIn(LinkView view) {
-            return OffsetSource.owners(view, sources, owners);
-        }
-    }
+            @Nullable Set<OffsetSource> sources,
+            @Nullable Epoch producer) implements Call<Admitted> {}
 
     record Admitted(boolean allowed) {}
 
     /** A transaction that began at this coordinator, which then had these links. */
     private record Beginning(TransactionMetadata transaction, List<LinkSpec> links) {}
 
+    private record Offsets(TransactionMetadata transaction, Set<OffsetSource> sources) {}
+
     private final Broker broker;
     private final Coordinator coordinator;
+    private final CoordinatorLogs logs;
+
     /** The last offsets of each open transaction that has committed some. */
-    private final Map<String, AdmitOffsets> offsets = new ConcurrentHashMap<>();
+    private final Map<String, Offsets> offsets = new ConcurrentHashMap<>();
 
     private final Map<String, Beginning> beginnings = new ConcurrentHashMap<>();
 
-    /** Outlasts the transaction, and the reload of its coordinator at a flip, since a commit may be repeated. */
-    private final Recent<String, String> lastOwners = new Recent<>(MAX_REMEMBERED);
-
-    Admission(Broker broker, Coordinator coordinator) {
+    Admission(Broker broker, Coordinator coordinator, CoordinatorLogs logs) {
         this.broker = broker;
         this.coordinator = coordinator;
-        broker.calls().serve(AdmitOffsets.class, Access.NODE, (call, caller) -> admit(call));
+        this.logs = logs;
+        broker.calls().serveAsync(AdmitOffsets.class, Access.NODE, (call, caller) -> admit(call, MAX_PAUSES));
         broker.threads()
                 .repeat(
                         "admission",
@@ -85,38 +101,110 @@ final class Admission implements TransactionOwners {
         return owner(link) + (link != null && link.spec().isJoining(topic) ? JOINING : "");
     }
 
+    /** Before Kafka has looked at an adding. */
     Errors check(String transactionalId, Set<TopicPartition> added) {
         LinkView view = broker.view();
         if (view.migration() != null && added.stream().anyMatch(partition -> view.isMigrating(partition.topic()))) {
             // Its marker could not land until the cut-over.
             return Errors.CONCURRENT_TRANSACTIONS;
         }
-        CoordinatorEpochAndTxnMetadata known =
-                view.links().isEmpty() || transactionalId == null ? null : coordinator.find(transactionalId);
+        TransactionMetadata known = transactionalId == null ? null : find(view, transactionalId);
         if (known == null) {
             return Errors.NONE;
         }
-        List<TopicPartition> present = openPartitions(known.transactionMetadata());
-        if (!staysWhole(view, transactionalId, present, owners(view, added))) {
-            return Errors.POLICY_VIOLATION;
-        }
+        List<TopicPartition> present = openPartitions(known);
         if (broker.service(LeavingTopics.class).keepsOut(present, added)) {
             return Errors.CONCURRENT_TRANSACTIONS;
         }
-        if (present.isEmpty()) {
-            beginnings.put(transactionalId, new Beginning(known.transactionMetadata(), specs(view)));
-        }
         // Every client retries this error, so the transaction begins on whichever cluster writes next.
-        return present.isEmpty() && isSwitchingOver(view, added) ? Errors.CONCURRENT_TRANSACTIONS : Errors.NONE;
+        return present.isEmpty() && isSwitchingOver(Owners.of(view, added, Owners.mark(null)))
+                ? Errors.CONCURRENT_TRANSACTIONS
+                : Errors.NONE;
+    }
+
+    private @Nullable TransactionMetadata find(LinkView view, String transactionalId) {
+        CoordinatorEpochAndTxnMetadata known = view.links().isEmpty() ? null : coordinator.find(transactionalId);
+        return known == null ? null : known.transactionMetadata();
+    }
+
+    /** Gives a state that Kafka has accepted, and shows as pending, its owner. To refuse, it takes that back and throws. */
+    TxnTransitMetadata toStore(String transactionalId, TxnTransitMetadata next) {
+        LinkView view = broker.view();
+        TransactionMetadata present = find(view, transactionalId);
+        if (present == null) {
+            return next;
+        }
+        Owners owners = broker.service(Owners.class);
+        return present.inLock(() -> {
+            if (!present.pendingState().equals(Optional.of(next.txnState()))) {
+                // The log was loaded again meanwhile, so Kafka refuses it.
+                return next;
+            }
+            if (!Owners.isUnfinished(next.txnState())) {
+                return owners.toStore(present, next, next.txnLastUpdateTimestamp());
+            }
+            Set<OffsetSource> sources = offsetsOf(present);
+            long mark = owners.markFor(
+                    present,
+                    next,
+                    sources.isEmpty() ? OptionalLong.empty() : OptionalLong.of(Owners.mark(OffsetSource.link(view, sources))));
+            Errors refusal = next.txnState() == TransactionState.PREPARE_ABORT ? Errors.NONE : judge(view, present, next, mark);
+            if (refusal != Errors.NONE) {
+                present.pendingState(Optional.empty());
+                throw refusal.exception();
+            }
+            return owners.toStore(present, next, mark);
+        });
+    }
+
+    private Errors judge(LinkView view, TransactionMetadata present, TxnTransitMetadata next, long mark) {
+        boolean adds = next.txnState() == TransactionState.ONGOING;
+        boolean begins = present.state() != TransactionState.ONGOING;
+        Set<OffsetSource> sources = offsetsOf(present);
+        if (adds && !isWhole(view, present.transactionalId(), next.topicPartitions(), sources)) {
+            return Errors.POLICY_VIOLATION;
+        }
+        // They were admitted by another coordinator. Their retry asks this one.
+        boolean unadmitted = sources.isEmpty()
+                && Owners.areStored(view)
+                && next.clientTransactionVersion().supportsEpochBump()
+                && next.topicPartitions().stream()
+                        .anyMatch(log -> Coordinator.isOffsets(log) && !present.topicPartitions().contains(log));
+        if (unadmitted && OffsetAdmission.alwaysAsks(view)) {
+            return Errors.COORDINATOR_LOAD_IN_PROGRESS;
+        }
+        if (!mayPass(begins ? null : ownerOf(view, present), Owners.of(view, next.topicPartitions(), mark))) {
+            return adds ? Errors.CONCURRENT_TRANSACTIONS : Errors.COORDINATOR_LOAD_IN_PROGRESS;
+        }
+        if (unadmitted) {
+            beginnings.remove(present.transactionalId());
+        } else if (begins) {
+            beginnings.put(present.transactionalId(), new Beginning(present, specs(view)));
+        }
+        return Errors.NONE;
+    }
+
+    /** Only a link's writer gives it a transaction or takes one from it. A flip goes by the owner that it has found. */
+    private static boolean mayPass(@Nullable Link from, @Nullable Link to) {
+        return Owners.mark(from) == Owners.mark(to)
+                || Stream.of(from, to).allMatch(link -> link == null || link.phase().takesWrites());
+    }
+
+    private static @Nullable Link ownerOf(LinkView view, TransactionMetadata transaction) {
+        return Owners.of(view, transaction.topicPartitions(), transaction.txnLastUpdateTimestamp());
+    }
+
+    private Set<OffsetSource> offsetsOf(TransactionMetadata transaction) {
+        Offsets known = offsets.get(transaction.transactionalId());
+        return known != null && known.transaction() == transaction ? known.sources() : Set.of();
     }
 
     /** The partitions of this producer's open transaction, unless each was admitted here under the present links. */
     List<TopicPartition> unseen(String transactionalId, long producerId, short producerEpoch) {
-        CoordinatorEpochAndTxnMetadata known = coordinator.find(transactionalId);
-        if (known == null) {
+        TransactionMetadata transaction = find(broker.view(), transactionalId);
+        if (transaction == null) {
             return List.of();
         }
-        TransactionMetadata transaction = known.transactionMetadata();
         Beginning beginning = beginnings.get(transactionalId);
         boolean seen = beginning != null
                 && beginning.transaction() == transaction
@@ -126,6 +214,21 @@ final class Admission implements TransactionOwners {
                 && transaction.producerEpoch() == producerEpoch
                 && !transaction.pendingState().equals(Optional.of(TransactionState.PREPARE_COMMIT)));
         return open && !seen ? openPartitions(transaction) : List.of();
+    }
+
+    /** Whether such a transaction may commit with the offsets that their log shows. Its decision is then stored as theirs. */
+    boolean admitUnseen(String transactionalId, List<TopicPartition> partitions, Set<OffsetSource> sources) {
+        LinkView view = broker.view();
+        if (!isWhole(view, transactionalId, partitions, sources)) {
+            return false;
+        }
+        TransactionMetadata transaction = find(view, transactionalId);
+        if (transaction != null && !sources.isEmpty()) {
+            transaction.inLock(() -> transaction.state() == TransactionState.ONGOING
+                    ? offsets.put(transactionalId, new Offsets(transaction, sources))
+                    : null);
+        }
+        return true;
     }
 
     private static List<LinkSpec> specs(LinkView view) {
@@ -143,45 +246,85 @@ final class Admission implements TransactionOwners {
         }
     }
 
-    private Admitted admit(AdmitOffsets call) {
-        CoordinatorEpochAndTxnMetadata known = coordinator.find(call.transactionalId());
-        // Kafka's own check answers for an ID that is unknown, or not this broker's.
-        if (known == null) {
-            return new Admitted(true);
+    private CompletableFuture<Admitted> admit(AdmitOffsets call, int pauses) {
+        CoordinatorEpochAndTxnMetadata known = coordinator.require(call.transactionalId());
+        // Kafka's own check answers for an ID that is unknown.
+        return known == null
+                ? answer(true)
+                : known.transactionMetadata().inLock(() -> reserve(known, call, pauses)).get();
+    }
+
+    /** Under the entry's lock. Returns what is left to do without it. */
+    private Supplier<CompletableFuture<Admitted>> reserve(CoordinatorEpochAndTxnMetadata known, AdmitOffsets call, int pauses) {
+        TransactionMetadata transaction = known.transactionMetadata();
+        if (transaction.pendingTransitionInProgress() && !Owners.isDecided(transaction.state())) {
+            return () -> admitSoon(call, pauses);
+        }
+        Epoch producer = call.producer();
+        if (producer != null && !producer.equals(new Epoch(transaction.producerId(), transaction.producerEpoch()))) {
+            // Kafka refuses a fenced instance, which must leave no trace.
+            return () -> answer(true);
         }
         LinkView view = broker.view();
-        boolean whole = staysWhole(
-                view, call.transactionalId(), openPartitions(known.transactionMetadata()), call.ownersIn(view));
-        if (whole) {
-            offsets.put(call.transactionalId(), call);
+        Set<OffsetSource> sources = Objects.requireNonNullElse(call.sources(), Set.of());
+        Set<OffsetSource> all = new HashSet<>(offsetsOf(transaction));
+        all.addAll(sources);
+        List<TopicPartition> partitions = openPartitions(transaction);
+        if (!isWhole(view, call.transactionalId(), partitions, all)) {
+            return () -> answer(false);
         }
-        return new Admitted(whole);
+        Link owner = OffsetSource.link(view, sources);
+        if (!mayPass(partitions.isEmpty() ? null : ownerOf(view, transaction), owner)) {
+            throw new NoAnswer("the transaction's link is changing clusters");
+        }
+        offsets.put(call.transactionalId(), new Offsets(transaction, sources));
+        if (!Owners.areStored(view) || partitions.stream().noneMatch(Coordinator::isOffsets)) {
+            // Their adding is yet to come, and stores the owner.
+            return () -> answer(true);
+        }
+        if (transaction.txnLastUpdateTimestamp() == Owners.mark(owner)) {
+            return () -> crossed(transaction, owner);
+        }
+        // Kafka writes nothing for a partition that it has already.
+        TxnTransitMetadata same = transaction.prepareAddPartitions(
+                Set.of(), System.currentTimeMillis(), transaction.clientTransactionVersion());
+        return () -> coordinator.store(known, same).thenCompose(stored -> crossed(transaction, owner));
     }
 
-    private boolean staysWhole(LinkView view, String transactionalId, List<TopicPartition> present, Set<String> added) {
-        Set<String> others = new HashSet<>(added);
-        Optional.ofNullable(offsets.get(transactionalId)).ifPresent(earlier -> others.addAll(earlier.ownersIn(view)));
-        return isWhole(view, transactionalId, present, others);
+    /** An adding's partitions show only once it is replicated. */
+    private CompletableFuture<Admitted> admitSoon(AdmitOffsets call, int pauses) {
+        if (pauses == 0) {
+            throw new NoAnswer("transactional ID " + call.transactionalId() + " is changing");
+        }
+        Executor later = CompletableFuture.delayedExecutor(PAUSE_MS, TimeUnit.MILLISECONDS, broker.threads().workers());
+        return CompletableFuture.supplyAsync(() -> admit(call, pauses - 1), later).thenCompose(answer -> answer);
     }
 
-    boolean isWhole(LinkView view, String transactionalId, List<TopicPartition> partitions, Set<String> otherOwners) {
-        Set<String> owners = owners(view, partitions);
-        owners.addAll(otherOwners);
+    /** Nothing would end offsets that crossed before their owner. */
+    private CompletableFuture<Admitted> crossed(TransactionMetadata transaction, @Nullable Link owner) {
+        return owner == null
+                ? answer(true)
+                : logs.awaitEntry(owner, coordinator.logOf(transaction), transaction.transactionalId())
+                        .thenCompose(crossed -> answer(true));
+    }
+
+    private static CompletableFuture<Admitted> answer(boolean allowed) {
+        return CompletableFuture.completedFuture(new Admitted(allowed));
+    }
+
+    private static boolean isWhole(
+            LinkView view, String transactionalId, Collection<TopicPartition> partitions, Set<OffsetSource> sources) {
+        Set<String> owners = new TreeSet<>(OffsetSource.owners(view, sources));
+        partitions.stream()
+                .filter(partition -> !Coordinator.isOffsets(partition))
+                .forEach(partition -> owners.add(owner(view.linkOfTopic(partition.topic()), partition.topic())));
         if (owners.size() > 1) {
             LOG.warn(
                     "Refused transaction {}, which would span {}; put its topics and its group in one link.",
                     transactionalId,
                     String.join(" and ", owners));
-        } else {
-            owners.forEach(owner -> lastOwners.put(transactionalId, owner));
         }
         return owners.size() <= 1;
-    }
-
-    @Override
-    public Optional<Boolean> belongs(String transactionalId, Link link) {
-        return Optional.ofNullable(lastOwners.get(transactionalId))
-                .map(List.of(owner(link), owner(link) + JOINING)::contains);
     }
 
     private static List<TopicPartition> openPartitions(TransactionMetadata transaction) {
@@ -191,19 +334,8 @@ final class Admission implements TransactionOwners {
     }
 
     /** A leader goes on asking for a write that it took before the fence, also once this cluster has handed over. */
-    private static boolean isSwitchingOver(LinkView view, Set<TopicPartition> partitions) {
-        return view.links().stream()
-                .anyMatch(link -> (link.phase() == Phase.DRAINING
-                                || link.phase() == Phase.FENCED
-                                || link.phase().mirrors())
-                        && Coordinator.linksOf(view, partitions)
-                                .contains(link.spec().id()));
-    }
-
-    private static Set<String> owners(LinkView view, Collection<TopicPartition> partitions) {
-        return partitions.stream()
-                .filter(partition -> !Coordinator.isOffsets(partition))
-                .map(partition -> owner(view.linkOfTopic(partition.topic()), partition.topic()))
-                .collect(Collectors.toCollection(TreeSet::new));
+    private static boolean isSwitchingOver(@Nullable Link link) {
+        return link != null
+                && (link.phase() == Phase.DRAINING || link.phase() == Phase.FENCED || link.phase().mirrors());
     }
 }

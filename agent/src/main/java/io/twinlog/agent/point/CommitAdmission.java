@@ -1,5 +1,7 @@
 package io.twinlog.agent.point;
 
+import io.twinlog.agent.producers.Owners;
+import java.util.stream.Stream;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.call.Access;
@@ -40,8 +42,11 @@ final class CommitAdmission {
     record ListOffsetOwners(int log, long producerId) implements Call<OffsetOwners> {}
 
     record OffsetOwners(Set<String> owners, @Nullable Set<OffsetSource> sources) {
-        Set<String> ownersIn(LinkView view) {
-            return OffsetSource.owners(view, sources, owners);
+        static Set<OffsetSource> all(List<OffsetOwners> answers) {
+            return answers.stream()
+                    .flatMap(answer -> Stream.ofNullable(answer.sources))
+                    .flatMap(Set::stream)
+                    .collect(Collectors.toSet());
         }
     }
 
@@ -62,7 +67,7 @@ final class CommitAdmission {
     private boolean intercept(Request request) {
         LinkView view = broker.view();
         EndTxnRequestData end = request.body(EndTxnRequest.class).data();
-        if (!end.committed() || !maySpan(view) || admitted.contains(request)) {
+        if (!end.committed() || !Owners.areStored(view) || admitted.contains(request)) {
             return false;
         }
         List<TopicPartition> partitions =
@@ -79,14 +84,12 @@ final class CommitAdmission {
                                 CALL_LIMIT))
                 .toList();
         Futures.all(asked)
-                .thenApply(answers -> answers.stream()
-                        .flatMap(answer -> answer.ownersIn(view).stream())
-                        .collect(Collectors.toSet()))
+                .thenApply(OffsetOwners::all)
                 .whenCompleteAsync(
-                        (owners, failure) -> {
+                        (sources, failure) -> {
                             if (failure != null) {
                                 broker.requests().fail(request, Errors.COORDINATOR_LOAD_IN_PROGRESS.exception());
-                            } else if (admission.isWhole(view, end.transactionalId(), partitions, owners)) {
+                            } else if (admission.admitUnseen(end.transactionalId(), partitions, sources)) {
                                 admitted.add(request);
                                 broker.requests().resume(request);
                             } else {
@@ -101,12 +104,6 @@ final class CommitAdmission {
         return request.header().apiVersion() >= FIRST_ABORTABLE_VERSION
                 ? Errors.TRANSACTION_ABORTABLE
                 : Errors.POLICY_VIOLATION;
-    }
-
-    private static boolean maySpan(LinkView view) {
-        return view.links().stream()
-                .anyMatch(link -> !link.spec().topics().equals(NameFilter.ALL)
-                        || !link.spec().groups().equals(NameFilter.ALL));
     }
 
     private OffsetOwners list(ListOffsetOwners call) {

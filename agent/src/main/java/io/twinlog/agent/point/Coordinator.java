@@ -1,5 +1,12 @@
 package io.twinlog.agent.point;
 
+import scala.runtime.BoxedUnit;
+import java.util.concurrent.CompletableFuture;
+import io.twinlog.core.NoAnswer;
+import java.util.Optional;
+import io.twinlog.agent.producers.Owners;
+import org.apache.kafka.server.common.RequestLocal;
+import org.apache.kafka.coordinator.transaction.TxnTransitMetadata;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.broker.Private;
@@ -31,10 +38,12 @@ import scala.util.Either;
 final class Coordinator {
     private static final Field STATE_LOCK = Private.field(TransactionStateManager.class, "stateLock");
 
+    private final Broker broker;
     private final TransactionStateManager manager;
     private final ReentrantReadWriteLock stateLock;
 
     Coordinator(Broker broker) {
+        this.broker = broker;
         manager = broker.server().transactionCoordinator().transactionManager();
         stateLock = Private.get(STATE_LOCK, manager, ReentrantReadWriteLock.class);
     }
@@ -71,6 +80,39 @@ final class Coordinator {
                 : null;
     }
 
+    /** Null only for an ID that does not exist: it fails while the log is loading, or another broker's. */
+    @Nullable
+    CoordinatorEpochAndTxnMetadata require(String transactionalId) {
+        return steadily(() -> {
+            if (manager.getTransactionState(transactionalId).isLeft()) {
+                throw new NoAnswer("the coordinator of transactional ID " + transactionalId + " is changing");
+            }
+            return Optional.ofNullable(find(transactionalId));
+        }).orElse(null);
+    }
+
+    /** Has Kafka store a state that is pending. */
+    CompletableFuture<Void> store(CoordinatorEpochAndTxnMetadata known, TxnTransitMetadata next) {
+        CompletableFuture<Void> stored = new CompletableFuture<>();
+        manager.appendTransactionToLog(
+                known.transactionMetadata().transactionalId(),
+                known.coordinatorEpoch(),
+                next,
+                error -> {
+                    if (error == Errors.NONE) {
+                        stored.complete(null);
+                    } else {
+                        stored.completeExceptionally(new NoAnswer(error.message()));
+                    }
+                    return BoxedUnit.UNIT;
+                },
+                error -> false,
+                RequestLocal.noCaching());
+        // Kafka wakes the followers' fetches only after requests that it has handled itself.
+        broker.server().replicaManager().tryCompleteActions();
+        return stored;
+    }
+
     int logOf(TransactionMetadata transaction) {
         return manager.partitionFor(transaction.transactionalId());
     }
@@ -85,15 +127,18 @@ final class Coordinator {
     }
 
     /**
-     * The links whose points a transaction bears on. One that only commits offsets could be any writing link's, since
-     * the coordinator is not told the group.
+     * The links whose points a transaction bears on. One that only commits offsets, and has no stored owner, could be any
+     * writing link's.
      */
-    static Set<UUID> linksOf(LinkView view, Collection<TopicPartition> partitions) {
-        Stream<Link> links = !partitions.isEmpty() && partitions.stream().allMatch(Coordinator::isOffsets)
-                ? view.links().stream().filter(link -> link.phase().writerSide())
-                : partitions.stream()
-                        .map(partition -> view.linkOfTopic(partition.topic()))
-                        .filter(Objects::nonNull);
+    static Set<UUID> linksOf(LinkView view, Collection<TopicPartition> partitions, long updatedMs) {
+        Stream<Link> links;
+        if (partitions.isEmpty() || !partitions.stream().allMatch(Coordinator::isOffsets)) {
+            links = partitions.stream().flatMap(partition -> Stream.ofNullable(view.linkOfTopic(partition.topic())));
+        } else if (Owners.isMark(updatedMs)) {
+            links = Stream.ofNullable(Owners.of(view, partitions, updatedMs));
+        } else {
+            links = view.links().stream().filter(link -> link.state().inOffice());
+        }
         return links.map(link -> link.spec().id()).collect(Collectors.toSet());
     }
 

@@ -1,5 +1,6 @@
 package io.twinlog.agent.point;
 
+import io.twinlog.agent.producers.Owners;
 import io.twinlog.agent.broker.LinkView;
 import java.util.List;
 import java.util.Map;
@@ -35,9 +36,9 @@ final class DecidedCommits {
 
     /** It was found decided when a coordinator loaded. */
     void resumed(TransactionMetadata transaction) {
-        add(
-                transaction,
-                Math.max(0, System.currentTimeMillis() - transaction.txnLastUpdateTimestamp()) + CLOCK_MARGIN_MS);
+        long updatedMs = transaction.txnLastUpdateTimestamp();
+        long sinceMs = Owners.isMark(updatedMs) ? transaction.txnStartTimestamp() : updatedMs;
+        add(transaction, Math.max(0, System.currentTimeMillis() - sinceMs) + CLOCK_MARGIN_MS);
     }
 
     /** The age of a link's oldest, rounded up; 0 if it has none. */
@@ -45,7 +46,7 @@ final class DecidedCommits {
         decisions.values().removeIf(decision -> !isCurrent(decision.transaction()));
         return decisions.values().stream()
                 .filter(decision ->
-                        Coordinator.linksOf(view, decision.partitions()).contains(link))
+                        Coordinator.linksOf(view, decision.partitions(), decision.transaction().txnLastUpdateTimestamp()).contains(link))
                 .mapToLong(decision -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - decision.sinceNanos()) + 1)
                 .max()
                 .orElse(0);

@@ -1,12 +1,12 @@
 package io.twinlog.agent.point;
 
+import io.twinlog.agent.fence.OffsetLinks;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Clients;
 import io.twinlog.agent.broker.Leases;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.broker.Openings;
 import io.twinlog.agent.fence.CoordinatorLogs;
-import io.twinlog.agent.fence.Statements;
 import io.twinlog.agent.log.Internals;
 import io.twinlog.core.call.Loop;
 import io.twinlog.core.link.Link;
@@ -43,7 +43,8 @@ final class MarkerFence {
 
     private final Broker broker;
     private final CoordinatorLogs logs;
-    private final Statements statements;
+    private final OffsetLinks offsets;
+    private final MarkerOwners owners;
     private final Loop loop;
     private final Set<Request> paused = Collections.newSetFromMap(Collections.synchronizedMap(new WeakHashMap<>()));
     private final Map<Request, Map<Long, Map<TopicPartition, Errors>>> refusals =
@@ -52,9 +53,10 @@ final class MarkerFence {
     /** By coordinator, the connection of its last request. */
     private final Recent<String, String> connections = new Recent<>(MAX_SENDERS);
 
-    MarkerFence(Broker broker, CoordinatorLogs logs, Statements statements) {
+    MarkerFence(Broker broker, CoordinatorLogs logs, OffsetLinks offsets, MarkerOwners owners) {
         this.logs = logs;
-        this.statements = statements;
+        this.offsets = offsets;
+        this.owners = owners;
         this.broker = broker;
         this.loop = broker.threads().loop("marker-fence");
     }
@@ -69,6 +71,9 @@ final class MarkerFence {
         LinkView view = broker.view();
         if (mayBeOvertaken(request) && !view.links().isEmpty()) {
             broker.requests().fail(request, Errors.NOT_LEADER_OR_FOLLOWER.exception());
+            return true;
+        }
+        if (owners.asksFirst(request)) {
             return true;
         }
         List<WritableTxnMarker> markers =
@@ -172,7 +177,7 @@ final class MarkerFence {
     /** A log that may have lost a transaction's offsets would commit it without them. */
     private Errors checkOffsets(long producerId, TopicPartition partition) {
         boolean doubted = Coordinator.isOffsets(partition)
-                && statements.linksOfMarker(producerId).stream()
+                && offsets.ofMarker(producerId, partition.partition()).stream()
                         .anyMatch(link -> logs.isInDoubt(link, Shadow.OFFSETS, partition.partition()));
         return doubted ? Errors.NOT_LEADER_OR_FOLLOWER : Errors.NONE;
     }

@@ -48,6 +48,7 @@ final class Markers {
             TxnTransitMetadata completion,
             long producerId,
             List<TopicPartition> partitions,
+            long updatedMs,
             AtomicBoolean sent,
             AtomicReference<@Nullable CompletableFuture<Void>> crossing) {
         /** Copies what Kafka changes as the markers land. */
@@ -65,6 +66,7 @@ final class Markers {
                     completion,
                     transaction.producerId(),
                     List.copyOf(transaction.topicPartitions()),
+                    transaction.txnLastUpdateTimestamp(),
                     new AtomicBoolean(),
                     new AtomicReference<>()));
         }
@@ -131,7 +133,7 @@ final class Markers {
             return true;
         }
         TransactionMetadata transaction = decided.transaction();
-        Set<UUID> links = Coordinator.linksOf(broker.view(), decided.partitions());
+        Set<UUID> links = Coordinator.linksOf(broker.view(), decided.partitions(), decided.updatedMs());
         boolean commit = decided.result() == TransactionResult.COMMIT;
         Ending<Decided> ending = new Ending<>(
                 transaction.transactionalId(), links, commit, coordinator.isLoadingOnThisThread(), decided);
@@ -182,7 +184,7 @@ final class Markers {
     /** Every link's point marks the offsets logs, and the standby counts all the markers in them. */
     private boolean bearsOn(Decided decided, UUID link) {
         return decided.partitions().stream().anyMatch(Coordinator::isOffsets)
-                || Coordinator.linksOf(broker.view(), decided.partitions()).contains(link);
+                || Coordinator.linksOf(broker.view(), decided.partitions(), decided.updatedMs()).contains(link);
     }
 
     private boolean isReplicated(Decided decided) {
@@ -255,7 +257,7 @@ final class Markers {
 
     private @Nullable Link ownerOf(Decided decided) {
         return Owners.of(
-                broker.view(), decided.partitions(), decided.transaction().txnLastUpdateTimestamp());
+                broker.view(), decided.partitions(), decided.updatedMs());
     }
 
     private boolean isOfRetiredLink(Decided decided) {

@@ -1,5 +1,8 @@
 package io.twinlog.agent.point;
 
+import io.twinlog.core.producers.Outcomes.Epoch;
+import io.twinlog.agent.producers.Owners;
+import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.core.call.Address;
@@ -40,22 +43,28 @@ final class OffsetAdmission {
         LinkView view = broker.view();
         TxnOffsetCommitRequestData commit =
                 request.body(TxnOffsetCommitRequest.class).data();
-        if (view.links().isEmpty()
-                || view.links().stream().anyMatch(link -> coversAll(view, link.spec(), commit.groupId()))) {
+        if (view.links().stream().allMatch(link -> link.spec().coversAll() && !link.spec().hasJoining())
+                || admitted.contains(request)
+                || !mayWrite(broker, request, commit.transactionalId())) {
+            return false;
+        }
+        Set<OffsetSource> sources = OffsetSource.in(view, commit);
+        Link owner = OffsetSource.link(view, sources);
+        if (owner != null && owner.phase().mirrors()) {
+            // The group's coordinator refuses them.
             return false;
         }
         int coordinator = view.leaderOf(
                 Shadow.TRANSACTIONS.sourceTopic(),
                 broker.server().transactionCoordinator().partitionFor(commit.transactionalId()));
-        if (coordinator < 0 || admitted.contains(request) || !mayWrite(broker, request, commit.transactionalId())) {
-            return false;
+        if (coordinator < 0) {
+            throw Errors.COORDINATOR_LOAD_IN_PROGRESS.exception();
         }
-        Set<OffsetSource> sources = sources(view, commit);
         broker.network()
                 .call(
                         new Address.Broker(coordinator),
                         new Admission.AdmitOffsets(
-                                commit.transactionalId(), OffsetSource.owners(view, sources), sources),
+                                commit.transactionalId(), OffsetSource.owners(view, sources), sources, new Epoch(commit.producerId(), commit.producerEpoch())),
                         CALL_LIMIT)
                 .whenCompleteAsync(
                         (answer, failure) -> {
@@ -76,23 +85,9 @@ final class OffsetAdmission {
         return true;
     }
 
-    private static boolean coversAll(LinkView view, LinkSpec link, String group) {
-        return link.topics().equals(NameFilter.ALL) && !link.hasJoining() && view.hasGroup(link, group);
-    }
-
-    private static Set<OffsetSource> sources(LinkView view, TxnOffsetCommitRequestData commit) {
-        Set<OffsetSource> sources = new HashSet<>();
-        for (TxnOffsetCommitRequestData.TxnOffsetCommitRequestTopic topic : commit.topics()) {
-            TopicImage byId = topic.name().isEmpty() ? view.image().topics().getTopic(topic.topicId()) : null;
-            sources.add(new OffsetSource(commit.groupId(), byId == null ? topic.name() : byId.name()));
-        }
-        return sources;
-    }
-
-    /** An offset crosses over only if one link covers both its topic and its group. */
-    static String owner(LinkView view, String group, String topic) {
-        Link link = view.linkOfTopic(topic);
-        return Admission.owner(link != null && view.hasGroup(link.spec(), group) ? link : null, topic);
+    /** A broker before 0.5.1 does not ask for a linked group if the link has all topics. */
+    static boolean alwaysAsks(LinkView view) {
+        return view.protocol() >= ProtocolVersion.SIXTH || view.links().stream().noneMatch(Owners::hasAllTopics);
     }
 
     /** Kafka refuses a request that may not, so it must leave no trace at the coordinator. */

@@ -30,8 +30,7 @@ public final class OpenOffsetLinks {
                                         new CommitAdmission.ListOffsetOwners(log.partition(), producerId),
                                         CALL_LIMIT))
                         .toList())
-                .thenApply(answers -> answers.stream()
-                        .flatMap(answer -> answer.ownersIn(broker.view()).stream())
+                .thenApply(answers -> OffsetSource.owners(broker.view(), CommitAdmission.OffsetOwners.all(answers)).stream()
                         .map(Admission.owner(link)::equals)
                         .collect(Collectors.toSet()));
     }

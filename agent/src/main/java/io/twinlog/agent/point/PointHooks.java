@@ -1,5 +1,7 @@
 package io.twinlog.agent.point;
 
+import org.apache.kafka.common.errors.ApiException;
+import io.twinlog.agent.broker.Broker;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.Optional;
@@ -82,6 +84,18 @@ public final class PointHooks {
             respond.apply(error);
         }
         return error != Errors.NONE;
+    }
+
+    /** A transaction's next state with its owner; null if it has been refused. */
+    public static @Nullable TxnTransitMetadata toStore(
+            String transactionalId, TxnTransitMetadata next, Function1<Errors, BoxedUnit> respond) {
+        Parts now = parts;
+        try {
+            return now == null || Broker.running() == null ? next : now.admission().toStore(transactionalId, next);
+        } catch (ApiException refusal) {
+            respond.apply(Errors.forException(refusal));
+            return null;
+        }
     }
 
     public static void markerAppended(ProducerStateManager producers, CompletedTxn transaction) {

@@ -1,5 +1,6 @@
 package io.twinlog.agent.producers;
 
+import io.twinlog.core.link.Internal;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.producers.Marking;
@@ -80,7 +81,7 @@ record Entry(
     }
 
     /** For one that is unfinished. */
-    Entry ownedBy(Link link) {
+    Entry ownedBy(@Nullable Link link) {
         return new Entry(name, id, timeoutMs, Owners.mark(link), version, unfinished, renewal, bumped);
     }
 
@@ -159,6 +160,10 @@ record Entry(
 
     Set<TopicPartition> partitions() {
         return unfinished == null ? Set.of() : unfinished.partitions();
+    }
+
+    boolean holdsOnlyOffsets() {
+        return !partitions().isEmpty() && partitions().stream().map(TopicPartition::topic).allMatch(Internal::isInternal);
     }
 
     boolean belongsTo(Link link, LinkView view) {

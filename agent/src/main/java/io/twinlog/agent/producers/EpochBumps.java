@@ -28,18 +28,7 @@ public final class EpochBumps {
                 || entry.lastProducerEpoch() + 1 != entry.producerEpoch()) {
             return entry;
         }
-        return new TxnTransitMetadata(
-                entry.producerId(),
-                entry.prevProducerId(),
-                entry.nextProducerId(),
-                entry.producerEpoch(),
-                entry.lastProducerEpoch(),
-                entry.txnTimeoutMs(),
-                entry.txnState(),
-                entry.topicPartitions(),
-                MARK,
-                entry.txnLastUpdateTimestamp(),
-                entry.clientTransactionVersion());
+        return Owners.withTimes(entry, MARK, entry.txnLastUpdateTimestamp());
     }
 
     /** Only an entry that was read from a log can be. */

@@ -1,5 +1,6 @@
 package io.twinlog.agent.producers;
 
+import io.twinlog.agent.point.PointHooks;
 import io.twinlog.agent.fence.FenceHooks;
 import net.bytebuddy.asm.Advice;
 import org.apache.kafka.common.protocol.Errors;
@@ -17,11 +18,13 @@ final class OwnerAdvice {
             @Advice.Argument(0) String transactionalId,
             @Advice.Argument(value = 2, readOnly = false) TxnTransitMetadata next,
             @Advice.Argument(3) Function1<Errors, BoxedUnit> respond) {
-        if (FenceHooks.decide(transactionalId, next, respond)) {
+        TxnTransitMetadata admitted =
+                FenceHooks.decide(transactionalId, next, respond) ? null : PointHooks.toStore(transactionalId, next, respond);
+        if (admitted == null) {
             return true;
         }
-        StoredLineages.note(transactionalId, next);
-        next = Owners.toStore(transactionalId, next);
+        StoredLineages.note(transactionalId, admitted);
+        next = admitted;
         return false;
     }
 }

@@ -1,5 +1,9 @@
 package io.twinlog.agent.producers;
 
+import java.util.List;
+import io.twinlog.agent.fence.Listeners;
+import java.util.OptionalLong;
+import io.twinlog.agent.fence.TransactionRequest;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.broker.TransactionOwners;
@@ -20,21 +24,40 @@ import org.apache.kafka.network.Request;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Says which link an unfinished transaction belongs to. Both clusters must agree, or it would go on in both or in neither.
- * Its partitions do not tell if it holds only offsets, or once its markers land. So where a link covers only some topics,
- * the link is stored in place of the time of the last update, which Kafka reads only after the transaction has ended.
+ * Says which link a transaction belongs to. Every part of both clusters must agree, or it would go on in both or in neither.
+ * Its partitions do not tell if it holds only offsets, or once its markers land. So unless a link covers everything, the owner
+ * is stored as a mark, in place of a time that Kafka does not read then: that of the last update while the transaction is
+ * unfinished, and that of its start afterwards.
  */
-public final class Owners {
+public final class Owners implements TransactionOwners {
     private static final int MAX_REMEMBERED = 100_000;
     private static final long SIGNATURE = 0xAAL << 56;
 
-    private final Broker broker;
+    /** The mark of a transaction that is no link's. A link's tag is odd. */
+    private static final long OUTSIDE = SIGNATURE;
 
-    /** By transactional ID, the group whose offsets are being added. Only the first protocol names it. */
-    private final Recent<String, String> adding = new Recent<>(MAX_REMEMBERED);
+    /** The mark of one that holds nothing yet, and has named only a group. */
+    private static final long UNDECIDED = SIGNATURE | 2;
+
+    private static final long UNKNOWN = 0;
+
+    private final Broker broker;
+    private final Listeners listeners;
+
+    /** Kafka stores an adding on the thread that took its request. */
+    private final ThreadLocal<Announced> announced = new ThreadLocal<>();
+
+    /** By transactional ID, for the entries that have no room for a mark: those of a start, and those that a flip has marked. */
+    private final Recent<String, Last> last = new Recent<>(MAX_REMEMBERED);
+
+    /** Offsets that are yet to come, and can only be this link's. */
+    private record Announced(TransactionRequest request, Link link) {}
+
+    private record Last(long mark, long producerId, short producerEpoch) {}
 
     Owners(Broker broker) {
         this.broker = broker;
+        listeners = new Listeners(broker);
         broker.requests().before(ApiKeys.ADD_OFFSETS_TO_TXN, this::noteGroup);
     }
 
@@ -46,81 +69,158 @@ public final class Owners {
                 return link;
             }
         }
+        boolean disowned = updatedMs == OUTSIDE || updatedMs == UNDECIDED;
         for (Link link : view.links()) {
-            if (isWhole(link) || updatedMs == mark(link)) {
+            if (link.spec().coversAll() || (hasAllTopics(link) && !disowned) || updatedMs == mark(link)) {
                 return link;
             }
         }
         return null;
     }
 
-    static boolean isMark(long updatedMs) {
-        return updatedMs >>> 56 == SIGNATURE >>> 56;
+    public static boolean isMark(long time) {
+        return time >>> 56 == SIGNATURE >>> 56;
     }
 
-    public static TxnTransitMetadata toStore(String transactionalId, TxnTransitMetadata next) {
-        Broker broker = Broker.running();
-        boolean unfinished = next.txnState() == TransactionState.ONGOING
-                || next.txnState() == TransactionState.PREPARE_COMMIT
-                || next.txnState() == TransactionState.PREPARE_ABORT;
-        if (broker == null
-                || !unfinished
-                || broker.links().isEmpty()
-                || isWhole(broker.links().get(0))) {
-            return next;
-        }
-        Link owner = broker.service(Owners.class).find(transactionalId, next);
-        return owner == null
-                ? next
-                : new TxnTransitMetadata(
-                        next.producerId(),
-                        next.prevProducerId(),
-                        next.nextProducerId(),
-                        next.producerEpoch(),
-                        next.lastProducerEpoch(),
-                        next.txnTimeoutMs(),
-                        next.txnState(),
-                        next.topicPartitions(),
-                        next.txnStartTimestamp(),
-                        mark(owner),
-                        next.clientTransactionVersion());
+    public static long mark(@Nullable Link link) {
+        return link == null ? OUTSIDE : SIGNATURE | Integer.toUnsignedLong(Marking.tag(link.spec().id()));
     }
 
-    private @Nullable Link find(String transactionalId, TxnTransitMetadata next) {
+    public static boolean isUnfinished(TransactionState state) {
+        return state == TransactionState.ONGOING || isDecided(state);
+    }
+
+    public static boolean isDecided(TransactionState state) {
+        return state == TransactionState.PREPARE_COMMIT || state == TransactionState.PREPARE_ABORT;
+    }
+
+    public static boolean areStored(LinkView view) {
+        return view.links().stream().anyMatch(link -> !link.spec().coversAll());
+    }
+
+    @Override
+    public Optional<Boolean> belongs(String transactionalId, Link link) {
+        return entry(transactionalId)
+                .map(kafkas -> kafkas.inLock(
+                        () -> isUnfinished(kafkas.state()) ? kafkas.txnLastUpdateTimestamp() : latest(kafkas)))
+                .filter(Owners::isMark)
+                .map(mark -> mark(of(broker.view(), List.of(), mark)) == mark(link));
+    }
+
+    /** Whether the last transaction that held anything was no link's. */
+    boolean isOutside(TransactionMetadata kafkas) {
+        return latest(kafkas) == OUTSIDE;
+    }
+
+    /** The same, by one record of either cluster's log. */
+    static boolean showsOutside(TransactionMetadata kafkas) {
+        return stored(kafkas) == OUTSIDE;
+    }
+
+    private static long stored(TransactionMetadata kafkas) {
+        return isUnfinished(kafkas.state()) ? kafkas.txnLastUpdateTimestamp() : kafkas.txnStartTimestamp();
+    }
+
+    private long latest(TransactionMetadata kafkas) {
+        return kafkas.inLock(() -> {
+            long stored = stored(kafkas);
+            if (isMark(stored) && stored != UNDECIDED) {
+                return stored;
+            }
+            Last known = stored < 0 ? last.get(kafkas.transactionalId()) : null;
+            // An instance that this broker has not seen may write a link.
+            return known == null
+                            || (known.mark() == OUTSIDE
+                                    && (known.producerId() != kafkas.producerId()
+                                            || known.producerEpoch() != kafkas.producerEpoch()))
+                    ? UNKNOWN
+                    : known.mark();
+        });
+    }
+
+    /**
+     * What takes the place of the time of an unfinished transaction's next state.
+     *
+     * @param offsets the mark of the offsets that it is known to hold
+     */
+    public long markFor(TransactionMetadata present, TxnTransitMetadata next, OptionalLong offsets) {
         LinkView view = broker.view();
-        String group = adding.remove(transactionalId);
+        Announced coming = announced.get();
+        announced.remove();
+        long time = next.txnLastUpdateTimestamp();
+        if (!areStored(view)) {
+            return time;
+        }
         if (!next.topicPartitions().stream().map(TopicPartition::topic).allMatch(Internal::isInternal)) {
-            return of(view, next.topicPartitions(), 0);
+            return mark(of(view, next.topicPartitions(), UNKNOWN));
         }
-        if (group != null) {
-            return view.linkOfGroup(group);
+        if (offsets.isPresent()) {
+            return offsets.getAsLong();
         }
-        Optional<TransactionMetadata> present =
-                Shard.coordinator(broker).transactionManager().getTransactionMetadata(transactionalId);
-        if (present.isPresent() && present.get().state() == TransactionState.ONGOING) {
-            return of(view, next.topicPartitions(), present.get().txnLastUpdateTimestamp());
+        boolean adds = next.txnState() == TransactionState.ONGOING;
+        boolean namesGroup = adds && !next.clientTransactionVersion().supportsEpochBump();
+        var request = new TransactionRequest(present.transactionalId(), next.producerId(), next.producerEpoch(), List.of());
+        if (namesGroup && coming != null && coming.request().equals(request)) {
+            return mark(coming.link());
         }
-        TransactionOwners admitted = broker.service(TransactionOwners.class);
-        return view.links().stream()
-                .filter(link -> admitted.belongs(transactionalId, link).orElse(false))
-                .findFirst()
-                .orElse(null);
+        long mark;
+        if (present.state() == TransactionState.ONGOING) {
+            mark = stored(present);
+        } else if (adds) {
+            mark = namesGroup ? UNDECIDED : UNKNOWN;
+        } else {
+            // The abort of nothing, which raises the epoch under version 2.
+            mark = latest(present);
+        }
+        return isMark(mark) ? mark : time;
     }
 
+    /** @param updatedMs from {@link #markFor}, for an unfinished transaction */
+    public TxnTransitMetadata toStore(TransactionMetadata present, TxnTransitMetadata next, long updatedMs) {
+        long mark = isUnfinished(next.txnState()) && updatedMs != UNDECIDED ? updatedMs : latest(present);
+        if (isMark(mark)) {
+            last.put(present.transactionalId(), new Last(mark, next.producerId(), next.producerEpoch()));
+        } else {
+            last.remove(present.transactionalId());
+        }
+        boolean completes = next.txnState() == TransactionState.COMPLETE_COMMIT
+                || next.txnState() == TransactionState.COMPLETE_ABORT;
+        return withTimes(next, completes && isMark(mark) ? mark : next.txnStartTimestamp(), updatedMs);
+    }
+
+    static TxnTransitMetadata withTimes(TxnTransitMetadata next, long startMs, long updatedMs) {
+        return new TxnTransitMetadata(
+                next.producerId(),
+                next.prevProducerId(),
+                next.nextProducerId(),
+                next.producerEpoch(),
+                next.lastProducerEpoch(),
+                next.txnTimeoutMs(),
+                next.txnState(),
+                next.topicPartitions(),
+                startMs,
+                updatedMs,
+                next.clientTransactionVersion());
+    }
+
+    /** A group's name alone does not tell: it may read only unlinked topics. */
     private boolean noteGroup(Request request) {
-        if (request.body().data() instanceof AddOffsetsToTxnRequestData add
-                && broker.links().stream().anyMatch(link -> !isWhole(link))
-                && Shard.mayWrite(broker, request, add.transactionalId())) {
-            adding.put(add.transactionalId(), add.groupId());
+        announced.remove();
+        TransactionRequest asked = TransactionRequest.of(request);
+        if (asked != null && request.body().data() instanceof AddOffsetsToTxnRequestData add) {
+            Link link = broker.view().linkOfGroup(add.groupId());
+            if (link != null && (hasAllTopics(link) || listeners.followed(request) != null)) {
+                announced.set(new Announced(asked, link));
+            }
         }
         return false;
     }
 
-    private static boolean isWhole(Link link) {
-        return link.spec().topics().equals(NameFilter.ALL);
+    private Optional<TransactionMetadata> entry(String transactionalId) {
+        return Shard.coordinator(broker).transactionManager().getTransactionMetadata(transactionalId);
     }
 
-    static long mark(Link link) {
-        return SIGNATURE | Integer.toUnsignedLong(Marking.tag(link.spec().id()));
+    public static boolean hasAllTopics(Link link) {
+        return link.spec().topics().equals(NameFilter.ALL);
     }
 }

@@ -95,7 +95,7 @@ final class Settlement {
         List<Judge> judges = others.stream().map(this::judge).toList();
         boolean shared = broker.view().links().stream()
                 .anyMatch(other -> isOther(other) && other.state().inOffice());
-        Succession succession = new Succession(judge(link, terms), judges, exact && !besideFailover, shared);
+        Succession succession = new Succession(judge(link, terms), judges, exact && !besideFailover, shared, !Owners.hasAllTopics(link));
         Map<String, Logged> latest = new HashMap<>(theirs.ids());
         others.forEach(other -> merge(other, latest));
         Set<String> names = new HashSet<>(latest.keySet());
@@ -110,7 +110,7 @@ final class Settlement {
                 return crossed(ours, last, exact);
             }
             Logged newest = latest.get(name);
-            if (ours == null || isStray(ours, newest) || (own != null && isOutdatedByUse(ours, own))) {
+            if (ours == null || isStray(ours, newest) || hasJoinedLink(ours, newest) || (own != null && isOutdatedByUse(ours, own))) {
                 return carried(succession, null, newest);
             }
             return mayReplace(ours) ? carried(succession, ours, newest) : null;
@@ -310,6 +310,19 @@ final class Settlement {
                 && link.spec().id().equals(theirs.sighting().link())
                 && theirs.entry().unfinished() == null
                 && theirs.entry().updatedMs() > ours.updatedMs();
+    }
+
+    /** No rejoin marks an ID that was last used outside the links. Its successor may have started on a link's writer since. */
+    private boolean hasJoinedLink(Entry ours, @Nullable Logged theirs) {
+        return first
+                && theirs != null
+                && theirs.sighting().used()
+                && !theirs.outside()
+                && ours.id().isIdle()
+                && shard.isOutside(ours.name())
+                && (theirs.entry().id().isAheadOf(ours.id())
+                        || (!theirs.entry().id().knows(ours.id().producerId())
+                                && StoredLineages.ALL.hasFenced(theirs.entry().id(), ours.id().producerId())));
     }
 
     /** An ID in use here always stays. When settling is repeated, the dormant shadow may be older than other marks too. */

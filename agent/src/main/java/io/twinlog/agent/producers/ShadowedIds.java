@@ -26,8 +26,11 @@ final class ShadowedIds {
     private PastCommits commits = new PastCommits();
     private int coordinatorEpoch = -1;
 
-    /** @param decision the entry before it, if this one completes a transaction */
-    record Logged(Entry entry, Sighting sighting, @Nullable Entry decision) {}
+    /**
+     * @param decision the entry before it, if this one completes a transaction
+     * @param outside whether its last transaction there was no link's
+     */
+    record Logged(Entry entry, Sighting sighting, @Nullable Entry decision, boolean outside) {}
 
     /**
      * @param whole whether it reaches the recovery point
@@ -102,7 +105,9 @@ final class ShadowedIds {
                         coordinatorEpoch,
                         record.offset(),
                         owner == null ? null : owner.spec().id());
-                latest.put(entry.name(), new Logged(entry, sighting, decision));
+                boolean outside = Owners.showsOutside(found.metadata())
+                        || (before != null && before.outside() && entry.id().state() == State.EMPTY);
+                latest.put(entry.name(), new Logged(entry, sighting, decision, outside));
             } else if (read instanceof TransactionLog.TxnTombstone expired) {
                 latest.remove(expired.transactionId());
             }

@@ -133,6 +133,12 @@ final class Shard {
                 .toList();
     }
 
+    /** Whether an ID's last transaction that held anything was no link's. */
+    boolean isOutside(String name) {
+        TransactionMetadata kafkas = cache.metadataPerTransactionalId().get(name);
+        return kafkas != null && broker.service(Owners.class).isOutside(kafkas);
+    }
+
     /**
      * Replaces entries, in the log and then in memory. Kafka's own transitions cannot change a producer ID at will.
      *
@@ -202,7 +208,7 @@ final class Shard {
     }
 
     private static boolean isDecided(TransactionMetadata kafkas) {
-        return kafkas.state() == TransactionState.PREPARE_COMMIT || kafkas.state() == TransactionState.PREPARE_ABORT;
+        return Owners.isDecided(kafkas.state());
     }
 
     /** A decided transaction is resumed, as when Kafka loads it. */

@@ -13,8 +13,9 @@ import org.jspecify.annotations.Nullable;
  * @param others the other links that the same cluster writes, or wrote until they were promoted here
  * @param exact whether the shadow shows all that any producer has done
  * @param shared whether this cluster writes another link, so that a marked entry may still be the last word on its ID
+ * @param partial whether the link leaves topics out, on which an ID may have gone on here before it was marked
  */
-public record Succession(Judge own, List<Judge> others, boolean exact, boolean shared) {
+public record Succession(Judge own, List<Judge> others, boolean exact, boolean shared, boolean partial) {
     private enum Fate {
         KEPT,
         LOST,
@@ -48,7 +49,7 @@ public record Succession(Judge own, List<Judge> others, boolean exact, boolean s
             return id.isAheadOf(ours);
         }
         // What that cluster has not used is a copy of this one's, and may be an old one.
-        boolean mayBeLater = shared || awaited(ours) != null;
+        boolean mayBeLater = shared || partial || awaited(ours) != null;
         return !mayBeLater || id.isAheadOf(ours) || (theirs.used() && !settled && !ours.isAheadOf(id));
     }
 

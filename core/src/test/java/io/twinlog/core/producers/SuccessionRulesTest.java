@@ -25,7 +25,7 @@ class SuccessionRulesTest {
     /** The shadow has the ID's use there, and then that link's mark. */
     private static boolean prefers(TransactionalId used, boolean settled, TransactionalId ours) {
         Sighting theirs = Sighting.of(Sighting.of(null, used, 0, 0, null), used.retired(OTHER), 0, 1, null);
-        return new Succession(promoted(OWN), List.of(), true, true).prefers(theirs, settled, ours);
+        return new Succession(promoted(OWN), List.of(), true, true, true).prefers(theirs, settled, ours);
     }
 
     @Test
@@ -38,13 +38,26 @@ class SuccessionRulesTest {
         assertThat(prefers(earlier, true, earlier.carried(false, true))).isFalse();
     }
 
+    @Test
+    void aCopyThatTheOtherClusterNeverUsedReplacesNoLaterEntryOfALinkOfSomeTopics() {
+        Sighting copy = Sighting.of(null, entry(5, State.COMMITTED, false).carried(true, true), 0, 0, null);
+        Succession rules = new Succession(promoted(OWN), List.of(), true, false, true);
+
+        for (TransactionalId later : List.of(
+                entry(6, State.EMPTY, false),
+                entry(5, State.ABORTED, false),
+                new TransactionalId(20, 19, (short) 0, State.EMPTY, false, null))) {
+            assertThat(rules.prefers(copy, false, later.retired(Marking.tag(OWN)))).isFalse();
+        }
+    }
+
     /** The ID has changed links since that transaction. */
     @Test
     void theLinkThatWasLastWrittenMovesNoIdBackAndHoldsNoneBack() {
         UUID other = new UUID(0, 4);
         TransactionalId earlier = entry(5, State.COMMITTED, true);
         TransactionalId later = entry(6, State.COMMITTED, true);
-        Succession rules = new Succession(promoted(OWN), List.of(promoted(other)), true, true);
+        Succession rules = new Succession(promoted(OWN), List.of(promoted(other)), true, true, true);
 
         assertThat(rules.prefers(new Sighting(earlier.retired(OTHER), 0, 0, true, OWN), true, later.retired(OTHER)))
                 .isFalse();

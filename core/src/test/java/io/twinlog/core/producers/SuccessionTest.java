@@ -43,7 +43,7 @@ class SuccessionTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void theLinkThatFlipsMustNotJudgeAlone(boolean perTransaction) {
-        assertThat(broken(perTransaction, rules -> new Succession(rules.own(), List.of(), rules.exact(), false)))
+        assertThat(broken(perTransaction, rules -> new Succession(rules.own(), List.of(), rules.exact(), false, false)))
                 .contains(
                         "a fenced instance can go on",
                         "a commit is abortable although it is visible",
@@ -56,7 +56,7 @@ class SuccessionTest {
         UnaryOperator<Succession> sighted = rules -> {
             Judge own = rules.own();
             Judge believing = new Judge(own.link(), own.stage(), false, own.keeps(), own.abortedProducers());
-            return new Succession(believing, rules.others(), rules.exact(), rules.shared());
+            return new Succession(believing, rules.others(), rules.exact(), rules.shared(), rules.partial());
         };
 
         assertThat(broken(perTransaction, sighted))

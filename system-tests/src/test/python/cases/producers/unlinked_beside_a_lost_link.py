@@ -1,0 +1,66 @@
+"""Unlinked pipelines must go on, and start again, whatever becomes of a link of some topics and all groups: while it waits for
+a standby that is cut off, and once it has been failed over. Their broker restarts each time, with their offsets open.
+After the failback, the instances that they fenced meanwhile must stay fenced."""
+
+from coordinators import ONE_LOG
+from lib import main, need, pair, until
+from linking import await_ready
+from pipelines import Librdkafka, Pipeline, libraries, link_some_topics
+
+
+def crash_under(p, pipelines):
+    for pipeline in pipelines:
+        pipeline.prepare()
+    p.act("kill", "east")
+
+
+def go_on(running, restarting):
+    for pipeline in running:
+        pipeline.commit()
+    for pipeline in restarting:
+        pipeline.start()
+    for pipeline in running + restarting:
+        pipeline.run()
+
+
+def check():
+    with pair("--combined", "--no-link", *ONE_LOG, rtt_ms=20) as p:
+        link_some_topics(p, "--degrade-after", "never")
+        east = libraries(p, "east")
+        running, restarting = (
+            [Pipeline(library, p.east, f"{name}-{kind}") for name, library in east.items()]
+            for kind in ("running", "restarting")
+        )
+        fenced = Pipeline(Librdkafka(p.east), p.east, "service")
+        fenced.run()
+        # A linked commit waits until both logs have crossed.
+        Pipeline(Librdkafka(p.clients), p.clients, "linked", "linked", "linked").run()
+
+        p.lag()
+        crash_under(p, running + restarting)
+        p.act("start", "east")
+        go_on(running, restarting)
+
+        crash_under(p, running + restarting)
+        need(p.command("failover", p.west)["lossless"], "inconclusive: the failover was not lossless")
+        p.act("heal", "east")
+        p.act("start", "east")
+        until(lambda: p.command("status", p.east)["phase"] == "DEPOSED", "east has heard of the failover")
+        go_on(running, restarting)
+        Pipeline(Librdkafka(p.east), p.east, "service")
+        # Its latest instance has written nothing, and the next broker does not know what the earlier ones wrote.
+        p.act("kill", "east")
+        p.act("start", "east")
+
+        p.command("rejoin", p.east)
+        await_ready(p.east, "main")
+        p.command("switchover", p.east)
+        answers = [fenced.ask(order) for order in ("begin", "send output zombie", "commit")]
+        need(answers[-1] != "ok", "the fenced instance committed after the failback")
+        for pipeline in running:
+            pipeline.run()
+        go_on([], restarting)
+        return "the pipelines went on, and the fenced instance did not"
+
+
+main(check)
