@@ -11,6 +11,7 @@ public final class Coordinators implements Component {
                 new Statements(broker, new Listeners(broker), id -> TransactionFence.topicsOf(broker, id));
         broker.provide(CoordinatorLogs.class, logs);
         broker.provide(OffsetLinks.class, statements.offsets);
+        broker.provide(UnlinkedGroups.class, statements.unlinked);
         new AddedWrites(broker, logs).register();
         new CoordinatorGate(
                         broker.requests(),

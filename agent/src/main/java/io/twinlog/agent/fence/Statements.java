@@ -99,6 +99,7 @@ final class Statements {
             Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED);
 
     final OffsetLinks offsets;
+    final UnlinkedGroups unlinked = new UnlinkedGroups();
 
     private final Broker broker;
     private final Listeners listeners;
@@ -115,7 +116,7 @@ final class Statements {
     Statement expected(Request request) {
         String group = groupOf(request);
         if (group != null) {
-            return ofGroup(group, offsetsIn(request), null);
+            return unlinked.include(request.header().apiKey(), group) ? null : ofGroup(group, offsetsIn(request), null);
         }
         TransactionRequest asked = TransactionRequest.of(request);
         return asked == null ? null : ofProducer(request, asked);

@@ -1,5 +1,6 @@
 package io.twinlog.agent.groups;
 
+import java.util.stream.Stream;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Leases;
 import io.twinlog.agent.broker.LinkView;
@@ -63,10 +64,12 @@ final class GroupGate {
     private final StaleCommits staleCommits;
     private final DismissedThreads dismissedThreads = new DismissedThreads();
     private final UnheardMembers unheard;
+    private final OwnMembers own;
 
     GroupGate(Broker broker, Coordinator.Finder coordinators) {
         this.broker = broker;
         unheard = new UnheardMembers(broker.requests());
+        own = new OwnMembers(broker, coordinators);
         returns = new Returns(coordinators);
         carried = new CarriedMembers(returns);
         staleCommits = new StaleCommits(broker, returns);
@@ -85,6 +88,14 @@ final class GroupGate {
             answer.setErrorCode(Errors.REBALANCE_IN_PROGRESS.code());
         }
         return response;
+    }
+
+    /** Judges a member's request, unless its group reads no linked topic. */
+    void member(GroupCoordinatorShard coordinator, AuthorizableRequestContext client, Object request, String group, Runnable judge) {
+        Shard shard = shard(coordinator, group);
+        if (shard != null && !own.heard(shard, client, group, request)) {
+            judge.run();
+        }
     }
 
     /**
@@ -191,7 +202,7 @@ final class GroupGate {
 
     /** A dismissed member asks as anyone may. Kafka would refuse it with an error that Java takes as fatal. */
     OffsetFetchRequestGroup beforeFetch(GroupCoordinatorShard coordinator, OffsetFetchRequestGroup asked) {
-        Shard shard = served(coordinator, asked.groupId());
+        Shard shard = served(coordinator, asked.groupId(), Stream.ofNullable(asked.topics()).flatMap(List::stream).map(topic -> topic.name()));
         boolean dismissed = shard != null
                 && asked.memberId() != null
                 && !Memberships.knows(shard.group(asked.groupId()), asked.memberId())
@@ -200,7 +211,7 @@ final class GroupGate {
     }
 
     void afterFetch(GroupCoordinatorShard coordinator, OffsetFetchResponseGroup answer) {
-        Shard shard = served(coordinator, answer.groupId());
+        Shard shard = served(coordinator, answer.groupId(), answer.topics().stream().map(topic -> topic.name()));
         if (shard != null) {
             StoredOffsets.clampAnswer(shard, answer);
             UnprovenOffsets.withhold(shard, answer);
@@ -212,7 +223,7 @@ final class GroupGate {
             AuthorizableRequestContext client,
             CommitRequest request,
             Admission admission) {
-        Shard shard = served(coordinator, request.group());
+        Shard shard = served(coordinator, request.group(), request.entries().stream().map(entry -> entry.slot().topic()));
         if (shard == null) {
             return;
         }
@@ -238,26 +249,16 @@ final class GroupGate {
         requireWriter(shard, admission);
         HeldPipelines.judge(shard, request, admission, returns);
         UnprovenOffsets.release(shard, request, admission);
-        claim(shard, client, request.group(), admission);
+        List<CoordinatorRecord> claims = new ArrayList<>();
+        OwnMembers.claim(shard, request.group(), shard.follows(client), claims);
+        claims.forEach(admission::alsoWrite);
         if (shard.cuts() != null) {
             staleCommits.judge(shard, (RequestContext) client, request);
         }
     }
 
-    /** A cluster's own group stays so through flips, until it commits on the other cluster or follows the link. */
-    private static void claim(Shard shard, AuthorizableRequestContext client, String group, Admission admission) {
-        List<CoordinatorRecord> records = new ArrayList<>();
-        shard.notes().delete(Note.on(Note.Kind.GUEST, group), records);
-        if (shard.isLocal(group)
-                && shard.link().spec().followingListeners().stream()
-                        .anyMatch(client.listenerName()::equalsIgnoreCase)) {
-            records.add(shard.unmarkingLocal(group));
-        }
-        records.forEach(admission::alsoWrite);
-    }
-
     void deletion(GroupCoordinatorShard coordinator, String group, Admission admission) {
-        Shard shard = served(coordinator, group);
+        Shard shard = served(coordinator, group, Stream.empty());
         if (shard != null && shard.link().phase().writerSide()) {
             requireWriter(shard, admission);
         } else if (shard != null && shard.isCopy(group)) {
@@ -339,12 +340,17 @@ final class GroupGate {
         return link.phase().takesWrites() && broker.service(Leases.class).holds(link);
     }
 
-    private @Nullable Shard served(GroupCoordinatorShard coordinator, String group) {
+    /** Null also for a request that names only unlinked topics, while the link's offsets are not served. */
+    private @Nullable Shard served(GroupCoordinatorShard coordinator, String group, Stream<String> topics) {
         Shard shard = shard(coordinator, group);
-        if (shard != null && !shard.access().servesOffsets()) {
+        if (shard == null || shard.access().servesOffsets()) {
+            return shard;
+        }
+        List<String> named = topics.toList();
+        if (named.isEmpty() || named.stream().anyMatch(topic -> shard.ofTopic(topic) != null)) {
             throw flipping(shard);
         }
-        return shard;
+        return null;
     }
 
     private @Nullable Shard shard(GroupCoordinatorShard coordinator, String group) {

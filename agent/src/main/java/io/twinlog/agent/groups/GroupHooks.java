@@ -1,5 +1,6 @@
 package io.twinlog.agent.groups;
 
+import java.util.function.BiConsumer;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.groups.coordinator.Admission;
 import io.twinlog.agent.groups.coordinator.CommitRequest;
@@ -32,20 +33,23 @@ public final class GroupHooks {
 
     public static void member(GroupCoordinatorShard shard, AuthorizableRequestContext client, Object request) {
 
-        if (request instanceof ConsumerGroupHeartbeatRequestData heartbeat) {
-            gate().consumerMember(shard, (RequestContext) client, heartbeat);
-        } else if (request instanceof StreamsGroupHeartbeatRequestData heartbeat) {
-            gate().streamsMember(shard, heartbeat.groupId(), heartbeat.memberId(), heartbeat.memberEpoch());
-        } else if (request instanceof ShareGroupHeartbeatRequestData heartbeat) {
-            gate().shareMember(shard, heartbeat.groupId(), heartbeat.memberId(), heartbeat.memberEpoch() == 0);
-        } else if (request instanceof HeartbeatRequestData heartbeat) {
-            gate().classicHeartbeat(shard, heartbeat.groupId(), heartbeat.memberId());
+        GroupGate gate = gate();
+        BiConsumer<String, Runnable> ifLinked = (group, judge) -> gate.member(shard, client, request, group, judge);
+        if (request instanceof ConsumerGroupHeartbeatRequestData beat) {
+            ifLinked.accept(beat.groupId(), () -> gate.consumerMember(shard, (RequestContext) client, beat));
+        } else if (request instanceof StreamsGroupHeartbeatRequestData beat) {
+            ifLinked.accept(beat.groupId(), () -> gate.streamsMember(shard, beat.groupId(), beat.memberId(), beat.memberEpoch()));
+        } else if (request instanceof ShareGroupHeartbeatRequestData beat) {
+            gate.shareMember(shard, beat.groupId(), beat.memberId(), beat.memberEpoch() == 0);
+        } else if (request instanceof HeartbeatRequestData beat) {
+            ifLinked.accept(beat.groupId(), () -> gate.classicHeartbeat(shard, beat.groupId(), beat.memberId()));
         } else if (request instanceof JoinGroupRequestData join) {
-            gate().classicMember(shard, join.groupId(), join.memberId(), true);
+            ifLinked.accept(join.groupId(), () -> gate.classicMember(shard, join.groupId(), join.memberId(), true));
         } else if (request instanceof SyncGroupRequestData sync) {
-            gate().classicMember(shard, sync.groupId(), sync.memberId(), false);
+            ifLinked.accept(sync.groupId(), () -> gate.classicMember(shard, sync.groupId(), sync.memberId(), false));
         } else {
-            gate().classicLeave(shard, (LeaveGroupRequestData) request);
+            LeaveGroupRequestData leave = (LeaveGroupRequestData) request;
+            ifLinked.accept(leave.groupId(), () -> gate.classicLeave(shard, leave));
         }
     }
 

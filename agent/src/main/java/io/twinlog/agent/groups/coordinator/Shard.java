@@ -1,5 +1,10 @@
 package io.twinlog.agent.groups.coordinator;
 
+import org.apache.kafka.server.authorizer.AuthorizableRequestContext;
+import io.twinlog.core.groups.GroupMark.Failover;
+import io.twinlog.core.link.NameFilter;
+import java.util.stream.Stream;
+import java.util.function.Supplier;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.core.groups.Commit;
 import io.twinlog.core.groups.GroupAccess;
@@ -33,7 +38,7 @@ import org.jspecify.annotations.Nullable;
  * coordinator, where nothing else runs: so each check and the write that follows it are one step.
  */
 public final class Shard {
-    /** Names, among the marks, a group that has committed on the standby. */
+    /** Names, among the marks, a group that has run on the standby. */
     private static final String LOCAL = "local:";
 
     private final GroupCoordinatorShard shard;
@@ -181,7 +186,7 @@ public final class Shard {
         return group != null && group.type() == Group.GroupType.SHARE;
     }
 
-    /** Whether the group's offsets were committed on the standby rather than copied. */
+    /** Whether the group ran on the standby, so that its offsets are no copies. */
     public boolean isLocal(String group) {
         return offset(marks, localSlot(group)) != null;
     }
@@ -190,12 +195,43 @@ public final class Shard {
         return !isLocal(group) && slots(group).stream().anyMatch(this::covers);
     }
 
+    /** Whether a flip leaves the group's members where they are: it is this cluster's own, or reads no linked topic. */
+    public boolean stays(String group) {
+        return isLocal(group) || isUnlinked(group, Stream.empty());
+    }
+
+    /** Whether the group has topics, with these too, and none of them crosses. Its name alone does not make it the link's. */
+    public boolean isUnlinked(String group, Stream<String> more) {
+        return areUnlinked(Stream.concat(more, Subscriptions.of(group(group))), () -> slots(group));
+    }
+
+    /** The same for one of the other cluster. */
+    public boolean isUnlinked(WriterGroup<CoordinatorRecord> group) {
+        return areUnlinked(group.membership().stream().flatMap(Subscriptions::of), group.offsets()::keySet);
+    }
+
+    private boolean areUnlinked(Stream<String> subscribed, Supplier<Collection<Slot>> committed) {
+        if (link.spec().topics().equals(NameFilter.ALL)) {
+            return false;
+        }
+        List<Slot> topics = subscribed.map(topic -> new Slot(topic, 0)).toList();
+        if (topics.stream().anyMatch(slot -> slot.topic().equals(Subscriptions.ANY) || carries(slot))) {
+            return false;
+        }
+        Collection<Slot> slots = committed.get();
+        return !(topics.isEmpty() && slots.isEmpty()) && slots.stream().noneMatch(this::carries);
+    }
+
+    public boolean follows(AuthorizableRequestContext client) {
+        return link.spec().followingListeners().stream().anyMatch(client.listenerName()::equalsIgnoreCase);
+    }
+
     public List<String> localGroups() {
         return localGroups(slots(marks));
     }
 
     /** @param marks where either cluster's reserved group has offsets */
-    static List<String> localGroups(Collection<Slot> marks) {
+    public static List<String> localGroups(Collection<Slot> marks) {
         return marks.stream()
                 .map(Slot::topic)
                 .filter(name -> name.startsWith(LOCAL))

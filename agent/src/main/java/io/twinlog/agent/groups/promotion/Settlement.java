@@ -85,8 +85,9 @@ public final class Settlement {
         Set<String> rewound = new ConcurrentSkipListSet<>();
         Set<String> guests = reader.guests();
         boolean described = reader.describes(cuts.generation() - 1);
+        Set<String> moving = moving();
         if (described || !cuts.keepsTransactions()) {
-            clear(reader.ledger().names(), guests);
+            clear(moving, guests);
         }
         if (described) {
             if (reader.hasLostPower()) {
@@ -108,7 +109,8 @@ public final class Settlement {
             }
             // The members of a shadow that is not whole may be only some of a group's, so all of them rejoin.
             if (whole) {
-                installMembers(cut);
+                Shard.localGroups(reader.ledger().slots(GroupMark.group(link.spec()))).forEach(moving::remove);
+                installMembers(cut, moving);
             } else {
                 LOG.warn("An offsets shadow of link {} is not whole, so its groups' members will rejoin", link.name());
             }
@@ -132,6 +134,15 @@ public final class Settlement {
         }
         mark(reader.mark());
         return rewound;
+    }
+
+    /** The old writer's groups, but for those that read no linked topic. */
+    private Set<String> moving() {
+        Map<String, WriterGroup<CoordinatorRecord>> groups = reader.ledger().copy(reader.ledger().names());
+        return coordinator.read(shard -> {
+            groups.values().removeIf(shard::isUnlinked);
+            return groups.keySet();
+        });
     }
 
     private boolean showsSuccessor(Link link) {
@@ -245,10 +256,10 @@ public final class Settlement {
     }
 
     /** A group may be too large for one batch. Half of one is never served, since the mark comes later. */
-    private void installMembers(Map<String, WriterGroup.Cut<CoordinatorRecord>> groups) {
+    private void installMembers(Map<String, WriterGroup.Cut<CoordinatorRecord>> groups, Set<String> moving) {
         Map<String, CompletableFuture<Done>> writes = new HashMap<>();
         groups.forEach((name, group) -> {
-            if (!group.kept().membership().isEmpty() && group.keepsMembers()) {
+            if (moving.contains(name) && !group.kept().membership().isEmpty() && group.keepsMembers()) {
                 writes.put(name, install(name, group.kept()));
             }
         });

@@ -75,7 +75,7 @@ public final class Copies {
                 return;
             }
             if (shard.isLocal(name)) {
-                if (!group.exists() && shard.group(name) != null) {
+                if ((!group.exists() || shard.isUnlinked(group)) && shard.group(name) != null) {
                     return;
                 }
                 records.add(shard.unmarkingLocal(name));

@@ -1,5 +1,6 @@
 package io.twinlog.agent.groups.standby;
 
+import java.util.stream.Stream;
 import io.twinlog.agent.groups.coordinator.Coordinator;
 import io.twinlog.agent.groups.coordinator.OpenOffsets;
 import io.twinlog.agent.groups.coordinator.Shard;
@@ -116,9 +117,16 @@ public final class Following {
         checkStillFollows(shard);
         if (shard.access() == GroupAccess.CLOSED) {
             // They have moved, and are not live on the standby.
-            Copies.dismissMembers(shard, name -> true, records);
+            Copies.dismissMembers(shard, name -> !shard.stays(name) || mayCountLostRecords(shard, name), records);
         }
         return true;
+    }
+
+    /** Such a group's members must go back to its offsets, which the rejoin lowers. */
+    private boolean mayCountLostRecords(Shard shard, String group) {
+        GroupMark writers = reader.mark();
+        GroupMark.Failover lossy = writers == null ? null : writers.failover();
+        return lossy != null && lossy.generation() == generation && shard.slots(group).stream().anyMatch(shard::covers);
     }
 
     private void copy(Link link) {
@@ -175,8 +183,9 @@ public final class Following {
         }
         Set<String> live = shard.names().stream()
                 .filter(name -> shard.isLive(name) && !own.contains(name))
-                .collect(Collectors.toSet());
+                .collect(Collectors.toCollection(HashSet::new));
         again.addAll(live);
+        live.removeIf(name -> shard.isUnlinked(name, Stream.empty()) && (!read.containsKey(name) || shard.isUnlinked(read.get(name))));
         return new Outcome(again, live);
     }
 
