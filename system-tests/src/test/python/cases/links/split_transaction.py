@@ -2,7 +2,7 @@
 aborts them must leave no offsets open on the old writer.
 Nor may it carry one from before the link that is split only after a dry run.
 Another leaves the link whole, and must go on.
-One that holds only an unlinked topic's offsets must hold up nothing, and should go on too."""
+One that holds only an unlinked topic's offsets must hold up nothing, and go on too."""
 
 from confluent_kafka import Consumer, KafkaException, Producer, TopicPartition
 
@@ -85,4 +85,4 @@ def check():
         return f"none of the {len(producers)} is half there"
 
 
-main(check, known="has ended a transaction outside the link")
+main(check)

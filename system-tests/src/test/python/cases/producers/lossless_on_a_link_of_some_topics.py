@@ -1,10 +1,11 @@
 """On a link of some topics, a coordinator cannot always tell that a producer is the link's. One transaction began before the link,
-and holds only offsets: a lossless failover must abort them. Two IDs start again behind a cut line, and are answered like
-bystanders: the new writer must let those instances go on, and then refuse their predecessors."""
+and holds only offsets: a lossless failover must abort them. Two IDs that last wrote an unlinked topic start again behind a cut
+line, and are answered like bystanders: the new writer must let those instances go on, and then refuse their predecessors.
+A third has written nothing. Its second start must not be answered there, or the failover would bring its fenced instance back."""
 
 from confluent_kafka import Consumer, KafkaException, TopicPartition
 
-from coordinators import ONE_LOG, consumer, instance
+from coordinators import ONE_LOG, consumer, instance, is_silent
 from lib import QUIET, Short, main, need, pair, read, until
 from linking import create_topics, link
 from settling import Payer
@@ -39,17 +40,21 @@ def stable_offset(p):
 def check():
     wrong = []
     with pair("--combined", "--no-link", *ONE_LOG) as p:
-        create_topics(p, "a")
+        create_topics(p, "a", "unlinked")
         early = hold_offset(p)
         # Its next start gets another producer ID, and not just the next epoch.
-        older = Payer(p.east, "older", 2, "a")
+        older = Payer(p.east, "older", 2, "unlinked")
         link(p, "main", "--topics", "a", "--groups", "g", "--mode", "sync", "--degrade-after", "never")
         await_zero_loss(p)
-        firsts = [older, Payer(p.east, "newer", 1, "a")]
+        firsts = [older.pay(), Payer(p.east, "newer", 1, "unlinked").pay()]
+        older.epoch += 1
+        until(lambda: len(read(p.east, "unlinked")) == 2, "their markers")
+        unused = Payer(p.east, "unused", 1, "a")
         # A linked write waits until all of that log has crossed.
         Payer(p.east, "third", 1, "a").pay()
         p.lag()
         seconds = [Payer(p.east, first.name, first.version, "a") for first in firsts]
+        is_fenced = not is_silent(instance(p, unused.name).init_transactions)
         report, _ = p.fail_over()
         need(report["lossless"], f"inconclusive: {report['doubt']}")
 
@@ -60,6 +65,9 @@ def check():
             first.move(p.west)
             if first.add("a") == 0:
                 wrong.append(f"the fenced instance of {first.name} is back")
+        unused.move(p.west)
+        if is_fenced and unused.add("a") == 0:
+            wrong.append(f"the fenced instance of {unused.name} is back")
         try:
             until(lambda: stable_offset(p) is not None, "the end of the offsets", 120)
         except Short:
