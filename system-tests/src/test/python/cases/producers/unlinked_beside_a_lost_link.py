@@ -2,9 +2,10 @@
 a standby that is cut off, and once it has been failed over. Their broker restarts each time, with their offsets open.
 After the failback, the instances that they fenced meanwhile must stay fenced."""
 
-from coordinators import ONE_LOG
+from coordinators import ONE_LOG, is_silent
 from lib import main, need, pair, until
 from linking import await_ready
+from nodes import checked
 from pipelines import Librdkafka, Pipeline, libraries, link_some_topics
 
 
@@ -34,12 +35,16 @@ def check():
         fenced = Pipeline(Librdkafka(p.east), p.east, "service")
         fenced.run()
         # A linked commit waits until both logs have crossed.
-        Pipeline(Librdkafka(p.clients), p.clients, "linked", "linked", "linked").run()
+        linked = Pipeline(Librdkafka(p.clients), p.clients, "linked", "linked", "linked")
+        linked.run()
+        linked.prepare()
 
         p.lag()
+        need(is_silent(linked.library.producers["linked"].commit_transaction), "a linked commit was answered")
         crash_under(p, running + restarting)
         p.act("start", "east")
         go_on(running, restarting)
+        until(lambda: "transactions of linked cannot end" in checked(p.east)[1], "check names the linked commit")
 
         crash_under(p, running + restarting)
         need(p.command("failover", p.west)["lossless"], "inconclusive: the failover was not lossless")

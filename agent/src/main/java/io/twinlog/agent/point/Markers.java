@@ -1,5 +1,9 @@
 package io.twinlog.agent.point;
 
+import io.twinlog.agent.broker.Health;
+import io.twinlog.core.sync.Names;
+import io.twinlog.core.report.Problem;
+import java.util.stream.Stream;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Leases;
 import io.twinlog.agent.call.Ticker;
@@ -39,6 +43,9 @@ final class Markers {
 
     private static final Duration IDLE_TICK = Duration.ofSeconds(1);
 
+    /** Longer than a flip, or the replacement of a broker, keeps markers waiting. */
+    private static final Duration LONG_WAIT = Duration.ofSeconds(30);
+
     /** A transaction whose outcome is in the coordinator's log. */
     record Decided(
             TransactionMarkerChannelManager channel,
@@ -49,6 +56,7 @@ final class Markers {
             long producerId,
             List<TopicPartition> partitions,
             long updatedMs,
+            long sinceNanos,
             AtomicBoolean sent,
             AtomicReference<@Nullable CompletableFuture<Void>> crossing) {
         /** Copies what Kafka changes as the markers land. */
@@ -67,6 +75,7 @@ final class Markers {
                     transaction.producerId(),
                     List.copyOf(transaction.topicPartitions()),
                     transaction.txnLastUpdateTimestamp(),
+                    System.nanoTime(),
                     new AtomicBoolean(),
                     new AtomicReference<>()));
         }
@@ -95,6 +104,7 @@ final class Markers {
         this.coordinator = coordinator;
         loop = broker.threads().loop("markers");
         ticker = new Ticker(loop, TICK, IDLE_TICK, this::tend);
+        broker.health().register(this::report);
     }
 
     /** Whether this cluster's own transactions on a link belong to a generation that has ended. */
@@ -116,6 +126,27 @@ final class Markers {
                 .forEach(ending -> park(ending.markers()));
         resumeParked();
         return !gate.endings().isEmpty() || !parked.isEmpty();
+    }
+
+    private void report(Link link, Health.Report report) {
+        List<String> names = Stream.concat(gate.endings().stream().map(Ending::markers), parked.values().stream())
+                .filter(decided -> System.nanoTime() - decided.sinceNanos() > LONG_WAIT.toNanos())
+                .filter(decided -> Owners.mark(ownerOf(decided)) == Owners.mark(link)
+                        || Coordinator.linksOf(broker.view(), decided.partitions(), decided.updatedMs()).contains(link.spec().id()))
+                .map(decided -> decided.transaction().transactionalId())
+                .distinct()
+                .sorted()
+                .toList();
+        if (!names.isEmpty()) {
+            report.problems()
+                    .add(new Problem(
+                            "transactions-waiting",
+                            false,
+                            "The decided transactions of " + Names.some(names) + " cannot end, so their producers and readers wait.",
+                            isRetired(link)
+                                    ? "Run 'twinlog rejoin' against this cluster."
+                                    : "Mend the link's other problems, and bring back the brokers that hold their partitions."));
+        }
     }
 
     MarkerGate<Decided> gate() {

@@ -180,13 +180,22 @@ class CoordinatorGateTest implements CoordinatorLogs {
 
     @Test
     void anOffsetsMarkerIsConfirmedOnlyOnceItHasCrossed() {
-        var marker = Map.of(7L, Map.of(new TopicPartition(Shadow.OFFSETS.sourceTopic(), 0), Errors.NONE));
-        send(
-                new WriteTxnMarkersRequest.Builder(new WriteTxnMarkersRequestData()).build(),
-                new WriteTxnMarkersResponse(marker));
+        markOffsets();
         assertThat(told()).isEmpty();
         loop.advance(Duration.ofSeconds(1));
         assertThat(told()).containsExactly(Errors.NOT_LEADER_OR_FOLLOWER);
+    }
+
+    @Test
+    void aMarkerOfUnknownOffsetsWaitsForNoLinkThatThisClusterHasLost() {
+        writer.enter(Phase.DEPOSED);
+        markOffsets();
+        assertThat(told()).containsExactly(Errors.NONE);
+    }
+
+    private void markOffsets() {
+        var marker = Map.of(7L,  Map.of(new TopicPartition(Shadow.OFFSETS.sourceTopic(), 0), Errors.NONE));
+        send(new WriteTxnMarkersRequest.Builder(new WriteTxnMarkersRequestData()).build(), new WriteTxnMarkersResponse(marker));
     }
 
     @Test

@@ -1,5 +1,12 @@
 package io.twinlog.agent.fence;
 
+import org.apache.kafka.common.message.AddOffsetsToTxnRequestData;
+import org.apache.kafka.common.requests.AddOffsetsToTxnResponse;
+import org.apache.kafka.common.message.AddOffsetsToTxnResponseData;
+import org.jspecify.annotations.Nullable;
+import java.util.Optional;
+import io.twinlog.agent.broker.TransactionOwners;
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.agent.broker.Broker;
@@ -29,6 +36,7 @@ import org.apache.kafka.common.message.TxnOffsetCommitRequestData;
 import org.apache.kafka.common.message.WriteTxnMarkersRequestData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AbstractRequest;
+import org.apache.kafka.common.requests.AddOffsetsToTxnRequest;
 import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.AddPartitionsToTxnRequest;
 import org.apache.kafka.common.requests.AddPartitionsToTxnResponse;
@@ -49,19 +57,25 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 class CoordinatorSimulationTest {
     private static final int SEEDS = 200;
-    private static final String ID = "payer";
     private static final Map<TopicPartition, Errors> IN_OFFSETS =
             Map.of(new TopicPartition(Shadow.OFFSETS.sourceTopic(), 0), Errors.NONE);
 
     private static final Set<Errors> WITHDRAWN =
             Set.of(Errors.COORDINATOR_LOAD_IN_PROGRESS, Errors.NOT_LEADER_OR_FOLLOWER);
 
+    @TempDir
+    Path folder;
+
     private FencedWriter writer;
 
-    @BeforeEach
-    void start(@TempDir Path folder) throws IOException {
-        writer = new FencedWriter(folder, NameFilter.ALL, Map.of());
+    private void start(boolean someTopics, @Nullable Weakening weakening) throws IOException {
+        NameFilter topics = someTopics ? new NameFilter(List.of(TestBroker.PARTITION.topic()), List.of()) : NameFilter.ALL;
+        writer = new FencedWriter(folder, topics, Map.of());
         writer.coordinateGroups();
+        writer.node.broker.provide(
+                TransactionOwners.class,
+                (id, link) -> Optional.of(!SimCoordinators.isBystander(Integer.parseInt(id)))
+                        .filter(stored -> weakening != Weakening.OWNER_NOT_ASKED));
     }
 
     @AfterEach
@@ -69,11 +83,13 @@ class CoordinatorSimulationTest {
         writer.node.stop();
     }
 
-    @Test
-    void aFailoverAtAnyStepContradictsNoAnswerAndTearsNoTransaction() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aFailoverAtAnyStepContradictsNoAnswerAndTearsNoTransaction(boolean someTopics) throws IOException {
+        start(someTopics, null);
         long confirmed = 0;
         for (long seed = 0; seed < SEEDS; seed++) {
-            SimCoordinators world = new SimCoordinators(seed, null);
+            SimCoordinators world = new SimCoordinators(seed, null, someTopics);
             assertThat(run(world)).as("seed %d", seed).isEmpty();
             confirmed += world.confirmed();
         }
@@ -82,10 +98,12 @@ class CoordinatorSimulationTest {
 
     @ParameterizedTest
     @EnumSource
-    void eachWaitIsNeeded(Weakening weakening) {
+    void eachWaitIsNeeded(Weakening weakening) throws IOException {
+        boolean someTopics = weakening.name().startsWith("OWNER");
+        start(someTopics, weakening);
         assertThat(LongStream.range(0, SEEDS)
                         .anyMatch(seed ->
-                                run(new SimCoordinators(seed, weakening)).contains(weakening.breaks)))
+                                run(new SimCoordinators(seed, weakening, someTopics)).contains(weakening.breaks)))
                 .isTrue();
     }
 
@@ -93,41 +111,45 @@ class CoordinatorSimulationTest {
         Broker broker = writer.node.broker;
         var statements = new Statements(broker, new Listeners(broker), id -> List.of());
         var gate = new CoordinatorGate(broker.requests(), statements, world, broker::links, new ManualLoop());
-        return world.run((answer, error) -> {
-            AbstractResponse response = response(answer, error);
-            return gate.pass(FencedWriter.request(FencedWriter.DIRECT, request(answer)), response)
+        return world.run((producer, answer, error) -> {
+            AbstractResponse response = response(producer, answer, error);
+            return gate.pass(FencedWriter.request(FencedWriter.DIRECT, request(producer, answer)), response)
                     .thenApply(told -> told == response
                             && Collections.disjoint(told.errorCounts().keySet(), WITHDRAWN));
         });
     }
 
-    private static AbstractRequest request(Answer answer) {
+    private static AbstractRequest request(int producer, Answer answer) {
+        String id = String.valueOf(producer);
+        String input = SimCoordinators.isBystander(producer) ? "unlinked" : TestBroker.PARTITION.topic();
         return switch (answer) {
             case START ->
                 new InitProducerIdRequest.Builder(new InitProducerIdRequestData()
-                                .setTransactionalId(ID)
+                                .setTransactionalId(id)
                                 .setTransactionTimeoutMs(1))
                         .build((short) 4);
             case FENCED, DECISION ->
-                new EndTxnRequest.Builder(new EndTxnRequestData().setTransactionalId(ID), true).build((short) 5);
+                new EndTxnRequest.Builder(new EndTxnRequestData().setTransactionalId(id), true).build((short) 5);
             case CLIENTS_ADDING ->
-                AddPartitionsToTxnRequest.Builder.forClient(ID, 1, (short) 0, List.of(TestBroker.PARTITION))
+                AddPartitionsToTxnRequest.Builder.forClient(id, 1, (short) 0, List.of(TestBroker.PARTITION))
                         .build((short) 3);
             case LEADERS_ADDING, OFFSETS_ADDING -> {
                 var asked = new AddPartitionsToTxnRequestData();
-                asked.transactions().add(new AddPartitionsToTxnTransaction().setTransactionalId(ID));
+                asked.transactions().add(new AddPartitionsToTxnTransaction().setTransactionalId(id));
                 yield new AddPartitionsToTxnRequest(asked, (short) 4);
             }
             case OFFSETS ->
                 new TxnOffsetCommitRequest(
-                        new TxnOffsetCommitRequestData().setTransactionalId(ID).setGroupId("group"), (short) 3);
+                        new TxnOffsetCommitRequestData().setTransactionalId(id).setProducerId(producer).setGroupId("group").setTopics(List.of(new TxnOffsetCommitRequestData.TxnOffsetCommitRequestTopic().setName(input))), (short) 3);
+            case GROUP_ADDING -> new AddOffsetsToTxnRequest(new AddOffsetsToTxnRequestData().setTransactionalId(id).setGroupId("group"), (short) 3);
             case OFFSETS_MARKER -> new WriteTxnMarkersRequest.Builder(new WriteTxnMarkersRequestData()).build();
         };
     }
 
-    private static AbstractResponse response(Answer answer, Errors error) {
+    private static AbstractResponse response(int producer, Answer answer, Errors error) {
+        String id = String.valueOf(producer);
         var added = AddPartitionsToTxnResponse.resultForTransaction(
-                ID, answer == Answer.OFFSETS_ADDING ? IN_OFFSETS : Map.of(TestBroker.PARTITION, error));
+                id, answer == Answer.OFFSETS_ADDING ? IN_OFFSETS : Map.of(TestBroker.PARTITION, error));
         return switch (answer) {
             case START -> new InitProducerIdResponse(new InitProducerIdResponseData());
             case FENCED, DECISION -> new EndTxnResponse(new EndTxnResponseData().setErrorCode(error.code()));
@@ -139,8 +161,9 @@ class CoordinatorSimulationTest {
                 results.resultsByTransaction().add(added);
                 yield new AddPartitionsToTxnResponse(results);
             }
+            case GROUP_ADDING -> new AddOffsetsToTxnResponse(new AddOffsetsToTxnResponseData());
             case OFFSETS -> new TxnOffsetCommitResponse(0, Map.of(TestBroker.PARTITION, error));
-            case OFFSETS_MARKER -> new WriteTxnMarkersResponse(Map.of(1L, IN_OFFSETS));
+            case OFFSETS_MARKER -> new WriteTxnMarkersResponse(Map.of((long) producer, IN_OFFSETS));
         };
     }
 }

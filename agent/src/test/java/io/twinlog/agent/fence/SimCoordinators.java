@@ -26,6 +26,14 @@ final class SimCoordinators implements CoordinatorLogs {
     private static final int STEPS = 600;
     private static final int PRODUCERS = 3;
 
+    /** Unlinked pipelines, one of each transaction version, which share the coordinators' logs. Their numbers follow the others'. */
+    private static final int BYSTANDERS = 2;
+
+    interface Gate {
+        /** Whether the answer leaves as it is. */
+        CompletableFuture<Boolean> pass(int producer, Answer answer, Errors error);
+    }
+
     /** What a coordinator says. */
     enum Answer {
         START,
@@ -33,6 +41,7 @@ final class SimCoordinators implements CoordinatorLogs {
         CLIENTS_ADDING,
         LEADERS_ADDING,
         OFFSETS_ADDING,
+        GROUP_ADDING,
         OFFSETS,
         DECISION,
         OFFSETS_MARKER
@@ -45,7 +54,9 @@ final class SimCoordinators implements CoordinatorLogs {
         HALF_FORGOTTEN,
         UNDECIDED_COMMITTED,
         COMMIT_LOST,
-        EPOCH_LOST
+        EPOCH_LOST,
+        BYSTANDER_WAITS,
+        BYSTANDER_ENDED
     }
 
     /** Each takes one wait out. */
@@ -66,7 +77,10 @@ final class SimCoordinators implements CoordinatorLogs {
         STALE_SHADOW_GIVES_RECEIPTS(null, Broken.COMMIT_LOST),
         STALE_SHADOW_IS_READ(null, Broken.LEFT_OPEN),
         RENEWED_BEFORE_THE_SETTLEMENT(null, Broken.LEFT_OPEN),
-        RETIRED_WHILE_STALE(null, Broken.LEFT_OPEN);
+        RETIRED_WHILE_STALE(null, Broken.LEFT_OPEN),
+        OWNER_NOT_AWAITED(null, Broken.LEFT_OPEN),
+        OWNER_BY_GROUP(null, Broken.BYSTANDER_ENDED),
+        OWNER_NOT_ASKED(null, Broken.BYSTANDER_WAITS);
 
         final @Nullable Answer unheld;
         final Broken breaks;
@@ -86,12 +100,17 @@ final class SimCoordinators implements CoordinatorLogs {
         RECORD
     }
 
-    /** A coordinator's record, or in the other logs a record or a marker. */
+    /**
+     * A coordinator's record, or in the other logs a record or a marker.
+     *
+     * @param partitions those in which a failover ends the transaction: none unless it is stored as the link's
+     */
     private record Entry(
             int producer, int epoch, Kind kind, @Nullable Transaction of, Set<Log> partitions) {}
 
     private static final class Transaction {
         final Set<Log> partitions = new HashSet<>();
+        boolean linked;
         boolean confirmed;
         boolean acknowledged;
 
@@ -161,14 +180,16 @@ final class SimCoordinators implements CoordinatorLogs {
     private final List<Transaction> all = new ArrayList<>();
     private final MarkerGate<Markers> markers =
             new MarkerGate<>(() -> 0, link -> MarkerGate.Passage.ALL, any -> true, this::isKept, (any, link) -> true);
-    private BiFunction<Answer, Errors, CompletableFuture<Boolean>> gate = (answer, error) -> new CompletableFuture<>();
+    private final int bystanders;
+    private Gate gate = (producer, answer, error) -> new CompletableFuture<>();
 
     /** The old writer's own transaction log, while its shadow is stale. */
     private @Nullable List<Entry> handedOver;
 
     private int settlementEnd;
 
-    SimCoordinators(long seed, @Nullable Weakening weakening) {
+    SimCoordinators(long seed, @Nullable Weakening weakening, boolean someTopics) {
+        bystanders = someTopics ? BYSTANDERS : 0;
         random = new Random(seed);
         this.weakening = weakening;
     }
@@ -188,11 +209,14 @@ final class SimCoordinators implements CoordinatorLogs {
     }
 
     /** Returns all that a failover would have broken at some step. */
-    Set<Broken> run(BiFunction<Answer, Errors, CompletableFuture<Boolean>> realGate) {
+    Set<Broken> run(Gate realGate) {
         gate = realGate;
         Set<Broken> broken = new HashSet<>();
         for (int producer = 0; producer < PRODUCERS; producer++) {
             start(producer, 1);
+        }
+        for (int producer = PRODUCERS; producer < PRODUCERS + bystanders; producer++) {
+            standBy(producer, 0, broken::add);
         }
         List<Log> logs =
                 Stream.concat(written.stream(), Stream.of(transactions)).toList();
@@ -222,6 +246,27 @@ final class SimCoordinators implements CoordinatorLogs {
             }
         }
         return broken;
+    }
+
+    static boolean isBystander(int producer) {
+        return producer >= PRODUCERS;
+    }
+
+    /** One step of a pipeline whose transactions hold only offsets. */
+    private void standBy(int producer, int step, Consumer<Broken> broken) {
+        Answer adding = producer % 2 == 0 ? Answer.OFFSETS_ADDING : Answer.GROUP_ADDING;
+        List<Answer> steps = List.of(adding, Answer.OFFSETS, Answer.DECISION, Answer.OFFSETS_MARKER);
+        Answer answer = steps.get(step % steps.size());
+        if (answer == adding || answer == Answer.DECISION) {
+            Set<Log> ended = weakening == Weakening.OWNER_BY_GROUP ? Set.of(offsets) : Set.of();
+            transactions.entries.add(new Entry(producer, 0, answer == adding ? Kind.OPEN : Kind.COMMIT, null, ended));
+        } else {
+            offsets.entries.add(new Entry(producer, 0, answer == Answer.OFFSETS ? Kind.RECORD : Kind.COMMIT, null, Set.of()));
+        }
+        if (!gate.pass(producer, answer, Errors.NONE).getNow(false)) {
+            broken.accept(Broken.BYSTANDER_WAITS);
+        }
+        due.add(() -> standBy(producer, step + 1, broken));
     }
 
     private void degradeOrReturn(Log log) {
@@ -255,11 +300,11 @@ final class SimCoordinators implements CoordinatorLogs {
                 : handedOver.stream().filter(entry -> entry.producer() == producer);
     }
 
-    private CompletableFuture<Void> say(Answer answer, Errors error) {
+    private CompletableFuture<Void> say(int producer, Answer answer, Errors error) {
         return weakening != null && weakening.unheld == answer
                 ? CompletableFuture.completedFuture(null)
-                : gate.apply(answer, error)
-                        .thenCompose(stands -> stands ? CompletableFuture.completedFuture(null) : say(answer, error));
+                : gate.pass(producer, answer, error)
+                        .thenCompose(stands -> stands ? CompletableFuture.completedFuture(null) : say(producer, answer, error));
     }
 
     private void after(CompletableFuture<?> wait, Runnable next) {
@@ -268,15 +313,15 @@ final class SimCoordinators implements CoordinatorLogs {
 
     private void note(int producer, int epoch, Kind kind, @Nullable Transaction of) {
         transactions.entries.add(
-                new Entry(producer, epoch, kind, of, of == null ? Set.of() : Set.copyOf(of.partitions)));
+                new Entry(producer, epoch, kind, of, of == null || !of.linked ? Set.of() : Set.copyOf(of.partitions)));
     }
 
     /** A new instance starts, and the one before it is told that it is fenced. */
     private void start(int producer, int epoch) {
         note(producer, epoch, Kind.STARTED, null);
         Runnable told = () -> toldEpochs[producer] = Math.max(toldEpochs[producer], epoch);
-        after(say(Answer.FENCED, Errors.PRODUCER_FENCED), told);
-        after(say(Answer.START, Errors.NONE), () -> {
+        after(say(producer, Answer.FENCED, Errors.PRODUCER_FENCED), told);
+        after(say(producer, Answer.START, Errors.NONE), () -> {
             told.run();
             begin(producer, epoch);
         });
@@ -296,6 +341,12 @@ final class SimCoordinators implements CoordinatorLogs {
         }
         Log log = left.get(0);
         transaction.partitions.add(log);
+        // Version 1 first names only the group. The owner is stored once the offsets' topics are known.
+        boolean namesGroup = bystanders > 0 && log == offsets && producer % 2 != 0 && !transaction.linked;
+        if (namesGroup) {
+            note(producer, epoch, Kind.OPEN, transaction);
+        }
+        transaction.linked = true;
         note(producer, epoch, Kind.OPEN, transaction);
         Answer leaders = log == offsets ? Answer.OFFSETS_ADDING : Answer.LEADERS_ADDING;
         Answer adding = producer % 2 == 0 ? leaders : Answer.CLIENTS_ADDING;
@@ -303,16 +354,16 @@ final class SimCoordinators implements CoordinatorLogs {
                 adding == Answer.LEADERS_ADDING && weakening != Weakening.WRITE_ANSWERED_BEFORE_ITS_ADDING
                         ? transactions.answered()
                         : CompletableFuture.completedFuture(null);
-        boolean appendWaits = adding == Answer.OFFSETS_ADDING && weakening != Weakening.OFFSETS_ADDING_NOT_HELD;
+        boolean appendWaits = namesGroup ? weakening != Weakening.OWNER_NOT_AWAITED : adding == Answer.OFFSETS_ADDING && weakening != Weakening.OFFSETS_ADDING_NOT_HELD;
         after(
                 CompletableFuture.allOf(
-                        say(adding, Errors.NONE),
+                        namesGroup ? CompletableFuture.completedFuture(null) : say(producer, adding, Errors.NONE),
                         appendWaits ? transactions.answered() : CompletableFuture.completedFuture(null)),
                 () -> {
                     log.entries.add(new Entry(producer, epoch, Kind.RECORD, transaction, Set.of()));
                     after(
                             CompletableFuture.allOf(
-                                    added, log == offsets ? say(Answer.OFFSETS, Errors.NONE) : log.answered()),
+                                    added, log == offsets ? say(producer, Answer.OFFSETS, Errors.NONE) : log.answered()),
                             () -> {
                                 transaction.acknowledged = true;
                                 write(producer, epoch, transaction, left.subList(1, left.size()));
@@ -323,7 +374,7 @@ final class SimCoordinators implements CoordinatorLogs {
     private void end(int producer, int epoch, Transaction transaction, Kind outcome) {
         note(producer, epoch, outcome, transaction);
         CompletableFuture<?> told =
-                say(Answer.DECISION, Errors.NONE).thenRun(() -> transaction.confirmed = outcome == Kind.COMMIT);
+                say(producer, Answer.DECISION, Errors.NONE).thenRun(() -> transaction.confirmed = outcome == Kind.COMMIT);
         transaction.decisionCrossed = transactions.atEnd();
         Runnable send = () -> after(mark(producer, epoch, transaction, outcome), () -> {
             note(producer, epoch, Kind.COMPLETE, null);
@@ -354,7 +405,7 @@ final class SimCoordinators implements CoordinatorLogs {
                     due.add(() -> {
                         log.entries.add(new Entry(producer, epoch, outcome, null, Set.of()));
                         after(
-                                log == offsets ? say(Answer.OFFSETS_MARKER, Errors.NONE) : log.answered(),
+                                log == offsets ? say(producer, Answer.OFFSETS_MARKER, Errors.NONE) : log.answered(),
                                 () -> landed.complete(null));
                     });
                     return landed;
@@ -364,6 +415,11 @@ final class SimCoordinators implements CoordinatorLogs {
 
     /** Each coordinator ends what its shadow shows, and the topics' leaders abort the rest. */
     private void failOver(Consumer<Broken> broken) {
+        for (int producer = PRODUCERS; producer < PRODUCERS + bystanders; producer++) {
+            if (knownOf(producer).anyMatch(entry -> !entry.partitions().isEmpty())) {
+                broken.accept(Broken.BYSTANDER_ENDED);
+            }
+        }
         Map<Transaction, Integer> committed = new HashMap<>();
         for (int producer = 0; producer < PRODUCERS; producer++) {
             Entry last = knownOf(producer).reduce((one, next) -> next).orElse(null);

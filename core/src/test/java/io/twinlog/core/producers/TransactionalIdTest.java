@@ -37,7 +37,7 @@ class TransactionalIdTest {
         }
     }
 
-    /** A known issue: the instance that it fenced came to the new writer first. */
+    /** Hence a start that fences somebody is answered only once it has crossed, unless its ID is known to be unlinked. */
     @Test
     void aStartThatDidNotCrossIsNotSeenOnceTheIdIsInUse() {
         assertThat(entry(5, State.COMMITTED, false).missesStartOf(ID, (short) 6, "east"))
