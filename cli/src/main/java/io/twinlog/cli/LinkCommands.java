@@ -8,6 +8,7 @@ import io.twinlog.core.call.Operator.DescribeLink;
 import io.twinlog.core.call.Operator.LinkInfo;
 import io.twinlog.core.call.Operator.ListLinks;
 import io.twinlog.core.link.ClosedListeners;
+import io.twinlog.core.link.FailoverPolicy;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.NameFilter;
 import java.util.List;
@@ -123,7 +124,7 @@ final class LinkCommands {
         }
 
         LinkInfo create(Remote cluster, boolean onlyCheck) {
-            policy.checkForNewLink();
+            FailoverPolicy wanted = policy.ofNewLink();
             String link = Objects.requireNonNullElse(options.link(), "main");
             var naming = new ClusterNames.NameClusters(link, name, standbyName);
             boolean existed = cluster.ask(new ListLinks()).links().stream()
@@ -142,7 +143,8 @@ final class LinkCommands {
                     throttle,
                     filters.discardDifferences,
                     dropInUse,
-                    producersRestarted));
+                    producersRestarted,
+                    wanted));
             if (!onlyCheck && (name != null || standbyName != null)) {
                 cluster.name(naming);
             }

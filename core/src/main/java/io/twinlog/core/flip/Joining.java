@@ -12,6 +12,7 @@ import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkSpec;
 import io.twinlog.core.link.NameFilter;
 import io.twinlog.core.link.Phase;
+import io.twinlog.core.link.Protection;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -47,8 +48,10 @@ final class Joining {
                 && now.groups().isWithin(next.groups())
                 && LinkChanges.keepsWitness(link, change)
                 && !hasOtherTopics(fit.standby(), now);
-        if (site.cluster.protocolWith(link) < ProtocolVersion.FIFTH
-                || !(onlyAdds || hasOtherTopics(fit.writer(), now))) {
+        // A driver that has just started has yet to hear the others' releases, but no earlier one ever held an answer.
+        boolean spoken = site.cluster.protocolWith(link) >= ProtocolVersion.FIFTH
+                || !link.state().protection().equals(Protection.NONE);
+        if (!spoken || !(onlyAdds || hasOtherTopics(fit.writer(), now))) {
             return change;
         }
         NameFilter groups = now.hasJoining() ? now.earlierGroups() : now.groups();
