@@ -313,7 +313,8 @@ final class Statements {
                 asked.id(),
                 () -> Stream.concat(asked.topics().stream(), topicsOfTransaction.apply(asked.id()).stream()));
         if (request.header().apiKey() == ApiKeys.INIT_PRODUCER_ID) {
-            List<Link> links = owners.orElseGet(() -> hasFenced(asked.id()) ? inOffice() : List.of());
+            // Of several links, none may hold up another's producers.
+            List<Link> links = owners.orElseGet(() -> inOffice().size() == 1 && hasFenced(asked.id()) ? inOffice() : List.of());
             return ofId(asked.id(), links, inOffice(), null);
         }
         List<Link> links = owners.orElseGet(() -> request.body().data() instanceof AddOffsetsToTxnRequestData add
