@@ -1,14 +1,14 @@
 package io.twinlog.agent.fence;
 
-import io.twinlog.core.call.Done;
-import io.twinlog.core.NoAnswer;
-import java.util.concurrent.TimeUnit;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Doubts;
 import io.twinlog.agent.broker.Receipts;
+import io.twinlog.core.NoAnswer;
+import io.twinlog.core.call.Done;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.Shadow;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.ToLongFunction;
 import kafka.cluster.Partition;
 import org.apache.kafka.common.TopicPartition;

@@ -1,16 +1,16 @@
 package io.twinlog.agent.fence;
 
 import io.twinlog.agent.broker.Broker;
-import java.util.function.Function;
-import io.twinlog.core.link.Link;
 import io.twinlog.agent.broker.LinkView;
-import java.util.List;
 import io.twinlog.agent.point.OffsetSource;
-import org.apache.kafka.metadata.PartitionRegistration;
-import io.twinlog.core.producers.Recent;
-import java.util.Set;
+import io.twinlog.core.link.Link;
 import io.twinlog.core.link.Shadow;
+import io.twinlog.core.producers.Recent;
+import java.util.List;
+import java.util.Set;
 import java.util.UUID;
+import java.util.function.Function;
+import org.apache.kafka.metadata.PartitionRegistration;
 
 /** Knows whose offsets a producer's marker ends in a log that this broker leads, since a marker names no group. */
 public final class OffsetLinks {
@@ -34,7 +34,9 @@ public final class OffsetLinks {
     public void learn(long producerId, int log, Set<UUID> links) {
         known.put(
                 place(producerId, log),
-                view -> view.links().stream().filter(link -> links.contains(link.spec().id())).toList());
+                view -> view.links().stream()
+                        .filter(link -> links.contains(link.spec().id()))
+                        .toList());
     }
 
     public boolean knows(long producerId, int log) {
@@ -50,7 +52,8 @@ public final class OffsetLinks {
     }
 
     private Place place(long producerId, int log) {
-        PartitionRegistration state = broker.view().partitions(Shadow.OFFSETS.sourceTopic()).get(log);
+        PartitionRegistration state =
+                broker.view().partitions(Shadow.OFFSETS.sourceTopic()).get(log);
         return new Place(producerId, log, state == null ? -1 : state.leaderEpoch);
     }
 }

@@ -1,17 +1,15 @@
 package io.twinlog.agent.fence;
 
-import java.util.stream.Collectors;
+import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
+import io.twinlog.agent.broker.TransactionOwners;
 import io.twinlog.agent.point.OffsetSource;
 import io.twinlog.agent.producers.Owners;
-import io.twinlog.agent.broker.Broker;
-import io.twinlog.agent.broker.TransactionOwners;
 import io.twinlog.core.link.Internal;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkSpec;
 import io.twinlog.core.link.NameFilter;
 import io.twinlog.core.link.Shadow;
-import io.twinlog.core.producers.Recent;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -21,6 +19,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.common.message.AddOffsetsToTxnRequestData;
 import org.apache.kafka.common.message.AddPartitionsToTxnRequestData;
@@ -104,6 +103,7 @@ final class Statements {
     private final Broker broker;
     private final Listeners listeners;
     private final Function<String, List<String>> topicsOfTransaction;
+
     Statements(Broker broker, Listeners listeners, Function<String, List<String>> topicsOfTransaction) {
         this.broker = broker;
         offsets = new OffsetLinks(broker);
@@ -235,7 +235,8 @@ final class Statements {
         addGroup(all, group, Set.of(), error, withdraw);
     }
 
-    private void addGroup(List<Statement> all, String group, Set<OffsetSource> named, short error, Consumer<Short> withdraw) {
+    private void addGroup(
+            List<Statement> all, String group, Set<OffsetSource> named, short error, Consumer<Short> withdraw) {
         if (!SAYING_NOTHING.contains(Errors.forCode(error))) {
             all.add(ofGroup(group, named, instead -> withdraw.accept(instead.code())));
         }
@@ -298,9 +299,8 @@ final class Statements {
 
     /** Offsets on unlinked topics never cross, whatever their group is called. */
     private Statement ofGroup(String group, Set<OffsetSource> named, @Nullable Consumer<Errors> withdraw) {
-        List<Link> links = named.isEmpty()
-                ? linksOfGroup(group)
-                : written(OffsetSource.carriers(broker.view(), named).stream());
+        List<Link> links =
+                named.isEmpty() ? linksOfGroup(group) : written(OffsetSource.carriers(broker.view(), named).stream());
         int partition =
                 links.isEmpty() ? -1 : broker.server().groupCoordinator().partitionFor(group);
         return new Statement(Shadow.OFFSETS, partition, links, List.of(), withdraw);
@@ -314,11 +314,14 @@ final class Statements {
                 () -> Stream.concat(asked.topics().stream(), topicsOfTransaction.apply(asked.id()).stream()));
         if (request.header().apiKey() == ApiKeys.INIT_PRODUCER_ID) {
             // Of several links, none may hold up another's producers.
-            List<Link> links = owners.orElseGet(() -> inOffice().size() == 1 && hasFenced(asked.id()) ? inOffice() : List.of());
+            List<Link> links =
+                    owners.orElseGet(() -> inOffice().size() == 1 && hasFenced(asked.id()) ? inOffice() : List.of());
             return ofId(asked.id(), links, inOffice(), null);
         }
         List<Link> links = owners.orElseGet(() -> request.body().data() instanceof AddOffsetsToTxnRequestData add
-                ? linksOfGroup(add.groupId()).stream().filter(inOffice()::contains).toList()
+                ? linksOfGroup(add.groupId()).stream()
+                        .filter(inOffice()::contains)
+                        .toList()
                 : inOffice());
         return ofId(asked.id(), links, List.of(), null);
     }

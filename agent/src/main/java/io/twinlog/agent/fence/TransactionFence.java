@@ -1,12 +1,11 @@
 package io.twinlog.agent.fence;
 
-import io.twinlog.agent.producers.Owners;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.broker.TransactionOwners;
+import io.twinlog.agent.producers.Owners;
 import io.twinlog.core.link.Internal;
 import io.twinlog.core.link.Link;
-import io.twinlog.core.link.NameFilter;
 import io.twinlog.core.link.Phase;
 import io.twinlog.core.producers.Marking;
 import java.util.Collections;
@@ -157,7 +156,9 @@ final class TransactionFence {
         boolean goesByOwner = request.header().apiKey() == ApiKeys.END_TXN || !Owners.hasAllTopics(link);
         if (goesByOwner
                 && link.phase() != Phase.PROMOTING
-                && !broker.service(TransactionOwners.class).belongs(transaction.id(), link).orElse(true)) {
+                && !broker.service(TransactionOwners.class)
+                        .belongs(transaction.id(), link)
+                        .orElse(true)) {
             return false;
         }
         // An ID that names no topic yet may be another's, so a partial link delays it only for the moment of a flip.

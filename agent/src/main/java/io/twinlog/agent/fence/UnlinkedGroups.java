@@ -1,8 +1,8 @@
 package io.twinlog.agent.fence;
 
-import org.apache.kafka.common.protocol.ApiKeys;
 import io.twinlog.core.producers.Recent;
 import java.util.Set;
+import org.apache.kafka.common.protocol.ApiKeys;
 
 /** The groups that a link's patterns match, but that read no linked topic when a member last spoke. */
 public final class UnlinkedGroups {

@@ -1,6 +1,5 @@
 package io.twinlog.agent.groups;
 
-import java.util.stream.Stream;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Leases;
 import io.twinlog.agent.broker.LinkView;
@@ -32,6 +31,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.CoordinatorLoadInProgressException;
 import org.apache.kafka.common.errors.CoordinatorNotAvailableException;
@@ -91,7 +91,12 @@ final class GroupGate {
     }
 
     /** Judges a member's request, unless its group reads no linked topic. */
-    void member(GroupCoordinatorShard coordinator, AuthorizableRequestContext client, Object request, String group, Runnable judge) {
+    void member(
+            GroupCoordinatorShard coordinator,
+            AuthorizableRequestContext client,
+            Object request,
+            String group,
+            Runnable judge) {
         Shard shard = shard(coordinator, group);
         if (shard != null && !own.heard(shard, client, group, request)) {
             judge.run();
@@ -202,7 +207,10 @@ final class GroupGate {
 
     /** A dismissed member asks as anyone may. Kafka would refuse it with an error that Java takes as fatal. */
     OffsetFetchRequestGroup beforeFetch(GroupCoordinatorShard coordinator, OffsetFetchRequestGroup asked) {
-        Shard shard = served(coordinator, asked.groupId(), Stream.ofNullable(asked.topics()).flatMap(List::stream).map(topic -> topic.name()));
+        Shard shard = served(
+                coordinator,
+                asked.groupId(),
+                Stream.ofNullable(asked.topics()).flatMap(List::stream).map(topic -> topic.name()));
         boolean dismissed = shard != null
                 && asked.memberId() != null
                 && !Memberships.knows(shard.group(asked.groupId()), asked.memberId())
@@ -211,7 +219,8 @@ final class GroupGate {
     }
 
     void afterFetch(GroupCoordinatorShard coordinator, OffsetFetchResponseGroup answer) {
-        Shard shard = served(coordinator, answer.groupId(), answer.topics().stream().map(topic -> topic.name()));
+        Shard shard =
+                served(coordinator, answer.groupId(), answer.topics().stream().map(topic -> topic.name()));
         if (shard != null) {
             StoredOffsets.clampAnswer(shard, answer);
             UnprovenOffsets.withhold(shard, answer);
@@ -223,7 +232,10 @@ final class GroupGate {
             AuthorizableRequestContext client,
             CommitRequest request,
             Admission admission) {
-        Shard shard = served(coordinator, request.group(), request.entries().stream().map(entry -> entry.slot().topic()));
+        Shard shard = served(
+                coordinator,
+                request.group(),
+                request.entries().stream().map(entry -> entry.slot().topic()));
         if (shard == null) {
             return;
         }

@@ -1,6 +1,5 @@
 package io.twinlog.agent.groups;
 
-import java.util.function.BiConsumer;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.groups.coordinator.Admission;
 import io.twinlog.agent.groups.coordinator.CommitRequest;
@@ -8,6 +7,7 @@ import io.twinlog.agent.groups.promotion.EarlyMarkers;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.HeartbeatRequestData;
 import org.apache.kafka.common.message.JoinGroupRequestData;
@@ -38,7 +38,9 @@ public final class GroupHooks {
         if (request instanceof ConsumerGroupHeartbeatRequestData beat) {
             ifLinked.accept(beat.groupId(), () -> gate.consumerMember(shard, (RequestContext) client, beat));
         } else if (request instanceof StreamsGroupHeartbeatRequestData beat) {
-            ifLinked.accept(beat.groupId(), () -> gate.streamsMember(shard, beat.groupId(), beat.memberId(), beat.memberEpoch()));
+            ifLinked.accept(
+                    beat.groupId(),
+                    () -> gate.streamsMember(shard, beat.groupId(), beat.memberId(), beat.memberEpoch()));
         } else if (request instanceof ShareGroupHeartbeatRequestData beat) {
             gate.shareMember(shard, beat.groupId(), beat.memberId(), beat.memberEpoch() == 0);
         } else if (request instanceof HeartbeatRequestData beat) {

@@ -1,17 +1,17 @@
 package io.twinlog.agent.groups;
 
-import java.util.ArrayList;
-import org.apache.kafka.server.authorizer.AuthorizableRequestContext;
 import io.twinlog.agent.broker.Broker;
-import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
-import io.twinlog.core.call.Done;
-import io.twinlog.core.groups.GroupAccess;
-import java.util.List;
-import io.twinlog.core.groups.Note;
-import io.twinlog.agent.groups.coordinator.Subscriptions;
 import io.twinlog.agent.fence.UnlinkedGroups;
 import io.twinlog.agent.groups.coordinator.Coordinator;
 import io.twinlog.agent.groups.coordinator.Shard;
+import io.twinlog.agent.groups.coordinator.Subscriptions;
+import io.twinlog.core.call.Done;
+import io.twinlog.core.groups.GroupAccess;
+import io.twinlog.core.groups.Note;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
+import org.apache.kafka.server.authorizer.AuthorizableRequestContext;
 
 /** Tells, from its members' requests, whether a group moves with its link. It runs inside the coordinator's operations. */
 final class OwnMembers {

@@ -1,45 +1,42 @@
 package io.twinlog.agent.point;
 
-import java.util.concurrent.CompletableFuture;
-import io.twinlog.agent.fence.CoordinatorLogs;
-import java.util.concurrent.Executor;
-import io.twinlog.core.NoAnswer;
-import java.util.Objects;
-import java.util.OptionalLong;
-import io.twinlog.agent.producers.Owners;
-import java.util.stream.Stream;
-import java.util.function.Supplier;
-import java.util.concurrent.TimeUnit;
-import org.apache.kafka.coordinator.transaction.TxnTransitMetadata;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
-import io.twinlog.agent.broker.TransactionOwners;
 import io.twinlog.agent.call.Access;
+import io.twinlog.agent.fence.CoordinatorLogs;
 import io.twinlog.agent.fence.LeavingTopics;
+import io.twinlog.agent.producers.Owners;
 import io.twinlog.core.Call;
+import io.twinlog.core.NoAnswer;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkSpec;
 import io.twinlog.core.link.Phase;
-import io.twinlog.core.producers.Recent;
+import io.twinlog.core.producers.Outcomes.Epoch;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.Collectors;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.coordinator.transaction.CoordinatorEpochAndTxnMetadata;
 import org.apache.kafka.coordinator.transaction.TransactionMetadata;
 import org.apache.kafka.coordinator.transaction.TransactionState;
+import org.apache.kafka.coordinator.transaction.TxnTransitMetadata;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import io.twinlog.core.producers.Outcomes.Epoch;
 
 /**
  * Decides, at its coordinator, whether a transaction may take in more, and has its owner stored first. One that spans links, or
@@ -147,8 +144,11 @@ final class Admission {
             long mark = owners.markFor(
                     present,
                     next,
-                    sources.isEmpty() ? OptionalLong.empty() : OptionalLong.of(Owners.mark(OffsetSource.link(view, sources))));
-            Errors refusal = next.txnState() == TransactionState.PREPARE_ABORT ? Errors.NONE : judge(view, present, next, mark);
+                    sources.isEmpty()
+                            ? OptionalLong.empty()
+                            : OptionalLong.of(Owners.mark(OffsetSource.link(view, sources))));
+            Errors refusal =
+                    next.txnState() == TransactionState.PREPARE_ABORT ? Errors.NONE : judge(view, present, next, mark);
             if (refusal != Errors.NONE) {
                 present.pendingState(Optional.empty());
                 throw refusal.exception();
@@ -169,7 +169,8 @@ final class Admission {
                 && Owners.areStored(view)
                 && next.clientTransactionVersion().supportsEpochBump()
                 && next.topicPartitions().stream()
-                        .anyMatch(log -> Coordinator.isOffsets(log) && !present.topicPartitions().contains(log));
+                        .anyMatch(log -> Coordinator.isOffsets(log)
+                                && !present.topicPartitions().contains(log));
         if (unadmitted && OffsetAdmission.alwaysAsks(view)) {
             return Errors.COORDINATOR_LOAD_IN_PROGRESS;
         }
@@ -187,7 +188,8 @@ final class Admission {
     /** Only a link's writer gives it a transaction or takes one from it. A flip goes by the owner that it has found. */
     private static boolean mayPass(@Nullable Link from, @Nullable Link to) {
         return Owners.mark(from) == Owners.mark(to)
-                || Stream.of(from, to).allMatch(link -> link == null || link.phase().takesWrites());
+                || Stream.of(from, to)
+                        .allMatch(link -> link == null || link.phase().takesWrites());
     }
 
     private static @Nullable Link ownerOf(LinkView view, TransactionMetadata transaction) {
@@ -251,11 +253,14 @@ final class Admission {
         // Kafka's own check answers for an ID that is unknown.
         return known == null
                 ? answer(true)
-                : known.transactionMetadata().inLock(() -> reserve(known, call, pauses)).get();
+                : known.transactionMetadata()
+                        .inLock(() -> reserve(known, call, pauses))
+                        .get();
     }
 
     /** Under the entry's lock. Returns what is left to do without it. */
-    private Supplier<CompletableFuture<Admitted>> reserve(CoordinatorEpochAndTxnMetadata known, AdmitOffsets call, int pauses) {
+    private Supplier<CompletableFuture<Admitted>> reserve(
+            CoordinatorEpochAndTxnMetadata known, AdmitOffsets call, int pauses) {
         TransactionMetadata transaction = known.transactionMetadata();
         if (transaction.pendingTransitionInProgress() && !Owners.isDecided(transaction.state())) {
             return () -> admitSoon(call, pauses);
@@ -296,8 +301,10 @@ final class Admission {
         if (pauses == 0) {
             throw new NoAnswer("transactional ID " + call.transactionalId() + " is changing");
         }
-        Executor later = CompletableFuture.delayedExecutor(PAUSE_MS, TimeUnit.MILLISECONDS, broker.threads().workers());
-        return CompletableFuture.supplyAsync(() -> admit(call, pauses - 1), later).thenCompose(answer -> answer);
+        Executor later = CompletableFuture.delayedExecutor(
+                PAUSE_MS, TimeUnit.MILLISECONDS, broker.threads().workers());
+        return CompletableFuture.supplyAsync(() -> admit(call, pauses - 1), later)
+                .thenCompose(answer -> answer);
     }
 
     /** Nothing would end offsets that crossed before their owner. */
@@ -336,6 +343,8 @@ final class Admission {
     /** A leader goes on asking for a write that it took before the fence, also once this cluster has handed over. */
     private static boolean isSwitchingOver(@Nullable Link link) {
         return link != null
-                && (link.phase() == Phase.DRAINING || link.phase() == Phase.FENCED || link.phase().mirrors());
+                && (link.phase() == Phase.DRAINING
+                        || link.phase() == Phase.FENCED
+                        || link.phase().mirrors());
     }
 }

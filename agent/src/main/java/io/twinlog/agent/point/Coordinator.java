@@ -1,23 +1,19 @@
 package io.twinlog.agent.point;
 
-import scala.runtime.BoxedUnit;
-import java.util.concurrent.CompletableFuture;
-import io.twinlog.core.NoAnswer;
-import java.util.Optional;
-import io.twinlog.agent.producers.Owners;
-import org.apache.kafka.server.common.RequestLocal;
-import org.apache.kafka.coordinator.transaction.TxnTransitMetadata;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.broker.Private;
+import io.twinlog.agent.producers.Owners;
+import io.twinlog.core.NoAnswer;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.Shadow;
 import java.lang.reflect.Field;
 import java.util.Collection;
 import java.util.List;
-import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -29,9 +25,12 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.coordinator.transaction.CoordinatorEpochAndTxnMetadata;
 import org.apache.kafka.coordinator.transaction.TransactionMetadata;
 import org.apache.kafka.coordinator.transaction.TxnMetadataCacheEntry;
+import org.apache.kafka.coordinator.transaction.TxnTransitMetadata;
+import org.apache.kafka.server.common.RequestLocal;
 import org.jspecify.annotations.Nullable;
 import scala.Option;
 import scala.jdk.javaapi.CollectionConverters;
+import scala.runtime.BoxedUnit;
 import scala.util.Either;
 
 /** What this broker's transaction coordinator holds. */
@@ -84,11 +83,12 @@ final class Coordinator {
     @Nullable
     CoordinatorEpochAndTxnMetadata require(String transactionalId) {
         return steadily(() -> {
-            if (manager.getTransactionState(transactionalId).isLeft()) {
-                throw new NoAnswer("the coordinator of transactional ID " + transactionalId + " is changing");
-            }
-            return Optional.ofNullable(find(transactionalId));
-        }).orElse(null);
+                    if (manager.getTransactionState(transactionalId).isLeft()) {
+                        throw new NoAnswer("the coordinator of transactional ID " + transactionalId + " is changing");
+                    }
+                    return Optional.ofNullable(find(transactionalId));
+                })
+                .orElse(null);
     }
 
     /** Has Kafka store a state that is pending. */

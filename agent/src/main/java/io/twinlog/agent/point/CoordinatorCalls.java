@@ -96,7 +96,8 @@ final class CoordinatorCalls {
         LinkView view = broker.view();
         return coordinator.any(transaction -> transaction.state() == state
                 ? transaction.topicPartitions().isEmpty()
-                        || Coordinator.linksOf(view, transaction.topicPartitions(), transaction.txnLastUpdateTimestamp())
+                        || Coordinator.linksOf(
+                                        view, transaction.topicPartitions(), transaction.txnLastUpdateTimestamp())
                                 .contains(link.spec().id())
                 : transaction.pendingState().equals(Optional.of(state)));
     }

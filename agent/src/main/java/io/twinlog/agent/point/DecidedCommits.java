@@ -1,7 +1,7 @@
 package io.twinlog.agent.point;
 
-import io.twinlog.agent.producers.Owners;
 import io.twinlog.agent.broker.LinkView;
+import io.twinlog.agent.producers.Owners;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -45,8 +45,11 @@ final class DecidedCommits {
     long oldestMs(LinkView view, UUID link) {
         decisions.values().removeIf(decision -> !isCurrent(decision.transaction()));
         return decisions.values().stream()
-                .filter(decision ->
-                        Coordinator.linksOf(view, decision.partitions(), decision.transaction().txnLastUpdateTimestamp()).contains(link))
+                .filter(decision -> Coordinator.linksOf(
+                                view,
+                                decision.partitions(),
+                                decision.transaction().txnLastUpdateTimestamp())
+                        .contains(link))
                 .mapToLong(decision -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - decision.sinceNanos()) + 1)
                 .max()
                 .orElse(0);

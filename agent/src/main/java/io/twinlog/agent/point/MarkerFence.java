@@ -1,12 +1,12 @@
 package io.twinlog.agent.point;
 
-import io.twinlog.agent.fence.OffsetLinks;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Clients;
 import io.twinlog.agent.broker.Leases;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.broker.Openings;
 import io.twinlog.agent.fence.CoordinatorLogs;
+import io.twinlog.agent.fence.OffsetLinks;
 import io.twinlog.agent.log.Internals;
 import io.twinlog.core.call.Loop;
 import io.twinlog.core.link.Link;

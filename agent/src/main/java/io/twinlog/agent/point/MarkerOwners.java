@@ -1,29 +1,29 @@
 package io.twinlog.agent.point;
 
-import io.twinlog.agent.call.Access;
-import org.apache.kafka.common.acl.AclOperation;
-import io.twinlog.core.call.Address;
 import io.twinlog.agent.broker.Broker;
-import io.twinlog.core.Call;
 import io.twinlog.agent.broker.Clients;
-import java.util.Collections;
-import java.util.stream.Collectors;
-import java.time.Duration;
 import io.twinlog.agent.broker.LinkView;
-import java.util.List;
-import java.util.Map;
-import java.util.regex.Matcher;
+import io.twinlog.agent.call.Access;
 import io.twinlog.agent.fence.OffsetLinks;
 import io.twinlog.agent.producers.Owners;
+import io.twinlog.core.Call;
+import io.twinlog.core.call.Address;
 import io.twinlog.core.call.ProtocolVersion;
-import org.apache.kafka.network.Request;
-import org.apache.kafka.common.resource.ResourceType;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.WeakHashMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.requests.WriteTxnMarkersRequest;
 import org.apache.kafka.common.resource.Resource;
-import java.util.regex.Pattern;
+import org.apache.kafka.common.resource.ResourceType;
+import org.apache.kafka.network.Request;
 
 /** Asks a marker's sender whose transaction it ends, if this broker did not take its offsets. It then waits for no other link. */
 final class MarkerOwners {
@@ -69,7 +69,9 @@ final class MarkerOwners {
         broker.network()
                 .call(new Address.Broker(Integer.parseInt(sender.group(1))), call, CALL_LIMIT)
                 .thenAccept(answer -> learn(unknown, answer))
-                .whenCompleteAsync((done, failure) -> broker.requests().resume(request), broker.threads().workers());
+                .whenCompleteAsync(
+                        (done, failure) -> broker.requests().resume(request),
+                        broker.threads().workers());
         return true;
     }
 
@@ -77,13 +79,21 @@ final class MarkerOwners {
         return broker.requests()
                 .apis()
                 .authHelper()
-                .authorize(request.context(), AclOperation.CLUSTER_ACTION, ResourceType.CLUSTER, Resource.CLUSTER_NAME, false, false, 1);
+                .authorize(
+                        request.context(),
+                        AclOperation.CLUSTER_ACTION,
+                        ResourceType.CLUSTER,
+                        Resource.CLUSTER_NAME,
+                        false,
+                        false,
+                        1);
     }
 
     private void learn(List<Marker> unknown, EndingOwners answer) {
         Map<Long, List<Marker>> byProducer = unknown.stream().collect(Collectors.groupingBy(Marker::producerId));
         for (EndingOwner owner : answer.owners()) {
-            byProducer.getOrDefault(owner.producerId(), List.of())
+            byProducer
+                    .getOrDefault(owner.producerId(), List.of())
                     .forEach(marker -> offsets.learn(marker.producerId(), marker.log(), owner.links()));
         }
     }

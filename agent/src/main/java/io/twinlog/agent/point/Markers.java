@@ -1,10 +1,7 @@
 package io.twinlog.agent.point;
 
-import io.twinlog.agent.broker.Health;
-import io.twinlog.core.sync.Names;
-import io.twinlog.core.report.Problem;
-import java.util.stream.Stream;
 import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.broker.Health;
 import io.twinlog.agent.broker.Leases;
 import io.twinlog.agent.call.Ticker;
 import io.twinlog.agent.fence.CoordinatorLogs;
@@ -17,6 +14,8 @@ import io.twinlog.core.link.Shadow;
 import io.twinlog.core.point.MarkerGate;
 import io.twinlog.core.point.MarkerGate.Ending;
 import io.twinlog.core.point.MarkerGate.Passage;
+import io.twinlog.core.report.Problem;
+import io.twinlog.core.sync.Names;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +25,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
 import kafka.cluster.Partition;
 import kafka.coordinator.transaction.TransactionMarkerChannelManager;
 import org.apache.kafka.common.TopicPartition;
@@ -132,20 +132,23 @@ final class Markers {
         List<String> names = Stream.concat(gate.endings().stream().map(Ending::markers), parked.values().stream())
                 .filter(decided -> System.nanoTime() - decided.sinceNanos() > LONG_WAIT.toNanos())
                 .filter(decided -> Owners.mark(ownerOf(decided)) == Owners.mark(link)
-                        || Coordinator.linksOf(broker.view(), decided.partitions(), decided.updatedMs()).contains(link.spec().id()))
+                        || Coordinator.linksOf(broker.view(), decided.partitions(), decided.updatedMs())
+                                .contains(link.spec().id()))
                 .map(decided -> decided.transaction().transactionalId())
                 .distinct()
                 .sorted()
                 .toList();
         if (!names.isEmpty()) {
             report.problems()
-                    .add(new Problem(
-                            "transactions-waiting",
-                            false,
-                            "The decided transactions of " + Names.some(names) + " cannot end, so their producers and readers wait.",
-                            isRetired(link)
-                                    ? "Run 'twinlog rejoin' against this cluster."
-                                    : "Mend the link's other problems, and bring back the brokers that hold their partitions."));
+                    .add(
+                            new Problem(
+                                    "transactions-waiting",
+                                    false,
+                                    "The decided transactions of " + Names.some(names)
+                                            + " cannot end, so their producers and readers wait.",
+                                    isRetired(link)
+                                            ? "Run 'twinlog rejoin' against this cluster."
+                                            : "Mend the link's other problems, and bring back the brokers that hold their partitions."));
         }
     }
 
@@ -215,7 +218,8 @@ final class Markers {
     /** Every link's point marks the offsets logs, and the standby counts all the markers in them. */
     private boolean bearsOn(Decided decided, UUID link) {
         return decided.partitions().stream().anyMatch(Coordinator::isOffsets)
-                || Coordinator.linksOf(broker.view(), decided.partitions(), decided.updatedMs()).contains(link);
+                || Coordinator.linksOf(broker.view(), decided.partitions(), decided.updatedMs())
+                        .contains(link);
     }
 
     private boolean isReplicated(Decided decided) {
@@ -287,8 +291,7 @@ final class Markers {
     }
 
     private @Nullable Link ownerOf(Decided decided) {
-        return Owners.of(
-                broker.view(), decided.partitions(), decided.updatedMs());
+        return Owners.of(broker.view(), decided.partitions(), decided.updatedMs());
     }
 
     private boolean isOfRetiredLink(Decided decided) {

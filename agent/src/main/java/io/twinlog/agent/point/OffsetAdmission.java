@@ -1,18 +1,15 @@
 package io.twinlog.agent.point;
 
-import io.twinlog.core.producers.Outcomes.Epoch;
-import io.twinlog.agent.producers.Owners;
-import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
+import io.twinlog.agent.producers.Owners;
 import io.twinlog.core.call.Address;
+import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.core.link.Link;
-import io.twinlog.core.link.LinkSpec;
-import io.twinlog.core.link.NameFilter;
 import io.twinlog.core.link.Shadow;
+import io.twinlog.core.producers.Outcomes.Epoch;
 import java.time.Duration;
 import java.util.Collections;
-import java.util.HashSet;
 import java.util.Set;
 import java.util.WeakHashMap;
 import org.apache.kafka.common.acl.AclOperation;
@@ -21,7 +18,6 @@ import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.TxnOffsetCommitRequest;
 import org.apache.kafka.common.resource.ResourceType;
-import org.apache.kafka.image.TopicImage;
 import org.apache.kafka.network.Request;
 
 /** Asks a transaction's coordinator before offsets join it. Where one link covers everything, there is no need. */
@@ -43,7 +39,9 @@ final class OffsetAdmission {
         LinkView view = broker.view();
         TxnOffsetCommitRequestData commit =
                 request.body(TxnOffsetCommitRequest.class).data();
-        if (view.links().stream().allMatch(link -> link.spec().coversAll() && !link.spec().hasJoining())
+        if (view.links().stream()
+                        .allMatch(
+                                link -> link.spec().coversAll() && !link.spec().hasJoining())
                 || admitted.contains(request)
                 || !mayWrite(broker, request, commit.transactionalId())) {
             return false;
@@ -64,7 +62,10 @@ final class OffsetAdmission {
                 .call(
                         new Address.Broker(coordinator),
                         new Admission.AdmitOffsets(
-                                commit.transactionalId(), OffsetSource.owners(view, sources), sources, new Epoch(commit.producerId(), commit.producerEpoch())),
+                                commit.transactionalId(),
+                                OffsetSource.owners(view, sources),
+                                sources,
+                                new Epoch(commit.producerId(), commit.producerEpoch())),
                         CALL_LIMIT)
                 .whenCompleteAsync(
                         (answer, failure) -> {

@@ -1,15 +1,15 @@
 package io.twinlog.agent.point;
 
-import java.util.Collection;
-import io.twinlog.core.link.Link;
-import java.util.List;
-import java.util.stream.Stream;
-import org.apache.kafka.image.TopicImage;
-import org.apache.kafka.common.message.TxnOffsetCommitRequestData;
-import org.apache.kafka.common.Uuid;
 import io.twinlog.agent.broker.LinkView;
+import io.twinlog.core.link.Link;
+import java.util.Collection;
+import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.message.TxnOffsetCommitRequestData;
+import org.apache.kafka.image.TopicImage;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -30,8 +30,9 @@ public final class OpenOffsetLinks {
                                         new CommitAdmission.ListOffsetOwners(log.partition(), producerId),
                                         CALL_LIMIT))
                         .toList())
-                .thenApply(answers -> OffsetSource.owners(broker.view(), CommitAdmission.OffsetOwners.all(answers)).stream()
-                        .map(Admission.owner(link)::equals)
-                        .collect(Collectors.toSet()));
+                .thenApply(answers ->
+                        OffsetSource.owners(broker.view(), CommitAdmission.OffsetOwners.all(answers)).stream()
+                                .map(Admission.owner(link)::equals)
+                                .collect(Collectors.toSet()));
     }
 }

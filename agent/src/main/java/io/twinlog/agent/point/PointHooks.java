@@ -1,6 +1,5 @@
 package io.twinlog.agent.point;
 
-import org.apache.kafka.common.errors.ApiException;
 import io.twinlog.agent.broker.Broker;
 import java.io.IOException;
 import java.util.Collection;
@@ -11,6 +10,7 @@ import kafka.coordinator.transaction.TransactionMarkerChannelManager;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.TransactionResult;
 import org.apache.kafka.coordinator.transaction.TransactionMetadata;
@@ -91,7 +91,9 @@ public final class PointHooks {
             String transactionalId, TxnTransitMetadata next, Function1<Errors, BoxedUnit> respond) {
         Parts now = parts;
         try {
-            return now == null || Broker.running() == null ? next : now.admission().toStore(transactionalId, next);
+            return now == null || Broker.running() == null
+                    ? next
+                    : now.admission().toStore(transactionalId, next);
         } catch (ApiException refusal) {
             respond.apply(Errors.forException(refusal));
             return null;

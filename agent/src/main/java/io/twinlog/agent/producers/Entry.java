@@ -1,7 +1,7 @@
 package io.twinlog.agent.producers;
 
-import io.twinlog.core.link.Internal;
 import io.twinlog.agent.broker.LinkView;
+import io.twinlog.core.link.Internal;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.producers.Marking;
 import io.twinlog.core.producers.Outcomes.Epoch;
@@ -163,7 +163,8 @@ record Entry(
     }
 
     boolean holdsOnlyOffsets() {
-        return !partitions().isEmpty() && partitions().stream().map(TopicPartition::topic).allMatch(Internal::isInternal);
+        return !partitions().isEmpty()
+                && partitions().stream().map(TopicPartition::topic).allMatch(Internal::isInternal);
     }
 
     boolean belongsTo(Link link, LinkView view) {

@@ -1,7 +1,7 @@
 package io.twinlog.agent.producers;
 
-import io.twinlog.agent.point.PointHooks;
 import io.twinlog.agent.fence.FenceHooks;
+import io.twinlog.agent.point.PointHooks;
 import net.bytebuddy.asm.Advice;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.coordinator.transaction.TxnTransitMetadata;
@@ -18,8 +18,9 @@ final class OwnerAdvice {
             @Advice.Argument(0) String transactionalId,
             @Advice.Argument(value = 2, readOnly = false) TxnTransitMetadata next,
             @Advice.Argument(3) Function1<Errors, BoxedUnit> respond) {
-        TxnTransitMetadata admitted =
-                FenceHooks.decide(transactionalId, next, respond) ? null : PointHooks.toStore(transactionalId, next, respond);
+        TxnTransitMetadata admitted = FenceHooks.decide(transactionalId, next, respond)
+                ? null
+                : PointHooks.toStore(transactionalId, next, respond);
         if (admitted == null) {
             return true;
         }

@@ -1,19 +1,19 @@
 package io.twinlog.agent.producers;
 
-import java.util.List;
-import io.twinlog.agent.fence.Listeners;
-import java.util.OptionalLong;
-import io.twinlog.agent.fence.TransactionRequest;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.broker.TransactionOwners;
+import io.twinlog.agent.fence.Listeners;
+import io.twinlog.agent.fence.TransactionRequest;
 import io.twinlog.core.link.Internal;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.NameFilter;
 import io.twinlog.core.producers.Marking;
 import io.twinlog.core.producers.Recent;
 import java.util.Collection;
+import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.AddOffsetsToTxnRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -83,7 +83,9 @@ public final class Owners implements TransactionOwners {
     }
 
     public static long mark(@Nullable Link link) {
-        return link == null ? OUTSIDE : SIGNATURE | Integer.toUnsignedLong(Marking.tag(link.spec().id()));
+        return link == null
+                ? OUTSIDE
+                : SIGNATURE | Integer.toUnsignedLong(Marking.tag(link.spec().id()));
     }
 
     public static boolean isUnfinished(TransactionState state) {
@@ -159,7 +161,8 @@ public final class Owners implements TransactionOwners {
         }
         boolean adds = next.txnState() == TransactionState.ONGOING;
         boolean namesGroup = adds && !next.clientTransactionVersion().supportsEpochBump();
-        var request = new TransactionRequest(present.transactionalId(), next.producerId(), next.producerEpoch(), List.of());
+        var request =
+                new TransactionRequest(present.transactionalId(), next.producerId(), next.producerEpoch(), List.of());
         if (namesGroup && coming != null && coming.request().equals(request)) {
             return mark(coming.link());
         }

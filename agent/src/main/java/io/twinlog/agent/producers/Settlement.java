@@ -95,7 +95,8 @@ final class Settlement {
         List<Judge> judges = others.stream().map(this::judge).toList();
         boolean shared = broker.view().links().stream()
                 .anyMatch(other -> isOther(other) && other.state().inOffice());
-        Succession succession = new Succession(judge(link, terms), judges, exact && !besideFailover, shared, !Owners.hasAllTopics(link));
+        Succession succession = new Succession(
+                judge(link, terms), judges, exact && !besideFailover, shared, !Owners.hasAllTopics(link));
         Map<String, Logged> latest = new HashMap<>(theirs.ids());
         others.forEach(other -> merge(other, latest));
         Set<String> names = new HashSet<>(latest.keySet());
@@ -110,7 +111,10 @@ final class Settlement {
                 return crossed(ours, last, exact);
             }
             Logged newest = latest.get(name);
-            if (ours == null || isStray(ours, newest) || hasJoinedLink(ours, newest) || (own != null && isOutdatedByUse(ours, own))) {
+            if (ours == null
+                    || isStray(ours, newest)
+                    || hasJoinedLink(ours, newest)
+                    || (own != null && isOutdatedByUse(ours, own))) {
                 return carried(succession, null, newest);
             }
             return mayReplace(ours) ? carried(succession, ours, newest) : null;
@@ -322,7 +326,8 @@ final class Settlement {
                 && shard.isOutside(ours.name())
                 && (theirs.entry().id().isAheadOf(ours.id())
                         || (!theirs.entry().id().knows(ours.id().producerId())
-                                && StoredLineages.ALL.hasFenced(theirs.entry().id(), ours.id().producerId())));
+                                && StoredLineages.ALL.hasFenced(
+                                        theirs.entry().id(), ours.id().producerId())));
     }
 
     /** An ID in use here always stays. When settling is repeated, the dormant shadow may be older than other marks too. */

@@ -194,8 +194,10 @@ class CoordinatorGateTest implements CoordinatorLogs {
     }
 
     private void markOffsets() {
-        var marker = Map.of(7L,  Map.of(new TopicPartition(Shadow.OFFSETS.sourceTopic(), 0), Errors.NONE));
-        send(new WriteTxnMarkersRequest.Builder(new WriteTxnMarkersRequestData()).build(), new WriteTxnMarkersResponse(marker));
+        var marker = Map.of(7L, Map.of(new TopicPartition(Shadow.OFFSETS.sourceTopic(), 0), Errors.NONE));
+        send(
+                new WriteTxnMarkersRequest.Builder(new WriteTxnMarkersRequestData()).build(),
+                new WriteTxnMarkersResponse(marker));
     }
 
     @Test

@@ -1,16 +1,10 @@
 package io.twinlog.agent.fence;
 
-import org.apache.kafka.common.message.AddOffsetsToTxnRequestData;
-import org.apache.kafka.common.requests.AddOffsetsToTxnResponse;
-import org.apache.kafka.common.message.AddOffsetsToTxnResponseData;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
-import io.twinlog.agent.broker.TransactionOwners;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.TestBroker;
+import io.twinlog.agent.broker.TransactionOwners;
 import io.twinlog.agent.call.ManualLoop;
 import io.twinlog.agent.fence.SimCoordinators.Answer;
 import io.twinlog.agent.fence.SimCoordinators.Broken;
@@ -22,9 +16,12 @@ import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.LongStream;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.message.AddOffsetsToTxnRequestData;
+import org.apache.kafka.common.message.AddOffsetsToTxnResponseData;
 import org.apache.kafka.common.message.AddPartitionsToTxnRequestData;
 import org.apache.kafka.common.message.AddPartitionsToTxnRequestData.AddPartitionsToTxnTransaction;
 import org.apache.kafka.common.message.AddPartitionsToTxnResponseData;
@@ -36,8 +33,9 @@ import org.apache.kafka.common.message.TxnOffsetCommitRequestData;
 import org.apache.kafka.common.message.WriteTxnMarkersRequestData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AbstractRequest;
-import org.apache.kafka.common.requests.AddOffsetsToTxnRequest;
 import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.AddOffsetsToTxnRequest;
+import org.apache.kafka.common.requests.AddOffsetsToTxnResponse;
 import org.apache.kafka.common.requests.AddPartitionsToTxnRequest;
 import org.apache.kafka.common.requests.AddPartitionsToTxnResponse;
 import org.apache.kafka.common.requests.EndTxnRequest;
@@ -48,12 +46,12 @@ import org.apache.kafka.common.requests.TxnOffsetCommitRequest;
 import org.apache.kafka.common.requests.TxnOffsetCommitResponse;
 import org.apache.kafka.common.requests.WriteTxnMarkersRequest;
 import org.apache.kafka.common.requests.WriteTxnMarkersResponse;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CoordinatorSimulationTest {
     private static final int SEEDS = 200;
@@ -69,7 +67,8 @@ class CoordinatorSimulationTest {
     private FencedWriter writer;
 
     private void start(boolean someTopics, @Nullable Weakening weakening) throws IOException {
-        NameFilter topics = someTopics ? new NameFilter(List.of(TestBroker.PARTITION.topic()), List.of()) : NameFilter.ALL;
+        NameFilter topics =
+                someTopics ? new NameFilter(List.of(TestBroker.PARTITION.topic()), List.of()) : NameFilter.ALL;
         writer = new FencedWriter(folder, topics, Map.of());
         writer.coordinateGroups();
         writer.node.broker.provide(
@@ -102,8 +101,8 @@ class CoordinatorSimulationTest {
         boolean someTopics = weakening.name().startsWith("OWNER");
         start(someTopics, weakening);
         assertThat(LongStream.range(0, SEEDS)
-                        .anyMatch(seed ->
-                                run(new SimCoordinators(seed, weakening, someTopics)).contains(weakening.breaks)))
+                        .anyMatch(seed -> run(new SimCoordinators(seed, weakening, someTopics))
+                                .contains(weakening.breaks)))
                 .isTrue();
     }
 
@@ -140,8 +139,16 @@ class CoordinatorSimulationTest {
             }
             case OFFSETS ->
                 new TxnOffsetCommitRequest(
-                        new TxnOffsetCommitRequestData().setTransactionalId(id).setProducerId(producer).setGroupId("group").setTopics(List.of(new TxnOffsetCommitRequestData.TxnOffsetCommitRequestTopic().setName(input))), (short) 3);
-            case GROUP_ADDING -> new AddOffsetsToTxnRequest(new AddOffsetsToTxnRequestData().setTransactionalId(id).setGroupId("group"), (short) 3);
+                        new TxnOffsetCommitRequestData()
+                                .setTransactionalId(id)
+                                .setProducerId(producer)
+                                .setGroupId("group")
+                                .setTopics(List.of(
+                                        new TxnOffsetCommitRequestData.TxnOffsetCommitRequestTopic().setName(input))),
+                        (short) 3);
+            case GROUP_ADDING ->
+                new AddOffsetsToTxnRequest(
+                        new AddOffsetsToTxnRequestData().setTransactionalId(id).setGroupId("group"), (short) 3);
             case OFFSETS_MARKER -> new WriteTxnMarkersRequest.Builder(new WriteTxnMarkersRequestData()).build();
         };
     }

@@ -12,7 +12,6 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.apache.kafka.common.protocol.Errors;
@@ -261,7 +260,8 @@ final class SimCoordinators implements CoordinatorLogs {
             Set<Log> ended = weakening == Weakening.OWNER_BY_GROUP ? Set.of(offsets) : Set.of();
             transactions.entries.add(new Entry(producer, 0, answer == adding ? Kind.OPEN : Kind.COMMIT, null, ended));
         } else {
-            offsets.entries.add(new Entry(producer, 0, answer == Answer.OFFSETS ? Kind.RECORD : Kind.COMMIT, null, Set.of()));
+            offsets.entries.add(
+                    new Entry(producer, 0, answer == Answer.OFFSETS ? Kind.RECORD : Kind.COMMIT, null, Set.of()));
         }
         if (!gate.pass(producer, answer, Errors.NONE).getNow(false)) {
             broken.accept(Broken.BYSTANDER_WAITS);
@@ -304,7 +304,8 @@ final class SimCoordinators implements CoordinatorLogs {
         return weakening != null && weakening.unheld == answer
                 ? CompletableFuture.completedFuture(null)
                 : gate.pass(producer, answer, error)
-                        .thenCompose(stands -> stands ? CompletableFuture.completedFuture(null) : say(producer, answer, error));
+                        .thenCompose(stands ->
+                                stands ? CompletableFuture.completedFuture(null) : say(producer, answer, error));
     }
 
     private void after(CompletableFuture<?> wait, Runnable next) {
@@ -354,7 +355,9 @@ final class SimCoordinators implements CoordinatorLogs {
                 adding == Answer.LEADERS_ADDING && weakening != Weakening.WRITE_ANSWERED_BEFORE_ITS_ADDING
                         ? transactions.answered()
                         : CompletableFuture.completedFuture(null);
-        boolean appendWaits = namesGroup ? weakening != Weakening.OWNER_NOT_AWAITED : adding == Answer.OFFSETS_ADDING && weakening != Weakening.OFFSETS_ADDING_NOT_HELD;
+        boolean appendWaits = namesGroup
+                ? weakening != Weakening.OWNER_NOT_AWAITED
+                : adding == Answer.OFFSETS_ADDING && weakening != Weakening.OFFSETS_ADDING_NOT_HELD;
         after(
                 CompletableFuture.allOf(
                         namesGroup ? CompletableFuture.completedFuture(null) : say(producer, adding, Errors.NONE),
@@ -363,7 +366,8 @@ final class SimCoordinators implements CoordinatorLogs {
                     log.entries.add(new Entry(producer, epoch, Kind.RECORD, transaction, Set.of()));
                     after(
                             CompletableFuture.allOf(
-                                    added, log == offsets ? say(producer, Answer.OFFSETS, Errors.NONE) : log.answered()),
+                                    added,
+                                    log == offsets ? say(producer, Answer.OFFSETS, Errors.NONE) : log.answered()),
                             () -> {
                                 transaction.acknowledged = true;
                                 write(producer, epoch, transaction, left.subList(1, left.size()));
@@ -373,8 +377,8 @@ final class SimCoordinators implements CoordinatorLogs {
 
     private void end(int producer, int epoch, Transaction transaction, Kind outcome) {
         note(producer, epoch, outcome, transaction);
-        CompletableFuture<?> told =
-                say(producer, Answer.DECISION, Errors.NONE).thenRun(() -> transaction.confirmed = outcome == Kind.COMMIT);
+        CompletableFuture<?> told = say(producer, Answer.DECISION, Errors.NONE)
+                .thenRun(() -> transaction.confirmed = outcome == Kind.COMMIT);
         transaction.decisionCrossed = transactions.atEnd();
         Runnable send = () -> after(mark(producer, epoch, transaction, outcome), () -> {
             note(producer, epoch, Kind.COMPLETE, null);

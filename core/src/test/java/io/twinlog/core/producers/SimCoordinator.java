@@ -88,7 +88,8 @@ final class SimCoordinator {
                 judge(link),
                 others.stream().map(this::judge).toList(),
                 !lossy,
-                sides.entrySet().stream().anyMatch(other -> !other.getKey().equals(link) && other.getValue().writes), false));
+                sides.entrySet().stream().anyMatch(other -> !other.getKey().equals(link) && other.getValue().writes),
+                false));
         Sighting own = read(side(link).copied);
         Sighting theirs = own;
         Sighting settled = null;

@@ -47,7 +47,8 @@ class SuccessionRulesTest {
                 entry(6, State.EMPTY, false),
                 entry(5, State.ABORTED, false),
                 new TransactionalId(20, 19, (short) 0, State.EMPTY, false, null))) {
-            assertThat(rules.prefers(copy, false, later.retired(Marking.tag(OWN)))).isFalse();
+            assertThat(rules.prefers(copy, false, later.retired(Marking.tag(OWN))))
+                    .isFalse();
         }
     }
 

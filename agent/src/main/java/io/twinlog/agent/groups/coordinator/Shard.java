@@ -1,10 +1,5 @@
 package io.twinlog.agent.groups.coordinator;
 
-import org.apache.kafka.server.authorizer.AuthorizableRequestContext;
-import io.twinlog.core.groups.GroupMark.Failover;
-import io.twinlog.core.link.NameFilter;
-import java.util.stream.Stream;
-import java.util.function.Supplier;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.core.groups.Commit;
 import io.twinlog.core.groups.GroupAccess;
@@ -14,6 +9,7 @@ import io.twinlog.core.groups.Slot;
 import io.twinlog.core.groups.WriterGroup;
 import io.twinlog.core.link.Cuts;
 import io.twinlog.core.link.Link;
+import io.twinlog.core.link.NameFilter;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Position;
 import java.util.ArrayList;
@@ -23,6 +19,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 import org.apache.kafka.coordinator.group.Group;
 import org.apache.kafka.coordinator.group.GroupCoordinatorShard;
@@ -31,6 +29,7 @@ import org.apache.kafka.coordinator.group.OffsetAndMetadata;
 import org.apache.kafka.coordinator.group.OffsetMetadataManager;
 import org.apache.kafka.coordinator.group.generated.OffsetCommitKey;
 import org.apache.kafka.image.TopicImage;
+import org.apache.kafka.server.authorizer.AuthorizableRequestContext;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,25 +1,25 @@
 package io.twinlog.agent.groups.coordinator;
 
-import org.apache.kafka.common.protocol.ApiMessage;
+import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
-import org.apache.kafka.coordinator.group.classic.ClassicGroup;
-import org.apache.kafka.coordinator.group.modern.consumer.ConsumerGroup;
-import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
-import org.apache.kafka.coordinator.group.generated.ConsumerGroupMemberMetadataValue;
-import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
-import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
-import org.apache.kafka.coordinator.group.Group;
-import org.apache.kafka.coordinator.group.generated.GroupMetadataValue;
-import org.apache.kafka.common.message.JoinGroupRequestData;
-import org.jspecify.annotations.Nullable;
-import org.apache.kafka.common.protocol.types.SchemaException;
 import java.util.Set;
 import java.util.stream.Stream;
-import org.apache.kafka.coordinator.group.streams.StreamsGroup;
+import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
+import org.apache.kafka.common.message.JoinGroupRequestData;
 import org.apache.kafka.common.message.StreamsGroupHeartbeatRequestData;
-import java.nio.BufferUnderflowException;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.types.SchemaException;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
+import org.apache.kafka.coordinator.group.Group;
+import org.apache.kafka.coordinator.group.classic.ClassicGroup;
+import org.apache.kafka.coordinator.group.generated.ConsumerGroupMemberMetadataValue;
 import org.apache.kafka.coordinator.group.generated.ConsumerGroupRegularExpressionValue;
+import org.apache.kafka.coordinator.group.generated.GroupMetadataValue;
 import org.apache.kafka.coordinator.group.generated.StreamsGroupTopologyValue;
+import org.apache.kafka.coordinator.group.modern.consumer.ConsumerGroup;
+import org.apache.kafka.coordinator.group.streams.StreamsGroup;
+import org.jspecify.annotations.Nullable;
 
 /** Reads which topics a group's members ask for, whichever protocol they speak. */
 public final class Subscriptions {
@@ -40,7 +40,8 @@ public final class Subscriptions {
             return modern.subscribedTopicNames().keySet().stream();
         }
         return group instanceof StreamsGroup streams && streams.topology().isPresent()
-                ? streams.topology().get().subtopologies().values().stream().flatMap(part -> part.sourceTopics().stream())
+                ? streams.topology().get().subtopologies().values().stream()
+                        .flatMap(part -> part.sourceTopics().stream())
                 : Stream.of(ANY);
     }
 
@@ -65,7 +66,8 @@ public final class Subscriptions {
         if (request instanceof JoinGroupRequestData join) {
             return join.protocols().stream().flatMap(protocol -> classic(join.protocolType(), protocol.metadata()));
         }
-        if (request instanceof ConsumerGroupHeartbeatRequestData heartbeat && heartbeat.subscribedTopicNames() != null) {
+        if (request instanceof ConsumerGroupHeartbeatRequestData heartbeat
+                && heartbeat.subscribedTopicNames() != null) {
             return heartbeat.subscribedTopicNames().stream();
         }
         return request instanceof StreamsGroupHeartbeatRequestData heartbeat && heartbeat.topology() != null

@@ -109,7 +109,8 @@ public final class Settlement {
             }
             // The members of a shadow that is not whole may be only some of a group's, so all of them rejoin.
             if (whole) {
-                Shard.localGroups(reader.ledger().slots(GroupMark.group(link.spec()))).forEach(moving::remove);
+                Shard.localGroups(reader.ledger().slots(GroupMark.group(link.spec())))
+                        .forEach(moving::remove);
                 installMembers(cut, moving);
             } else {
                 LOG.warn("An offsets shadow of link {} is not whole, so its groups' members will rejoin", link.name());
@@ -138,7 +139,8 @@ public final class Settlement {
 
     /** The old writer's groups, but for those that read no linked topic. */
     private Set<String> moving() {
-        Map<String, WriterGroup<CoordinatorRecord>> groups = reader.ledger().copy(reader.ledger().names());
+        Map<String, WriterGroup<CoordinatorRecord>> groups =
+                reader.ledger().copy(reader.ledger().names());
         return coordinator.read(shard -> {
             groups.values().removeIf(shard::isUnlinked);
             return groups.keySet();

@@ -1,6 +1,5 @@
 package io.twinlog.agent.groups.standby;
 
-import java.util.stream.Stream;
 import io.twinlog.agent.groups.coordinator.Coordinator;
 import io.twinlog.agent.groups.coordinator.OpenOffsets;
 import io.twinlog.agent.groups.coordinator.Shard;
@@ -22,6 +21,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 import org.jspecify.annotations.Nullable;
 
@@ -126,7 +126,9 @@ public final class Following {
     private boolean mayCountLostRecords(Shard shard, String group) {
         GroupMark writers = reader.mark();
         GroupMark.Failover lossy = writers == null ? null : writers.failover();
-        return lossy != null && lossy.generation() == generation && shard.slots(group).stream().anyMatch(shard::covers);
+        return lossy != null
+                && lossy.generation() == generation
+                && shard.slots(group).stream().anyMatch(shard::covers);
     }
 
     private void copy(Link link) {
@@ -185,7 +187,8 @@ public final class Following {
                 .filter(name -> shard.isLive(name) && !own.contains(name))
                 .collect(Collectors.toCollection(HashSet::new));
         again.addAll(live);
-        live.removeIf(name -> shard.isUnlinked(name, Stream.empty()) && (!read.containsKey(name) || shard.isUnlinked(read.get(name))));
+        live.removeIf(name -> shard.isUnlinked(name, Stream.empty())
+                && (!read.containsKey(name) || shard.isUnlinked(read.get(name))));
         return new Outcome(again, live);
     }
 
