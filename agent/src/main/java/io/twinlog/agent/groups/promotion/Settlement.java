@@ -109,9 +109,7 @@ public final class Settlement {
             }
             // The members of a shadow that is not whole may be only some of a group's, so all of them rejoin.
             if (whole) {
-                Shard.localGroups(reader.ledger().slots(GroupMark.group(link.spec())))
-                        .forEach(moving::remove);
-                installMembers(cut, moving);
+                installMembers(link, cut, moving);
             } else {
                 LOG.warn("An offsets shadow of link {} is not whole, so its groups' members will rejoin", link.name());
             }
@@ -258,10 +256,11 @@ public final class Settlement {
     }
 
     /** A group may be too large for one batch. Half of one is never served, since the mark comes later. */
-    private void installMembers(Map<String, WriterGroup.Cut<CoordinatorRecord>> groups, Set<String> moving) {
+    private void installMembers(Link link, Map<String, WriterGroup.Cut<CoordinatorRecord>> groups, Set<String> moving) {
+        Set<String> staying = Set.copyOf(Shard.localGroups(reader.ledger().slots(GroupMark.group(link.spec()))));
         Map<String, CompletableFuture<Done>> writes = new HashMap<>();
         groups.forEach((name, group) -> {
-            if (moving.contains(name) && !group.kept().membership().isEmpty() && group.keepsMembers()) {
+            if (moving.contains(name) && !staying.contains(name) && !group.kept().membership().isEmpty() && group.keepsMembers()) {
                 writes.put(name, install(name, group.kept()));
             }
         });
