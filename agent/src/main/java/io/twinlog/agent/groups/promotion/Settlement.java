@@ -260,7 +260,10 @@ public final class Settlement {
         Set<String> staying = Set.copyOf(Shard.localGroups(reader.ledger().slots(GroupMark.group(link.spec()))));
         Map<String, CompletableFuture<Done>> writes = new HashMap<>();
         groups.forEach((name, group) -> {
-            if (moving.contains(name) && !staying.contains(name) && !group.kept().membership().isEmpty() && group.keepsMembers()) {
+            if (moving.contains(name)
+                    && !staying.contains(name)
+                    && !group.kept().membership().isEmpty()
+                    && group.keepsMembers()) {
                 writes.put(name, install(name, group.kept()));
             }
         });
