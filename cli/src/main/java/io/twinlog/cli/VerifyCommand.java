@@ -4,6 +4,7 @@ import io.twinlog.cli.verify.Share;
 import io.twinlog.cli.verify.Verdict;
 import io.twinlog.cli.verify.Verifier;
 import io.twinlog.core.Refusal;
+import io.twinlog.core.call.LocalCluster;
 import io.twinlog.core.call.Operator;
 import io.twinlog.core.call.Operator.DescribeLink;
 import io.twinlog.core.link.LinkSpec;
@@ -11,6 +12,7 @@ import io.twinlog.core.link.NameFilter;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -71,6 +73,7 @@ final class VerifyCommand extends ClusterCommand {
                     .verify(
                             new Verifier.Scope(
                                     topic -> link.coversTopic(topic) && chosen.matches(topic),
+                                    () -> listed(info, peer),
                                     share,
                                     since == null ? null : System.currentTimeMillis() - since.toMillis(),
                                     info.link().state().inOffice()),
@@ -84,6 +87,16 @@ final class VerifyCommand extends ClusterCommand {
             output.result(verdict, () -> text(verdict));
             failIf(!verdict.identical());
         }
+    }
+
+    /** A standby may not have the writer's newest topics yet. */
+    private static List<LocalCluster.Topic> listed(Operator.LinkInfo here, Remote peer) {
+        return here.link().state().inOffice()
+                ? here.topics()
+                : Stream.concat(
+                                here.topics().stream(),
+                                peer.ask(new DescribeLink(here.link().name())).topics().stream())
+                        .toList();
     }
 
     private String text(Verdict verdict) {

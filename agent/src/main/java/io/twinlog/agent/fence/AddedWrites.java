@@ -18,7 +18,6 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import net.bytebuddy.asm.Advice;
@@ -190,14 +189,7 @@ public final class AddedWrites {
     }
 
     private CompletableFuture<Done> answer(AwaitAdding call) {
-        return logs.entryCrossed(broker.view().chosen(call.link()), logOf(call), call.transactionalId())
-                .orTimeout(CoordinatorGate.LIMIT.toMillis(), TimeUnit.MILLISECONDS)
-                .handle((crossed, failure) -> {
-                    if (failure != null) {
-                        throw new NoAnswer("the transaction has yet to reach the standby");
-                    }
-                    return Done.DONE;
-                });
+        return logs.awaitEntry(broker.view().chosen(call.link()), logOf(call), call.transactionalId());
     }
 
     private int logOf(AwaitAdding call) {

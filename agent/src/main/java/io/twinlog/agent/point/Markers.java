@@ -1,6 +1,7 @@
 package io.twinlog.agent.point;
 
 import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.broker.Health;
 import io.twinlog.agent.broker.Leases;
 import io.twinlog.agent.call.Ticker;
 import io.twinlog.agent.fence.CoordinatorLogs;
@@ -13,6 +14,8 @@ import io.twinlog.core.link.Shadow;
 import io.twinlog.core.point.MarkerGate;
 import io.twinlog.core.point.MarkerGate.Ending;
 import io.twinlog.core.point.MarkerGate.Passage;
+import io.twinlog.core.report.Problem;
+import io.twinlog.core.sync.Names;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +25,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
 import kafka.cluster.Partition;
 import kafka.coordinator.transaction.TransactionMarkerChannelManager;
 import org.apache.kafka.common.TopicPartition;
@@ -39,6 +43,9 @@ final class Markers {
 
     private static final Duration IDLE_TICK = Duration.ofSeconds(1);
 
+    /** Longer than a flip, or the replacement of a broker, keeps markers waiting. */
+    private static final Duration LONG_WAIT = Duration.ofSeconds(30);
+
     /** A transaction whose outcome is in the coordinator's log. */
     record Decided(
             TransactionMarkerChannelManager channel,
@@ -48,6 +55,8 @@ final class Markers {
             TxnTransitMetadata completion,
             long producerId,
             List<TopicPartition> partitions,
+            long updatedMs,
+            long sinceNanos,
             AtomicBoolean sent,
             AtomicReference<@Nullable CompletableFuture<Void>> crossing) {
         /** Copies what Kafka changes as the markers land. */
@@ -65,6 +74,8 @@ final class Markers {
                     completion,
                     transaction.producerId(),
                     List.copyOf(transaction.topicPartitions()),
+                    transaction.txnLastUpdateTimestamp(),
+                    System.nanoTime(),
                     new AtomicBoolean(),
                     new AtomicReference<>()));
         }
@@ -93,6 +104,7 @@ final class Markers {
         this.coordinator = coordinator;
         loop = broker.threads().loop("markers");
         ticker = new Ticker(loop, TICK, IDLE_TICK, this::tend);
+        broker.health().register(this::report);
     }
 
     /** Whether this cluster's own transactions on a link belong to a generation that has ended. */
@@ -116,6 +128,30 @@ final class Markers {
         return !gate.endings().isEmpty() || !parked.isEmpty();
     }
 
+    private void report(Link link, Health.Report report) {
+        List<String> names = Stream.concat(gate.endings().stream().map(Ending::markers), parked.values().stream())
+                .filter(decided -> System.nanoTime() - decided.sinceNanos() > LONG_WAIT.toNanos())
+                .filter(decided -> Owners.mark(ownerOf(decided)) == Owners.mark(link)
+                        || Coordinator.linksOf(broker.view(), decided.partitions(), decided.updatedMs())
+                                .contains(link.spec().id()))
+                .map(decided -> decided.transaction().transactionalId())
+                .distinct()
+                .sorted()
+                .toList();
+        if (!names.isEmpty()) {
+            report.problems()
+                    .add(
+                            new Problem(
+                                    "transactions-waiting",
+                                    false,
+                                    "The decided transactions of " + Names.some(names)
+                                            + " cannot end, so their producers and readers wait.",
+                                    isRetired(link)
+                                            ? "Run 'twinlog rejoin' against this cluster."
+                                            : "Mend the link's other problems, and bring back the brokers that hold their partitions."));
+        }
+    }
+
     MarkerGate<Decided> gate() {
         return gate;
     }
@@ -131,7 +167,7 @@ final class Markers {
             return true;
         }
         TransactionMetadata transaction = decided.transaction();
-        Set<UUID> links = Coordinator.linksOf(broker.view(), decided.partitions());
+        Set<UUID> links = Coordinator.linksOf(broker.view(), decided.partitions(), decided.updatedMs());
         boolean commit = decided.result() == TransactionResult.COMMIT;
         Ending<Decided> ending = new Ending<>(
                 transaction.transactionalId(), links, commit, coordinator.isLoadingOnThisThread(), decided);
@@ -182,7 +218,8 @@ final class Markers {
     /** Every link's point marks the offsets logs, and the standby counts all the markers in them. */
     private boolean bearsOn(Decided decided, UUID link) {
         return decided.partitions().stream().anyMatch(Coordinator::isOffsets)
-                || Coordinator.linksOf(broker.view(), decided.partitions()).contains(link);
+                || Coordinator.linksOf(broker.view(), decided.partitions(), decided.updatedMs())
+                        .contains(link);
     }
 
     private boolean isReplicated(Decided decided) {
@@ -254,8 +291,7 @@ final class Markers {
     }
 
     private @Nullable Link ownerOf(Decided decided) {
-        return Owners.of(
-                broker.view(), decided.partitions(), decided.transaction().txnLastUpdateTimestamp());
+        return Owners.of(broker.view(), decided.partitions(), decided.updatedMs());
     }
 
     private boolean isOfRetiredLink(Decided decided) {
