@@ -308,8 +308,9 @@ class SecuredMigrationIT {
     @Order(6)
     void aSecondMigrationDoesNotCopyTheFenceOfTheFirst() {
         assertThat(migrate.refusal("start", "--source", source.far())).contains("This cluster has its own topic");
-        assertThat(migrate.refusal("start", "--source", source.far(), "--topics=staying")).contains("User:mover", "own transactional IDs");
- migrate.run("start", "--source", source.far(), "--topics=staying", "--exclude-principals=mover");
+        assertThat(migrate.refusal("start", "--source", source.far(), "--topics=staying"))
+                .contains("User:mover", "own transactional IDs");
+        migrate.run("start", "--source", source.far(), "--topics=staying", "--exclude-principals=mover");
         migrate.run("cutover");
 
         assertThat(west.read(staying)).isEqualTo(old.read(staying)).hasSize(2);
