@@ -49,5 +49,4 @@ answered an end and an offset of 10 for 110.
 - A failover of a restored standby opens it with the backup's permissions. `check` warns beforehand, but the report does not give their age.
 - A backup from the standby's last two stamps passes for new. The stamp stands still behind a cut line, where revocations do not cross either.
   A broker whose disks show copied files could refuse the witness's word, which would close that for backups of files.
-- A restored writer opens the logs that the standby finds unchanged, without waiting for the revocations to come back from it. Both take one round trip.
 - The rule begins with a broker's first start after its whole cluster has this release.

@@ -1,7 +1,7 @@
 # One cluster's administrator got the other's password
 
-IDs: field-4
-State: fixed
+IDs: field-4, 0.5.0 K162
+State: partly fixed
 Found by: a model testing permissions and following listeners
 
 ## How it showed
@@ -22,4 +22,5 @@ Only `ClusterAction` by name kept a principal from crossing.
 
 ## Cost
 
-Nothing of such a principal crosses any more, its revocations included.
+Nothing of such a principal crosses any more, its revocations included. That is open, and `revocation_of_a_mighty_user.py` is its expected failure.
+Nothing tells such an application from a cluster's brokers, whom a revocation from afar could stop.

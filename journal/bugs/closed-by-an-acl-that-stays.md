@@ -1,6 +1,6 @@
 # A topic that only staying ACLs closed was open on the standby
 
-IDs: op2-1, bperm-1, bperm-3
+IDs: op2-1, bperm-1, bperm-3, 0.5.0 K161
 State: fixed
 Found by: a model testing the operator's tools
 
@@ -22,7 +22,7 @@ Nor does an ACL that reaches a link which the other cluster writes: its placehol
 Two other ways were thought through, and not built. A failing `check` would have left the topic open. A list of closed names for the standby's authorizer would have ended with the link, or with the agent.
 
 For the two that get none, `check` now fails (`standby-opens`). The writer offers the placeholders that it withholds, which name no principal, and the standby names those
-whose names no ACL of its own closes. The other direction is still not checked for transactional IDs: nothing says which of the standby's are its own applications'.
+whose names no ACL of its own closes. In the other direction `standby-closes` names a wildcard on transactional IDs (`standby_closes_transactional_ids.py`), but no prefix or single ID: nothing says which of the standby's are its own applications'.
 
 ## Test
 

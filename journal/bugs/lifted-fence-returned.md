@@ -21,7 +21,7 @@ What is left: Kafka cannot refuse a late request. A late fence stops writes for 
 
 ## Test
 
-`cases/migration/given_up_leaves_no_fence.py`, `reports_are_true.py` for the missing fence, and `CutoverTest`, which fails without the second lifting.
+`cases/migration/given_up_leaves_no_fence.py`, `reports_are_true.py` for the missing fence, and `CutoverTest`, which fails without the second lifting. `late_lifting.py` is the expected failure for what is left.
 
 ## Cost
 

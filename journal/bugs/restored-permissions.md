@@ -1,6 +1,6 @@
 # A restored cluster honours revoked users and grants
 
-IDs: K77
+IDs: K77, 0.5.0 K66, 0.5.0 K67
 State: partly fixed
 Found by: a model testing release 0.3.0 by reading its code and journal
 
@@ -18,11 +18,18 @@ A cluster that has restarted gives out no linked record or offset [until another
 only the stamp, so the first verdict, that no fix was possible, was half wrong. Brokers also hang up on the link's users wherever a listener serves nothing else (`UnconfirmedLogins`).
 A direct listener beside unlinked topics must stay open through an ordinary restart, and nothing tells a revoked user from the others there. A failover opens the backup's permissions, which are then all that exist.
 
+A restored writer opened the logs that the standby found unchanged, and the revocations came back by themselves. That was taken for a race of one round trip, and a first case with 9,000 revocations never lost it.
+But a writer that cannot log in to the standby served a revoked user for as long as that lasted. The standby now has the writer merge its permissions before it confirms any log.
+
+A standby's backup from its last two stamps, or from behind a cut line, still passes for new. Brokers with copied files could refuse the witness's word; that has not been tried.
+
 ## Test
 
 `cases/permissions/restored_standby_grants.py`. It also requires that the revocation applies again once the line is back.
 `restored_standby_logins.py` has the hang-up; without it the revoked user listed the topic.
+`restored_writer_grants.py` has the writer. `recent_backup_of_a_standby.py` is the expected failure.
 
 ## Cost
 
 A standby that restarts as a whole, out of reach of both the writer and a witness that has heard the writer, cannot be read until a failover.
+A restored writer stays closed until it can dial the standby.

@@ -45,6 +45,9 @@ def check():
         need(not lost(), f"these groups lost their offsets: {lost()}")
         need(old.commit("app-0", "audit", 6, "alice") is None, "a group that reads a topic that stays is fenced")
         need(old.commit("app-1", "orders", 6, "alice"), "a group that has moved is not fenced")
+        need(not new.migrate("status")[1]["problems"], "a commit for a topic that stays is reported")
+        old.commit("app-0", "orders", 6, "alice")
+        need("app-0" in str(new.migrate("status")[1]["problems"]), "a later commit on the source is not reported")
         return "every offset is kept, and only the groups that moved are fenced"
 
 

@@ -1,5 +1,7 @@
 """Some names move into a cluster that has applications of its own, and lets everyone use names without ACLs. The migrated
-names must be as closed as on the source, and the others as open as before."""
+names must be as closed as on the source, and the others as open as before, even a group that reads a copy."""
+
+from confluent_kafka import Consumer, TopicPartition
 
 from lib import main, need, until
 from stock import OPEN, need_all, source_and_destination
@@ -12,6 +14,7 @@ def check():
         old.commit("pay-app", "pay.orders", 0)
         old.grant(
             "allow eve read topic pay.+",
+            "allow bob read topic pay.orders",
             "deny eve all topic pay.later",
             "allow alice all group *",
             "allow alice write transactional_id *",
@@ -24,6 +27,10 @@ def check():
         new.grant("allow alice write transactional_id pay-+")
         new.begin(old, *choice)
         early = new.shows("cards", "eve")
+        member = Consumer({**new.login("bob"), "group.id": "ledger", "enable.auto.commit": False})
+        member.subscribe(["ledger"])
+        until(lambda: member.poll(0.1) or member.assignment(), "bob's group has a member")
+        member.commit(offsets=[TopicPartition("pay.orders", 0, 0)], asynchronous=False)
         new.cut_over()
         new.topic("pay.later")
         until(lambda: new.shows("pay.orders", "eve"), "eve's grant applies")

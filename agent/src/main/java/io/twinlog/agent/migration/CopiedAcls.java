@@ -1,5 +1,6 @@
 package io.twinlog.agent.migration;
 
+import java.util.HashMap;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.controller.AccessCodec;
@@ -34,6 +35,9 @@ final class CopiedAcls {
     private final SourceCluster source;
     private final LocalOffsets offsets;
 
+    /** By group, whether its offsets for the copies came from the source. */
+    private final Map<String, Boolean> copiedGroups = new HashMap<>();
+
     private Optional<Boolean> sourceOpensUnguarded = Optional.empty();
     private Migration.@Nullable Version askedAt;
     private volatile List<String> notices = List.of();
@@ -65,11 +69,26 @@ final class CopiedAcls {
         Set<String> topics = migration.topics().keySet();
         return SourceAcls.read(source)
                 .map(acls -> new MigratedAccess(
-                                migration.spec().choice(), here(migration.spec().id(), topics, offsets.groups(topics)))
+                                migration.spec().choice(), here(migration.spec().id(), topics, groups(migration)))
                         .plan(
                                 acls.unfenced(migration.fence()),
                                 () -> source.saidToOpenUnguarded().or(() -> findOut(migration, acls))))
                 .orElse(MigratedAccess.Plan.NONE);
+    }
+
+    /** @param groups the source's offsets that this cluster has just taken */
+    void offsetsTaken(Map<String, List<GroupOffset>> groups) {
+        groups.forEach((group, taken) -> copiedGroups.put(group, !taken.isEmpty()));
+    }
+
+    /** This cluster's own groups may read a copy too. Until this driver has asked the source, an earlier one's ACLs tell. */
+    private MigratedAccess.Split groups(Migration migration) {
+        Predicate<String> named = MigratedAccess.namedGroups(
+                entries(broker.view().image(), id -> MigrationStore.isAddedBy(migration.spec().id(), id)));
+        MigratedAccess.Split groups = offsets.groups(migration.topics().keySet());
+        groups.migrated().stream().filter(group -> !copiedGroups.getOrDefault(group, named.test(group))).forEach(groups.own()::add);
+        groups.migrated().removeAll(groups.own());
+        return groups;
     }
 
     /** A login that cannot tell is tried again at a cut-over, for which it may have been given more rights. */

@@ -68,7 +68,7 @@ final class LocalOffsets {
     /** @param live the groups that were left alone, since they have members here */
     record Untaken(Set<String> live) {}
 
-    /** Its answer has, as migrated, the groups with an offset for one of these topics. */
+    /** Its answer has, as migrated, the groups with an offset for one of these topics, whoever committed it. */
     record SortGroups(Set<Integer> logs, Set<String> topics) implements Call<MigratedAccess.Split> {}
 
     LocalOffsets(Broker broker, Intake intake) {

@@ -187,7 +187,7 @@ final class MigrationDriver {
         });
         Positions seen = outcome.grown().with(new Positions(grown));
         List<MigrationCalls.Growth> strays = strays(migration, outcome.strays());
-        Migration next = migration.opened(new Migration.Outcome(outcome.cuts(), outcome.pauseMs(), seen, strays));
+        Migration next = migration.opened(new Migration.Outcome(outcome.cuts(), outcome.pauseMs(), seen, strays, outcome.offsets()));
         // A source that goes on growing must not fill the metadata log.
         if (seen.byPartition().size() > outcome.grown().byPartition().size()
                 || strays.size() > outcome.strays().size()) {
@@ -222,6 +222,20 @@ final class MigrationDriver {
         FencePlan fence = migration.fence();
         Set<String> topics = cluster.whole(migration.topics().keySet()).topics().keySet();
         return fence == null ? Set.of() : new SourceFence(cluster).unfenced(fence, topics);
+    }
+
+    /** Blocks. The groups that the fence leaves out, and that have gone on committing on the source. */
+    List<String> committing(Migration migration) {
+        Map<String, Integer> atCut = Objects.requireNonNull(migration.outcome()).offsets();
+        if (atCut.isEmpty()) {
+            return List.of();
+        }
+        Set<String> topics = migration.topics().keySet();
+        var groups = new SourceGroups(cluster).read(migration.spec().choice().groups(), Set.of(), topics::contains, false);
+        return GroupOffset.digests(groups, topics).entrySet().stream()
+                .filter(now -> now.getValue() != 0 && !now.getValue().equals(atCut.getOrDefault(now.getKey(), now.getValue())))
+                .map(Map.Entry::getKey)
+                .toList();
     }
 
     void close() {

@@ -103,7 +103,7 @@ record OwnDestination(
 
     /** Each answer must be whole, since a group that is missed here skips records. */
     @Override
-    public void takeOffsets(Migration migration, boolean last) {
+    public Map<String, Integer> takeOffsets(Migration migration, boolean last) {
         SourceGroups theirs = new SourceGroups(source);
         Set<SourceLayout.Route> coordinators = theirs.requireCoordinators();
         Map<String, List<GroupOffset>> groups = read(migration, copiedGroups(migration), last);
@@ -112,6 +112,7 @@ record OwnDestination(
             throw new NoAnswer(SourceGroups.MOVING);
         }
         spread(migration, groups, !last);
+        return GroupOffset.digests(groups, migration.topics().keySet());
     }
 
     /** While copying. A group keeps its offsets until its own coordinator says that they are gone. */
@@ -138,6 +139,8 @@ record OwnDestination(
 
     private void spread(Migration migration, Map<String, List<GroupOffset>> groups, boolean renew) {
         Set<String> live = offsets.spread(migration, groups, renew);
+ groups.keySet().removeAll(live);
+ acls.offsetsTaken(groups);
         if (!live.isEmpty()) {
             throw new Refusal("These groups have members on this cluster, so their offsets cannot be copied: "
                     + Names.some(live) + "; stop those members until the cut-over has ended.");

@@ -1,5 +1,6 @@
 package io.twinlog.core.migration;
 
+import java.util.TreeMap;
 import io.twinlog.core.Futures;
 import io.twinlog.core.NoAnswer;
 import io.twinlog.core.Refusal;
@@ -89,8 +90,11 @@ public final class Cutover {
          */
         void reach(Migration migration, Map<PartitionId, SourceRange> ranges, boolean exactly);
 
-        /** @param last whether they must be final, with no transaction about to change one */
-        void takeOffsets(Migration migration, boolean last);
+        /**
+         * @param last whether they must be final, with no transaction about to change one
+         * @return a digest of each group's
+         */
+        Map<String, Integer> takeOffsets(Migration migration, boolean last);
 
         /** Gives the topics, and the groups whose offsets are here, the access that they have on the source but for its fence. */
         void takeAccess(Migration migration);
@@ -257,8 +261,9 @@ public final class Cutover {
 
     private Migration compare(Migration now, Order order) {
         Map<PartitionId, SourceRange> ranges = source.ranges(now);
-        try {
-            destination.takeOffsets(now, true);
+        Map<String, Integer> offsets = new TreeMap<>();
+ try {
+ offsets.putAll(destination.takeOffsets(now, true));
         } catch (NoAnswer notYet) {
             awaitOffsetHolders(now, order);
             throw notYet;
@@ -269,8 +274,9 @@ public final class Cutover {
         // A tool that manages the source's settings may have taken the fence away.
         source.prove(now);
         requireStill(now, ranges);
-        long pauseMs = Math.max(0, wallMillis.getAsLong() - order.fencedAtMs());
-        return now.opened(new Migration.Outcome(SourceRange.ends(ranges), pauseMs, Positions.NONE, List.of()));
+        offsets.keySet().removeAll(Objects.requireNonNull(order.fence()).groups());
+ long pauseMs = Math.max(0, wallMillis.getAsLong() - order.fencedAtMs());
+        return now.opened(new Migration.Outcome(SourceRange.ends(ranges), pauseMs, Positions.NONE, List.of(), offsets));
     }
 
     private void requireStill(Migration now, Map<PartitionId, SourceRange> before) {

@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 /** Chooses the ACLs that give the migrated names the access that they have on the source, and leave all others alone. */
 public final class MigratedAccess {
 
+    /** Wide ACLs multiply with the names, and a link must carry them all. */
+    private static final int MOST_EXTRA_ACLS = 25_000;
+
     private final Migration.Choice choice;
     private final Here here;
     private final AccessScope.Chosen scope;
@@ -91,12 +94,15 @@ public final class MigratedAccess {
 
     /** A group that was started here under an ACL of the migration is an application that has moved early. */
     private Set<String> ownGroups() {
-        List<AccessEntry> named =
-                here.added().stream().filter(acl -> !"".equals(acl.prefix())).toList();
-        Predicate<String> moved = MigratedNames.guardedBy("GROUP", named);
+        Predicate<String> moved = namedGroups(here.added());
         return here.groups().own().stream()
                 .filter(group -> here.isInUse() && !here.groups().migrated().contains(group) && !moved.test(group))
                 .collect(Collectors.toSet());
+    }
+
+    /** Tells whether one of these ACLs applies to a group by its name or a prefix. */
+    public static Predicate<String> namedGroups(Set<AccessEntry> acls) {
+        return MigratedNames.guardedBy("GROUP", acls.stream().filter(acl -> !"".equals(acl.prefix())).toList());
     }
 
     private boolean takesTopic(String topic) {
@@ -137,7 +143,11 @@ public final class MigratedAccess {
                 }
             });
         }
-        if (!isClusterOpen()) {
+        if (plan.acls().size() > chosen.size() + MOST_EXTRA_ACLS) {
+ say(plan.unplaced(), "For the migrated names alone, the source's %s would take " + plan.acls().size()
+   + " ACLs; add them here yourself, or choose the names by prefixes that this cluster does not use.", cut);
+ }
+ if (!isClusterOpen()) {
             chosen.stream().filter(MigratedAccess::isOnCluster).forEach(plan.acls()::add);
         }
         say(

@@ -161,10 +161,12 @@ public record Migration(
      * @param cuts where each log ended, by local topic ID
      * @param grown the later ends that the source has been seen with
      * @param strays what it has taken in chosen topics that it has made since
+     * @param offsets a digest of the last offsets of each group that the fence leaves out
      */
-    public record Outcome(Positions cuts, long pauseMs, Positions grown, List<MigrationCalls.Growth> strays) {
+    public record Outcome(Positions cuts, long pauseMs, Positions grown, List<MigrationCalls.Growth> strays, Map<String, Integer> offsets) {
         public Outcome {
             strays = Objects.requireNonNullElse(strays, List.of());
+            offsets = Objects.requireNonNullElse(offsets, Map.of());
         }
     }
 

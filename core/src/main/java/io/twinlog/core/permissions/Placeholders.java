@@ -1,5 +1,6 @@
 package io.twinlog.core.permissions;
 
+import java.util.HashSet;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.sync.AccessEntry;
 import java.util.List;
@@ -39,24 +40,23 @@ public final class Placeholders {
     }
 
     /**
-     * The standby's own ACLs on linked topics and groups that the writer leaves open. After a flip they would close those
+     * The standby's own ACLs on linked names that the writer leaves open. After a flip they would close those
      * names to everybody else.
      */
-    public static List<AccessEntry> closedOnStandbyAlone(
-            MergePlan plan, Map<String, Permission> local, Map<String, Permission> peer) {
+    public static List<AccessEntry> closedOnStandbyAlone(MergePlan plan, Map<String, Permission> local, Map<String, Permission> peer, List<AccessEntry> withheld) {
         Set<List<String>> closed = peer.values().stream()
                 .filter(theirs -> theirs.kind() == AccessEntry.Kind.ACL
                         && theirs.exists()
                         && !plan.covering(theirs.entry()).isEmpty())
-                .map(theirs -> names(theirs.entry()))
-                .collect(Collectors.toSet());
-        return Stream.concat(
-                        local.values().stream().filter(own -> stays(plan, own)),
+                .map(theirs -> names(theirs.entry())).collect(Collectors.toCollection(HashSet::new));
+        withheld.stream().filter(denial -> !denial.spans()).map(Placeholders::names).forEach(closed::add);
+ return Stream.concat(local.values().stream().filter(own -> stays(plan, own)),
                         plan.onlyOnStandby(local, peer).stream()
                                 .filter(own -> !own.entry().denies()))
                 .map(Permission::entry)
                 .filter(acl -> acl.kind() == AccessEntry.Kind.ACL
-                        && List.of("TOPIC", "GROUP").contains(acl.key().get(3)))
+                        // Other ACLs on transactional IDs may be those of the standby's own applications.
+  && (List.of("TOPIC", "GROUP").contains(acl.key().get(3)) || "".equals(acl.prefix())))
                 .filter(acl -> {
                     List<Link> covering = plan.covering(beside(acl.key()));
                     return !covering.isEmpty() && covering.stream().allMatch(plan::mirrors);

@@ -314,8 +314,9 @@ class CutoverTest {
         }
 
         @Override
-        public void takeOffsets(Migration migration, boolean last) {
-            meanwhile();
+        public Map<String, Integer> takeOffsets(Migration migration, boolean last) {
+ meanwhile();
+ return Map.of();
         }
     }
 }

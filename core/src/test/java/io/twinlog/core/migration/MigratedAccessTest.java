@@ -1,5 +1,6 @@
 package io.twinlog.core.migration;
 
+import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.core.link.NameFilter;
@@ -68,6 +69,17 @@ class MigratedAccessTest {
 
         assertThat(access(plan.acls(), true, "TOPIC", "a")).containsOnly(false);
         assertThat(plan.problems()).first().asString().contains("source.allow.everyone.if.no.acl.found");
+    }
+
+    @Test
+    void aWildcardThatWouldTakeTooManyAclsIsRefused() {
+        var choice = new Migration.Choice(List.of(), NameFilter.ALL, NameFilter.ALL, NameFilter.ALL);
+        Set<String> many = IntStream.range(0, 30_000).mapToObj(n -> "g" + n).collect(Collectors.toSet());
+        var split = new MigratedAccess.Split(many, Set.of("own"));
+        var here = new MigratedAccess.Here(split, split, List.of(), Set.of(), Set.of(), Set.of(), false);
+        var wildcard = new AccessEntry(AccessEntry.Kind.ACL, List.of("User:alice", "ALLOW", "READ", "GROUP", "LITERAL", "*", "*"), "", false);
+
+        assertThat(new MigratedAccess(choice, here).plan(Set.of(wildcard), () -> Optional.of(false)).unplaced()).singleElement().asString().contains("30000 ACLs");
     }
 
     private static List<Boolean> access(Set<AccessEntry> acls, boolean open, String type, String name) {

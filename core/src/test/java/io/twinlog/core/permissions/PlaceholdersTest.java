@@ -38,6 +38,9 @@ class PlaceholdersTest {
     @CsvSource({
         "TOPIC, LITERAL, eu.pay, LITERAL, eu.other, 1",
         "GROUP, PREFIXED, eu., LITERAL, eu.pay, 1",
+        "TRANSACTIONAL_ID, LITERAL, *, LITERAL, pay, 1",
+        "TRANSACTIONAL_ID, LITERAL, *, LITERAL, *, 0",
+        "TRANSACTIONAL_ID, PREFIXED, own-, LITERAL, pay, 0",
         "TOPIC, LITERAL, eu.pay, LITERAL, eu.pay, 0",
         "TOPIC, LITERAL, eu.pay, PREFIXED, eu.p, 0",
         "TOPIC, PREFIXED, eu.p, LITERAL, *, 0",
@@ -49,7 +52,7 @@ class PlaceholdersTest {
         assertThat(Placeholders.closedOnStandbyAlone(
                         PLAN,
                         grant(STAYING, type, pattern, name),
-                        grant("User:shop", type, writersPattern, writersName)))
+                        grant("User:shop", type, writersPattern, writersName), List.of()))
                 .hasSize(expected);
     }
 

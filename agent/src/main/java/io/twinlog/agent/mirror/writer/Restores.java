@@ -1,5 +1,6 @@
 package io.twinlog.agent.mirror.writer;
 
+import io.twinlog.agent.permissions.Permissions;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Health;
 import io.twinlog.agent.broker.History;
@@ -188,7 +189,9 @@ public final class Restores {
     public void confirm(Link link, SourceLogs.Described described, Stream<PartitionId> same) {
         long own = knownStamp(link);
         if (described.stamp() < own) {
-            ask(link, own, Set.of(), same.collect(Collectors.toSet()));
+            // Its backup may have grants that were revoked since.
+ broker.service(Permissions.class).awaitMergeBy(link);
+ ask(link, own, Set.of(), same.collect(Collectors.toSet()));
         }
     }
 

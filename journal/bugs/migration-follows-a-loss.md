@@ -1,0 +1,21 @@
+# A migration keeps nothing of what its source loses, and missed later commits
+
+IDs: 0.5.0 K62
+State: partly fixed
+Found by: a model reading the migration's code
+
+## How it showed
+
+When the source loses the end of a log, the copy drops it too, with only a line in the broker's log. A group that the fence leaves out went on committing on the source, unreported.
+
+## Cause
+
+A migration has no quarantine, since that belongs to a link. Only records were watched after the cut-over.
+
+## Fix
+
+The cut-over stores a digest of each unfenced group's offsets, and `migrate status` names those that have changed. The dropped records are still not kept. Stopping the copy instead was not built: it needs a command with which the operator accepts the loss.
+
+## Test
+
+`cases/migration/hidden_from_the_login.py` for the groups. `source_loses_records.py` is the expected failure.
