@@ -14,7 +14,7 @@ Adding a topic also disarmed the standby, and its first copy left the whole link
 
 ## Leaving
 
-The broker that gets a deletion holds it (`Deletions`), since the controller cannot wait. `core.sync.Leaving` then does three things.
+In 0.5.0 the broker that gets a deletion holds it (`Deletions`), since the controller cannot wait. [Later the driver does](the-standby-deletes-first.md). `core.sync.Leaving` then does three things.
 
 1. Coordinators let no new transaction take the topic, and those that have it end. Closing the topic at once would strand every transaction that had written only some of its partitions.
 2. Every broker closes it, and reads its ends. If a transaction slipped in, it goes back to 1.

@@ -72,8 +72,8 @@ def are_made(p):
     logs = Path(nodes(p, "east")[0]["dir"]).glob("**/__cluster_metadata-0/*.log")
     metadata = b"".join(file.read_bytes() for file in logs)
     return (
-        all(word.encode() in metadata for word in (KEPT, "payer", "User:clerk", "_byte_rate"))
-        and [(disk / name).exists() for name in ("new-0", "grown-1", "deleted-0")] == [True, True, False]
+        all(word.encode() in metadata for word in (KEPT, "payer", "User:clerk", "_byte_rate", '"decided":true'))
+        and all((disk / name).exists() for name in ("new-0", "grown-1"))
         and extent(p.east, "trimmed")[0] == 2
     )
 
@@ -107,7 +107,7 @@ def check():
         until(lambda: are_made(p), "the writer has made the changes")
         bystander = admin(p.east)
         shown = partitions(bystander)
-        need(shown == {"grown": 1, "deleted": 0}, f"shown behind a cut line: {shown}")
+        need(shown == {"grown": 1, "deleted": 1}, f"shown behind a cut line: {shown}")
         only(bystander.describe_configs([ConfigResource(RESOURCE_TOPIC, "trimmed")])).result(20)
         quota_reader = Java(p, "quota-reader", "QuotaCall", p.east, "read")
         until(lambda: "asked" in quota_reader.lines, "the quota is asked for")
@@ -118,6 +118,7 @@ def check():
         early = [name for name, answer in answers.items() if answer.done()]
         early += [line for line in quota.lines + quota_reader.lines if line.startswith("answered")]
         need(not early, f"answered behind a cut line: {early}")
+        need(Path(nodes(p, "east")[0]["log_dir"], "deleted-0").exists(), "the writer deleted a topic first")
 
         p.act("heal", "east")
         for answer in answers.values():

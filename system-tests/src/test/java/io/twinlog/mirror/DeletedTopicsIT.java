@@ -235,7 +235,9 @@ class DeletedTopicsIT {
         east.twinlog("link", "accept-restore");
         eventually()
                 .untilAsserted(
-                        () -> assertThat(west.reported("deletion", newer)).containsExactly("0-50"));
+                        () -> assertThat(west.reported("truncation", newer)).containsExactly("0-50"));
+assertThat(west.quarantined(newer)).containsExactly("0-50");
+assertThat(west.reported("deletion", newer)).isEmpty();
     }
 
     private static void delete(Site site, String topic) {

@@ -32,6 +32,13 @@ public interface Levels {
      */
     void doubtCopies(Function<Link, Optional<String>> doubt);
 
-    /** Sets how the driver learns that the writer has closed a log which lacks records that are here. It must be quick. */
+    /**
+     * On the writer's driver: lets records that were acknowledged earlier enter the link while the standby is not level.
+     *
+     * @param enter must not block, and must take effect only while the link has the version that it is given
+     */
+CompletableFuture<Done> admit(Link link, Function<Link, CompletableFuture<?>> enter);
+
+/** Sets how the driver learns that the writer has closed a log which lacks records that are here. It must be quick. */
     void findShortWriter(Predicate<Link> isShort);
 }

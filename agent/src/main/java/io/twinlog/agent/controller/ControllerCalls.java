@@ -1,5 +1,6 @@
 package io.twinlog.agent.controller;
 
+import io.twinlog.core.call.Done;
 import io.twinlog.core.Call;
 import io.twinlog.core.link.LinkVersion;
 import io.twinlog.core.link.PartitionId;
@@ -22,14 +23,26 @@ public interface ControllerCalls {
     /** On the standby: deletes copies, by topic ID. */
     record DropTopics(LinkVersion link, List<UUID> topics) implements Call<Applied> {}
 
-    /** @param to one of the successors of {@code from} */
-    record Rename(UUID from, UUID to, String name, Map<String, String> settings) {}
+    /** On the writer: deletes those of the topics whose deletion is decided. */
+record FinishDeletions(LinkVersion link, List<UUID> topics) implements Call<Applied> {}
 
-    /** Takes copies out of the link; on the writer, only under its lease. It does as many as fit one batch. */
+/** @param to one of the successors of {@code from} */
+    record Rename(UUID from, UUID to, String name, Map<String, String> settings) {
+/** Whether one batch holds the renaming of so wide a topic, with its settings. */
+public static boolean fits(int partitions) {
+return partitions <= Batch.MAX_RECORDS - 100;
+}
+}
+
+/** Takes copies out of the link; on the writer, only under its lease. It does as many as fit one batch. */
     record SetTopicsAside(LinkVersion link, List<Rename> topics) implements Call<Applied> {}
 
-    /** Makes a copy that was set aside an ordinary topic. */
-    record RestoreKept(Rename topic, boolean dryRun) implements Call<Applied> {}
+    /**
+     * Makes a copy that was set aside an ordinary topic.
+     *
+     * @param link the state, of the link that covers its name, in which the standby is known not to be level
+     */
+record RestoreKept(Rename topic, boolean dryRun, @Nullable LinkVersion link) implements Call<Applied> {}
 
     /** Deletes copies that were set aside. */
     record DropKept(List<UUID> topics) implements Call<Applied> {}
@@ -86,7 +99,14 @@ public interface ControllerCalls {
         }
     }
 
-    record LeaseLeft(UUID link, int generation, long leftMs) {}
+    /**
+     * From the writer's driver: a failover would undo no change up to this place in the metadata log, unless it is lossy.
+     *
+     * @param deleting whether the deletion of a topic is still under way
+     */
+record TellCrossed(UUID link, int generation, long offset, boolean deleting) implements Call<Done> {}
+
+record LeaseLeft(UUID link, int generation, long leftMs) {}
 
     /** Of one run of one controller. */
     record ClockReading(UUID boot, long nanos) {}

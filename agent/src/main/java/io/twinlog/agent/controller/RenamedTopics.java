@@ -40,7 +40,7 @@ final class RenamedTopics {
 
     Map<String, String> setAside(ControllerCalls.SetTopicsAside call, Batch batch) {
         Link link = log.linkAt(call.link());
-        if (!link.phase().mirrors() && !(deletes && leases.holds(link))) {
+        if (!link.phase().mirrors() && !(deletes && leases.mayFinishDeletions(link))) {
             throw new Refusal(deletes ? "it has no lease for link " + link.name() : "topic deletion is disabled");
         }
         Map<String, String> refused = new TreeMap<>();
@@ -65,12 +65,13 @@ final class RenamedTopics {
         if (Internal.isInternal(rename.name())) {
             throw new Refusal(rename.name() + " is a name of Kafka's or Twinlog's own; give another with --as.");
         }
-        try {
-            List<ApiMessageAndVersion> records = plan(rename);
+        if (call.link() != null) {
+log.linkAt(call.link());
+}
+try { List<ApiMessageAndVersion> records = plan(rename);
             checkLinks(rename.name(), records);
             if (!call.dryRun()) {
-                batch.offer(records);
-            }
+                batch.addAll(records); }
         } catch (ApiException e) {
             throw new Refusal("It cannot be restored as " + rename.name() + " (" + e.getMessage()
                     + "); give another name with --as.");

@@ -1,5 +1,7 @@
 package io.twinlog.agent.controller;
 
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import io.twinlog.core.Futures;
 import io.twinlog.core.link.Internal;
 import io.twinlog.core.link.Link;
@@ -28,10 +30,14 @@ import org.slf4j.LoggerFactory;
 public final class TopicGuard {
     private static final Logger LOG = LoggerFactory.getLogger(TopicGuard.class);
     private static final String CREATE = "create";
+private static final Set<String> NOT_REPEATABLE = Set.of("createTopics", "createPartitions", "deleteTopics");
 
     private final MetadataLog log;
     private final PassedLeases leases;
     private final RefusedChanges refused;
+
+/** Of the operation that is being planned. */
+private @Nullable ApiError toBeRepeated;
 
     TopicGuard(MetadataLog log, PassedLeases leases, RefusedChanges refused) {
         this.refused = refused;
@@ -39,7 +45,20 @@ public final class TopicGuard {
         this.leases = leases;
     }
 
-    Optional<ApiError> create(String topic) {
+    /**
+     * A broker forwards the whole request again if one part lacked the lease, so no other part may have taken effect. Its
+     * client would be told that its new topics exist already.
+     */
+List<ApiMessageAndVersion> review(String operation, List<ApiMessageAndVersion> records) {
+ApiError repeated = toBeRepeated;
+toBeRepeated = null;
+if (repeated != null && !records.isEmpty() && NOT_REPEATABLE.contains(operation)) {
+throw repeated.exception();
+}
+return records;
+}
+
+Optional<ApiError> create(String topic) {
         return check(() -> {
             List<String> covering = log.links().stream()
                     .filter(link -> link.spec().coversTopic(topic)
@@ -128,7 +147,8 @@ public final class TopicGuard {
                 }
             }
         } catch (RuntimeException e) {
-            records.subList(from, records.size()).clear();
+            // Kafka's list gives no view that can be changed.
+while (records.size() > from) { records.remove(records.size() - 1); }
             throw failed(e).exception();
         }
     }
@@ -151,11 +171,19 @@ public final class TopicGuard {
         return owner(topic)
                 .filter(link -> !leases.holds(link))
                 .flatMap(link -> link.phase().takesWrites()
-                        ? Optional.of(leases.refusal(link, what))
+                        ? Optional.of(lacksLease(link, what))
                         : refuseOnStandby(link, verb + " " + topic));
     }
 
-    private Optional<ApiError> refuseOnStandby(Link link, String change) {
+    private ApiError lacksLease(Link link, String what) {
+ApiError refusal = leases.refusal(link, what);
+if (refusal.is(Errors.NOT_CONTROLLER)) {
+toBeRepeated = refusal;
+}
+return refusal;
+}
+
+private Optional<ApiError> refuseOnStandby(Link link, String change) {
         // Clients that a switchover has overtaken repeat their changes too, but only until they find the writer.
         if (link.phase() == Phase.FOLLOWING) {
             refused.note(link, change, null);

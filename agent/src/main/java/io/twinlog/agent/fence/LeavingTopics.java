@@ -1,5 +1,6 @@
 package io.twinlog.agent.fence;
 
+import org.jspecify.annotations.Nullable;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.core.sync.Leaving.Stage;
 import java.time.Duration;
@@ -14,20 +15,27 @@ import kafka.cluster.Partition;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.image.TopicImage;
 
-/** The topics that are held for their deletion. A hold ends by itself, so one whose broker dies blocks nothing for long. */
+/**
+ * The topics that are held for their deletion. A hold ends by itself, so one whose broker dies blocks nothing for long. A
+ * deletion that is decided closes its topic for good.
+ */
 public final class LeavingTopics {
     private static final Duration HOLD = Duration.ofSeconds(10);
 
     private final Supplier<LinkView> view;
-    private final LongSupplier nanos;
+    private final StoredDeletions stored;
+private final LongSupplier nanos;
     private final Runnable awaitWrites;
     private final Map<UUID, Hold> byDeletion = new ConcurrentHashMap<>();
 
-    private record Hold(Set<UUID> topics, Stage stage, long untilNanos) {}
+    
+
+private record Hold(Set<UUID> topics, Stage stage, long untilNanos) {}
 
     /** @param awaitWrites returns once every write that was let in has ended */
     LeavingTopics(Supplier<LinkView> view, LongSupplier nanos, Runnable awaitWrites) {
         this.view = view;
+stored = new StoredDeletions(view);
         this.nanos = nanos;
         this.awaitWrites = awaitWrites;
     }
@@ -46,7 +54,10 @@ public final class LeavingTopics {
 
     /** By the log's own topic ID, since the log takes writes for a moment after its topic has left the metadata. */
     boolean isClosed(Partition partition) {
-        return !byDeletion.isEmpty()
+return stored.isDecided(partition) || isHeldClosed(partition);
+}
+
+private boolean isHeldClosed(Partition partition) { return !byDeletion.isEmpty()
                 && holds().stream()
                         .anyMatch(hold -> hold.stage() == Stage.CLOSED
                                 && partition

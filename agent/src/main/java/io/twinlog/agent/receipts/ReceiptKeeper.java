@@ -1,5 +1,6 @@
 package io.twinlog.agent.receipts;
 
+import io.twinlog.agent.fence.StoredDeletions;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Component;
 import io.twinlog.agent.broker.Doubts;
@@ -52,6 +53,7 @@ public final class ReceiptKeeper implements Component, Receipts {
     private final Loop loop;
     private final Ticker ticker;
     private final Ledgers ledgers;
+private final StoredDeletions deletions;
     private final SlowMetadata metadata;
     private final Brakes brakes;
     private final ShortLogs shortLogs;
@@ -71,6 +73,7 @@ public final class ReceiptKeeper implements Component, Receipts {
         this.protections = protections;
         this.mirror = mirror;
         this.doubts = doubts;
+deletions = new StoredDeletions(broker::view);
         this.loop = loop;
         reviewedNanos = loop.nanos();
         ticker = new Ticker(loop, REVIEW, IDLE_REVIEW, this::review);
@@ -322,7 +325,8 @@ public final class ReceiptKeeper implements Component, Receipts {
                 return doubts.isInDoubt(link, shadow, partition.partitionId());
             }
         }
-        return !mirror.isOpen(link, partition) || doubts.isInDoubt(link, LinkView.id(log));
+        // The standby gives up a deleted topic first, and then sends no receipt for a late marker.
+return deletions.isDecided(partition) || !mirror.isOpen(link, partition) || doubts.isInDoubt(link, LinkView.id(log));
     }
 
     /** A link that never degrades by itself still begins degraded, and must know when to return. */

@@ -1,5 +1,10 @@
 package io.twinlog.agent.sync;
 
+import io.twinlog.core.link.Positions;
+import java.util.function.BinaryOperator;
+import java.util.Comparator;
+import java.util.HashMap;
+import io.twinlog.core.Futures;
 import io.twinlog.agent.broker.Protections;
 import io.twinlog.agent.broker.Protections.Holding;
 import io.twinlog.core.call.Address;
@@ -30,7 +35,10 @@ final class Confirmations {
     /** No client's default waits longer. */
     static final Duration LIMIT = Duration.ofSeconds(60);
 
-    private static final Duration PAUSE = Duration.ofMillis(50);
+    /** Most starts move sooner by themselves, and then cost the standby no change of its metadata. */
+private static final Duration START_PATIENCE = Duration.ofSeconds(3);
+
+private static final Duration PAUSE = Duration.ofMillis(50);
 
     enum Outcome {
         STANDS,
@@ -101,7 +109,12 @@ final class Confirmations {
         return starts(link, Map.of());
     }
 
-    CompletableFuture<Outcome> starts(Link link, Map<PartitionId, Long> starts) {
+    /** Blocks for the same, if the link needs it. Returns whether it stands. */
+boolean await(Link link) {
+return !areNeeded(link) || Futures.await(metadata(link)) == Outcome.STANDS;
+}
+
+CompletableFuture<Outcome> starts(Link link, Map<PartitionId, Long> starts) {
         Wait wait = new Wait(link, starts, loop.nanos());
         loop.execute(() -> {
             waits.add(wait);
@@ -160,8 +173,7 @@ final class Confirmations {
                 asked.stream().anyMatch(wait -> wait.starts.isEmpty()),
                 asked.stream()
                         .flatMap(wait -> wait.starts.keySet().stream())
-                        .distinct()
-                        .toList());
+                        .distinct() .toList(), overdueStarts(asked));
         network.call(Address.peer(link.spec()), call, PATIENCE)
                 .whenCompleteAsync(
                         (stored, failure) -> {
@@ -173,7 +185,14 @@ final class Confirmations {
                         loop);
     }
 
-    /** A start moves only behind the recovery point. One that stalls, as for an offline partition, degrades nothing. */
+    private Positions overdueStarts(List<Wait> asked) {
+Map<PartitionId, Position> starts = new HashMap<>();
+asked.stream().filter(wait -> loop.nanos() - wait.beganNanos > START_PATIENCE.toNanos())
+.forEach(wait -> wait.starts.forEach((log, start) -> starts.merge(log, new Position(start, -1), BinaryOperator.maxBy(Comparator.comparingLong(Position::offset)))));
+return new Positions(starts);
+}
+
+/** A standby that answers is not late, even if a start has yet to move there. */
     private void hear(Wait wait, StoredChanges.Stored stored) {
         wait.heardNanos = loop.nanos();
         if (!stored.writerIsRestored()

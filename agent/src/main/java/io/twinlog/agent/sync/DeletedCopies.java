@@ -1,5 +1,7 @@
 package io.twinlog.agent.sync;
 
+import java.util.function.Predicate;
+import io.twinlog.core.point.Marks;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Coverage;
 import io.twinlog.agent.broker.History;
@@ -96,7 +98,7 @@ final class DeletedCopies {
     }
 
     /** Blocks. On the writer, in place of a deletion. Returns the topics that are gone from the link. */
-    List<TopicSpec> keepOwn(Link link, List<TopicSpec> topics, Leaving.Outcome outcome) {
+    List<TopicSpec> keepOwn(Link link, List<TopicSpec> topics, Marks allEnds, Predicate<TopicSpec> whole) {
         Steps.Reconciled contents = look(link, topics);
         long now = System.currentTimeMillis();
         List<Kept> kept = new ArrayList<>();
@@ -108,8 +110,8 @@ final class DeletedCopies {
                 continue;
             }
             Map<Integer, Mark> ends = new HashMap<>();
-            outcome.ends().byPartition().forEach((partition, end) -> {
-                if (outcome.whole() && partition.topic().equals(topic.id())) {
+            boolean atRest = whole.test(topic);
+allEnds.byPartition().forEach((partition, end) -> { if (atRest && partition.topic().equals(topic.id())) {
                     ends.put(partition.index(), end);
                 }
             });

@@ -39,13 +39,12 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Holds a client's deletion of linked topics until they have left at a recovery point, since the controller cannot wait.
- * Where the standby does not get there, the writer sets its own copy aside in place of deleting it.
+ * Stands in for {@link DeletionDriver} while a node of this cluster runs release 0.5.0, whose controller deletes at once. It
+ * holds a client's request until the topics have left at a recovery point, or else sets the writer's own copy aside.
  */
 final class Deletions {
     private static final Logger LOG = LoggerFactory.getLogger(Deletions.class);
-    /** Within the 30 s for which Kafka's clients wait by default. */
-    private static final Duration MOST_PATIENCE = Duration.ofSeconds(20);
+    
 
     private static final Duration LEAST_PATIENCE = Duration.ofSeconds(2);
 
@@ -85,7 +84,7 @@ final class Deletions {
     /** Kafka has yet to authorize the request, and nobody may stop a topic who could not delete it. */
     private Map<Link, List<TopicSpec>> linked(Request request) {
         LinkView view = broker.view();
-        if (view.protocol() < ProtocolVersion.FIFTH
+        if (view.protocol() != ProtocolVersion.FIFTH
                 || !broker.server().config().getBoolean(ServerConfigs.DELETE_TOPIC_ENABLE_CONFIG)) {
             return Map.of();
         }
@@ -123,7 +122,7 @@ final class Deletions {
     private void leave(Request request, Map<Link, List<TopicSpec>> byLink) {
         int askedMs = request.body(DeleteTopicsRequest.class).data().timeoutMs();
         long patienceMs = askedMs <= 0 ? Long.MAX_VALUE : Math.max(LEAST_PATIENCE.toMillis(), askedMs * 2L / 3);
-        Duration patience = Duration.ofMillis(Math.min(patienceMs, MOST_PATIENCE.toMillis()));
+        Duration patience = Duration.ofMillis(Math.min(patienceMs, DeletionDriver.PATIENCE.toMillis()));
         List<Left> left = new ArrayList<>();
         forwarded.put(request, left);
         List<CompletableFuture<Void>> each = new ArrayList<>();
@@ -142,19 +141,17 @@ final class Deletions {
     private void leave(String name, List<TopicSpec> topics, Left left, Duration patience) {
         Leaving.Outcome outcome = Leaving.run(left.pair(), Orphans.partitions(topics), patience);
         Link link = broker.view().link(name);
-        // Without the lease, the controller refuses the deletion in its own words.
-        if (outcome.covered()
-                || link == null
-                || !link.phase().takesWrites()
-                || !broker.service(Leases.class).holds(link)) {
-            return;
-        }
+        if (outcome.covered() || link == null) { return; }
+if (!link.phase().takesWrites() || !broker.service(Leases.class).holds(link)) {
+// The controller may have another broker's lease, and would delete the only whole copy.
+throw Errors.NOT_CONTROLLER.exception("This broker has no lease for link " + name + "; try again.");
+}
         List<TopicSpec> present = topics.stream()
                 .filter(topic -> metadata.topic(topic.id()).isPresent())
                 .toList();
         try {
             early.note(link, present);
-            left.setAside().addAll(copies.keepOwn(link, present, outcome));
+            left.setAside().addAll(copies.keepOwn(link, present, outcome.ends().marks(), topic -> outcome.whole()));
         } catch (RuntimeException e) {
             String names = Names.some(present.stream().map(TopicSpec::name).toList());
             LOG.warn("Did not delete topics that the standby lacks: link={} topics={}", name, names, e);

@@ -1,5 +1,6 @@
 package io.twinlog.agent.sync;
 
+import java.util.HashSet;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Coverage;
 import io.twinlog.agent.broker.LinkView;
@@ -133,7 +134,7 @@ final class LeavingCalls {
                 List<Leaving.Ends> answers = askAll(new HoldLeaving(deletion, topics, stage));
                 return new Leaving.Ends(
                         joined(answers.stream().map(Leaving.Ends::marks).toList()),
-                        answers.stream().anyMatch(Leaving.Ends::busy));
+                        answers.stream().anyMatch(Leaving.Ends::busy), answers.stream().flatMap(ends -> ends.busyTopics().stream()).collect(Collectors.toSet()));
             }
 
             @Override
@@ -190,13 +191,15 @@ final class LeavingCalls {
     private Leaving.Ends hold(HoldLeaving call) {
         broker.service(LeavingTopics.class).hold(call.deletion(), call.topics(), call.stage());
         Map<PartitionId, Mark> ends = new HashMap<>();
-        boolean busy = false;
+        Set<UUID> busy = new HashSet<>();
         for (Leader leader : leaders(call.topics())) {
             // In this order, so that the end is beyond the marker of one that has just ended.
-            busy |= !leader.openBelow(Long.MAX_VALUE).isEmpty();
+            if (!leader.openBelow(Long.MAX_VALUE).isEmpty()) {
+busy.add(leader.id().topic());
+}
             ends.put(leader.id(), mark(leader.log(), leader.log().logEndOffset()));
         }
-        return new Leaving.Ends(new Marks(ends), busy);
+        return new Leaving.Ends(new Marks(ends), !busy.isEmpty(), busy);
     }
 
     private static Mark mark(UnifiedLog log, long offset) {

@@ -1,5 +1,6 @@
 package io.twinlog.agent.sync;
 
+import io.twinlog.agent.fence.StoredDeletions;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.controller.ControllerCalls;
@@ -60,6 +61,7 @@ final class LocalMetadata {
                 || delta.clientQuotasDelta() != null
                 || delta.scramDelta() != null
                 || !roles(view).equals(roles(seen.view()))
+|| !StoredDeletions.decided(view).equals(StoredDeletions.decided(seen.view()))
                 || (delta.configsDelta() != null
                         && !Set.of(LinkView.STATE)
                                 .containsAll(delta.configsDelta().changes().keySet()));

@@ -70,13 +70,13 @@ final class Orphans {
      * Kafka cannot take partitions from a topic, so a topic with too many is dropped whole, to be copied again. Its
      * other partitions must first have given their suffixes to quarantine.
      */
-    List<Suffix> remove(Link link, List<TopicSpec> neverGot, TopicPlan plan, boolean dryRun) {
+    List<Suffix> remove(Link link, List<TopicSpec> neverGot, List<TopicSpec> oversized, boolean dryRun) {
         List<TopicSpec> dropped =
-                Stream.concat(neverGot.stream(), plan.oversized().stream()).toList();
+                Stream.concat(neverGot.stream(), oversized.stream()).toList();
         if (dropped.isEmpty()) {
             return List.of();
         }
-        Set<PartitionId> kept = partitions(plan.oversized());
+        Set<PartitionId> kept = partitions(oversized);
         Set<PartitionId> extra = new HashSet<>();
         for (TopicSpec topic : dropped) {
             TopicImage copy = metadata.seen().image().topics().getTopic(LinkView.kafkaId(topic.id()));
@@ -88,14 +88,14 @@ final class Orphans {
             return suffixes;
         }
         if (!kept.isEmpty()) {
-            Set<String> names = plan.oversized().stream().map(TopicSpec::name).collect(Collectors.toSet());
+            Set<String> names = oversized.stream().map(TopicSpec::name).collect(Collectors.toSet());
             everywhere(new Steps.ReconcilePartitions(link.at(), false), kept).stream()
                     .filter(suffix -> names.contains(suffix.topic()))
                     .forEach(suffixes::add);
         }
         Map<String, List<Suffix>> byTopic = suffixes.stream().collect(Collectors.groupingBy(Suffix::topic));
         for (TopicSpec topic : dropped) {
-            String what = plan.oversized().contains(topic)
+            String what = oversized.contains(topic)
                     ? "some partitions of " + topic.name() + ", so the rest are copied again"
                     : topic.name();
             record(

@@ -106,9 +106,7 @@ final class ReadGate {
                         .map(asked -> new ConfigResource(
                                 ConfigResource.Type.forId(asked.resourceType()), asked.resourceName()))
                         .filter(asked -> UncrossedChanges.covers(link, asked))
-                        .anyMatch(asked -> !crossed.configs()
-                                        .configMapForResource(asked)
-                                        .equals(now.configs().configMapForResource(asked))
+                        .anyMatch(asked -> UncrossedChanges.settingsDiffer(asked, crossed, now)
                                 || isReshaped(asked.name(), crossed, now));
             default ->
                 namedTopics(request)

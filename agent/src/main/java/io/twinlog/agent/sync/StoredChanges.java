@@ -1,5 +1,10 @@
 package io.twinlog.agent.sync;
 
+import io.twinlog.core.link.LinkVersion;
+import org.jspecify.annotations.Nullable;
+import io.twinlog.agent.mirror.cut.ConfirmedStarts;
+import java.util.function.Function;
+import java.util.Collection;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.call.Access;
@@ -33,14 +38,18 @@ final class StoredChanges {
      *
      * @param metadata whether it must first copy all that the writer's controller has committed
      * @param logs those whose starts are wanted
+     * @param overdue the starts to store as {@link ConfirmedStarts}; null from release 0.5.0
      */
-    record ConfirmChanges(String link, UUID id, int generation, boolean metadata, List<PartitionId> logs)
+record ConfirmChanges(String link, UUID id, int generation, boolean metadata, List<PartitionId> logs, @Nullable Positions overdue)
             implements Call<Stored> {}
 
     /** To a broker of the standby. */
     record AskLogStarts(List<PartitionId> logs) implements Call<Stored> {}
 
-    /**
+    /** To a broker of the standby, for the logs that it leads. */
+record StoreLogStarts(LinkVersion link, Positions starts) implements Call<Stored> {}
+
+/**
      * @param starts the lowest among each log's live replicas, for the logs whose leaders answered
      * @param writerIsRestored whether nothing was copied, since the writer is a backup that nobody has chosen
      */
@@ -67,6 +76,7 @@ final class StoredChanges {
     void register() {
         broker.calls().serveOnDriver(ConfirmChanges.class, Access.NODE, (call, caller) -> confirm(call));
         broker.calls().serve(AskLogStarts.class, Access.NODE, (call, caller) -> ledStarts(call.logs()));
+broker.calls().serve(StoreLogStarts.class, Access.NODE, (call, caller) -> new Stored(ConfirmedStarts.store(broker, broker.awaitLink(call.link()), call.starts())));
     }
 
     private Stored confirm(ConfirmChanges call) throws InterruptedException {
@@ -84,7 +94,10 @@ final class StoredChanges {
             }
             copier.copyNow(link);
         }
-        return new Stored(starts(call.logs()));
+        Positions starts = starts(call.logs(), AskLogStarts::new);
+Positions overdue = call.overdue();
+return new Stored(overdue != null && link.phase().mirrors() && link.generation() == call.generation() && !broker.service(Restores.class).isRestored(link)
+? starts.with(starts(overdue.byPartition().keySet(), led -> new StoreLogStarts(link.at(), overdue))) : starts);
     }
 
     /** A switchover copies the metadata after its fence. */
@@ -95,12 +108,12 @@ final class StoredChanges {
                         .isPresent();
     }
 
-    private Positions starts(List<PartitionId> logs) {
+    private Positions starts(Collection<PartitionId> logs, Function<List<PartitionId>, Call<Stored>> call) {
         Map<Integer, List<PartitionId>> byLeader = logs.stream().collect(Collectors.groupingBy(this::leader));
         return Futures.await(Futures.all(byLeader.entrySet().stream()
                         .filter(led -> led.getKey() >= 0)
                         .map(led -> broker.network()
-                                .call(new Address.Broker(led.getKey()), new AskLogStarts(led.getValue()), TIMEOUT)
+                                .call(new Address.Broker(led.getKey()), call.apply(led.getValue()), TIMEOUT)
                                 .handle((stored, failure) -> failure == null ? stored.starts() : Positions.NONE))
                         .toList()))
                 .stream()

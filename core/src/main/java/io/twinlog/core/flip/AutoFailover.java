@@ -218,7 +218,7 @@ final class AutoFailover {
         }
         Long lossMs = sight.lossMs();
         long maxLossMs = policy.maxLossMs();
-        List<String> leaderless = job.site.cluster.leaderless();
+        List<String> leaderless = job.site.cluster.leaderless(link);
 
         if (link.spec().paused()) {
             return Optional.of("the link is paused");

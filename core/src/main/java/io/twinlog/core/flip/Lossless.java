@@ -65,7 +65,7 @@ final class Lossless {
     static Optional<String> lastDoubt(Site site, Link link, Contacts contacts) {
         if (!link.state().inOffice()) {
             return doubtOfLeases(link, contacts.witness())
-                    .or(() -> leaderless(site))
+                    .or(() -> leaderless(site, link))
                     .or(() -> site.logs.doubt(link))
                     .or(() -> doubtOfDisks(site, link));
         }
@@ -113,7 +113,7 @@ final class Lossless {
                         + Words.cause(failure) + ")");
             }
             brokers.forEach(logs -> site.continuity.heard(id, logs));
-            return leaderless(site)
+            return leaderless(site, standby)
                     .or(() -> brokers.stream()
                             .map(DriverCalls.LogsState::doubt)
                             .filter(Objects::nonNull)
@@ -121,8 +121,8 @@ final class Lossless {
         });
     }
 
-    private static Optional<String> leaderless(Site site) {
-        List<String> leaderless = site.cluster.leaderless();
+    private static Optional<String> leaderless(Site site, Link standby) {
+        List<String> leaderless = site.cluster.leaderless(standby);
         return leaderless.isEmpty()
                 ? Optional.empty()
                 : Optional.of("no broker of the standby leads " + Names.some(leaderless));

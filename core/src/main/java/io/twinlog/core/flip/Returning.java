@@ -45,8 +45,8 @@ final class Returning {
                 pauses.trying();
                 job.doing("having every broker wait for the standby");
                 String summary = "Writes wait for the standby.";
-                yield bindBrokers()
-                        .thenCompose(bound -> job.commit(
+                yield bindBrokers().thenCompose(bound -> job.until(() -> !job.site.admitting.contains(link.spec().id())))
+                        .thenCompose(entered -> job.commit(
                                 Transitions.holdAnswers(link), () -> Logbook.note(job.site, link, "holding", summary)));
             }
             case HOLDING, LEVELLING, LEVEL -> completedFuture(Done.DONE);

@@ -1,5 +1,9 @@
 package io.twinlog.core.sync;
 
+import java.util.Objects;
+import io.twinlog.core.link.Mark;
+import org.jspecify.annotations.Nullable;
+import java.util.UUID;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.point.Marks;
 import java.time.Duration;
@@ -25,8 +29,28 @@ public final class Leaving {
         OPEN
     }
 
-    /** @param busy whether a transaction is open in one of these partitions */
-    public record Ends(Marks marks, boolean busy) {}
+    /**
+     * @param busy whether a transaction is open in one of these partitions
+     * @param busyTopics where; release 0.5.0 does not say
+     */
+public record Ends(Marks marks, boolean busy, Set<UUID> busyTopics) {
+public Ends {
+busyTopics = Objects.requireNonNullElse(busyTopics, Set.of());
+}
+
+/** The sum of a topic's ends; null unless all are known, and no transaction is open in it. */
+public @Nullable Long offsetsOf(TopicSpec topic) {
+long sum = 0;
+for (int index = 0; index < topic.partitions(); index++) {
+Mark end = marks.byPartition().get(new PartitionId(topic.id(), index));
+if (end == null) {
+return null;
+}
+sum += end.offset();
+}
+return busyTopics.contains(topic.id()) ? null : sum;
+}
+}
 
     /** Its methods block. */
     public interface Pair {
@@ -45,7 +69,7 @@ public final class Leaving {
      * @param whole whether every partition ends there, with no transaction open
      * @param covered whether the standby's recovery point has all of it, too
      */
-    public record Outcome(Marks ends, boolean whole, boolean covered) {}
+    public record Outcome(Ends ends, boolean whole, boolean covered) {}
 
     /** Leaves the topics closed. */
     public static Outcome run(Pair pair, Set<PartitionId> partitions, Duration patience) {
@@ -70,7 +94,7 @@ public final class Leaving {
                     || lacking.isEmpty()
                     || pair.nanos() - movedNanos > STANDSTILL.toNanos()
                     || pair.nanos() - began > patience.toNanos()) {
-                return new Outcome(ends.marks(), whole, covered);
+                return new Outcome(ends, whole, covered);
             }
             pair.pause();
         }

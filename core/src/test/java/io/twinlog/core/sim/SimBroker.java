@@ -76,7 +76,7 @@ final class SimBroker implements LocalCluster, Loop, Driver.Archive, Driver.Logs
 
     private final World world;
     private final LeaseKeeper leases;
-    private final Driver driver;
+    final Driver driver;
     private final Map<Class<?>, Route> routes = new HashMap<>();
     private final NodeClock clock;
     private long wallClockError;

@@ -170,7 +170,7 @@ class LeavingSimulationTest {
                     busy |= all.stream().anyMatch(each -> each.unmarked.contains(broker));
                 }
             }
-            return new Leaving.Ends(new Marks(marks), busy && weakening != Weakening.OPEN_TRANSACTIONS_ARE_IGNORED);
+            return new Leaving.Ends(new Marks(marks), busy && weakening != Weakening.OPEN_TRANSACTIONS_ARE_IGNORED, Set.of());
         }
 
         @Override

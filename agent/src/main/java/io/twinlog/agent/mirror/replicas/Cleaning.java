@@ -1,5 +1,6 @@
 package io.twinlog.agent.mirror.replicas;
 
+import java.util.function.Predicate;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Coverage;
 import io.twinlog.agent.broker.Health;
@@ -50,7 +51,9 @@ public final class Cleaning {
     private final Broker broker;
     private final Map<UUID, Holds> holds = new ConcurrentHashMap<>();
 
-    /** To each broker of the writer: the standby keeps these partitions up to here, whatever happens. */
+    private volatile Predicate<String> hasUncrossedSettings = topic -> false;
+
+/** To each broker of the writer: the standby keeps these partitions up to here, whatever happens. */
     record AllowCleaning(UUID link, int generation, Positions below) implements Call<Done> {}
 
     /** What the standby has said in one generation. */
@@ -62,9 +65,15 @@ public final class Cleaning {
         this.broker = broker;
         broker.calls().serve(AllowCleaning.class, Access.NODE, (call, caller) -> allow(call));
         broker.health().register(this::report);
+broker.provide(Cleaning.class, this);
     }
 
-    /** The offset from which a local log must not be compacted. */
+    /** Nothing of such a topic expires or is compacted, since that would cross ahead of the settings. */
+public void holdWhile(Predicate<String> hasUncrossedSettings) {
+this.hasUncrossedSettings = hasUncrossedSettings;
+}
+
+/** The offset from which a local log must not be compacted. */
     public long limit(UnifiedLog log) {
         String topic = log.topicPartition().topic();
         boolean offsets = broker.links().stream()
@@ -82,7 +91,7 @@ public final class Cleaning {
             return link.phase() == Phase.FOLLOWING ? Math.min(kept(link, log), aged) : 0;
         }
         if (link != null) {
-            return link.phase() == Phase.DEPOSED ? 0 : writerLimit(link, LinkView.id(log), holdMs(log));
+            return link.phase() == Phase.DEPOSED || hasUncrossedSettings.test(topic) ? 0 : writerLimit(link, LinkView.id(log), holdMs(log));
         }
         long limit = Long.MAX_VALUE;
         for (Shadow shadow : Shadow.values()) {
@@ -242,7 +251,7 @@ public final class Cleaning {
     public boolean mayExpire(UnifiedLog log) {
         String topic = log.topicPartition().topic();
         Link link = Logs.linkOf(broker.view(), topic);
-        return !Logs.isCopy(broker.view(), topic) && (link == null || isSurelyWriter(link));
+        return !Logs.isCopy(broker.view(), topic) && (link == null || (isSurelyWriter(link) && !hasUncrossedSettings.test(topic)));
     }
 
     /** Of the segments that retention would delete, those whose records are deleted already. */

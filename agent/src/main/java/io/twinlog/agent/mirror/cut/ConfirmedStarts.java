@@ -1,0 +1,92 @@
+package io.twinlog.agent.mirror.cut;
+
+import io.twinlog.agent.mirror.writer.Acceptance;
+import io.twinlog.core.link.Position;
+import io.twinlog.core.NoAnswer;
+import io.twinlog.core.link.Link;
+import java.util.HashMap;
+import io.twinlog.agent.log.Logs;
+import io.twinlog.core.link.Positions;
+import io.twinlog.core.store.Json;
+import io.twinlog.agent.log.Leader;
+import java.util.Map;
+import io.twinlog.agent.mirror.writer.Restores;
+import io.twinlog.agent.broker.LinkView;
+import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.log.Attachments;
+import io.twinlog.core.link.PartitionId;
+/**
+ * The log starts that a standby has confirmed before its copies could take them. A copy deletes records only behind the
+ * recovery point, since a lossy failover may need them again, and one offline partition stops that point. A flip that loses
+ * nothing takes these starts as it cuts.
+ */
+public final class ConfirmedStarts {
+    private static final String PREFIX = "start.";
+
+    /**
+     * @param restore the stamp of the last {@link Acceptance}, since a restored writer uses its epochs again
+     * @param start with the epoch of the record before it, so that it never applies to another history
+     */
+    record Confirmed(PartitionId log, int generation, long restore, Position start) {
+        boolean countsIn(LinkView view, Link link) {
+            return generation == link.state().localBand() - 1 && restore == Acceptance.of(view, link, generation).stamp();
+        }
+    }
+
+    private ConfirmedStarts() {}
+
+    /** Blocks, also for other callers, who must not lower a start. Returns those that are stored. */
+    public static synchronized Positions store(Broker broker, Link link, Positions wanted) {
+        LinkView view = broker.view();
+        Map<PartitionId, Position> stored = new HashMap<>();
+        Map<String, String> notes = new HashMap<>();
+        for (Leader leader : Leader.of(broker, link)) {
+            Position start = wanted.get(leader.id());
+            if (start != null && start.offset() <= leader.log().highWatermark()) {
+                stored.put(leader.id(), start);
+                if (start.offset() > startOf(view, link, leader)) {
+                    Position place = Logs.lineage(leader.log()).position(start.offset());
+                    notes.put(key(leader.id()), Json.write(new Confirmed(leader.id(), link.generation(), Acceptance.of(view, link).stamp(), place)));
+                }
+            }
+        }
+        if (!notes.isEmpty()) {
+            Attachments.store(broker, link, notes);
+            broker.service(Restores.class).awaitCommitted();
+        }
+        return new Positions(stored);
+    }
+
+    /** Under the partition's lock. It throws while a new leader's high watermark is in the way. */
+    static void take(LinkView view, Link link, Leader leader) {
+        long start = startOf(view, link, leader);
+        leader.raiseStart(start);
+        if (leader.log().logStartOffset() < start) {
+            throw new NoAnswer("its followers have yet to reach its new start");
+        }
+    }
+
+    /** Blocks. */
+    public static void tidy(Broker broker, Link link) {
+        LinkView view = broker.view();
+        Map<String, String> removals = new HashMap<>();
+        Attachments.all(view, link, PREFIX, Confirmed.class).forEach((key, note) -> {
+            if (!note.countsIn(view, link) || view.topic(link, note.log().topic()) == null) {
+                removals.put(key, "");
+            }
+        });
+        Attachments.store(broker, link, removals);
+    }
+
+    private static long startOf(LinkView view, Link link, Leader leader) {
+        long own = leader.log().logStartOffset();
+        return view.attachment(link.name(), key(leader.id()), Confirmed.class)
+                .filter(note -> note.countsIn(view, link) && !Logs.lineage(leader.log()).lacks(note.start()))
+                .map(note -> Math.max(own, note.start().offset()))
+                .orElse(own);
+    }
+
+    private static String key(PartitionId log) {
+        return PREFIX + log.topic() + "." + log.index();
+    }
+}

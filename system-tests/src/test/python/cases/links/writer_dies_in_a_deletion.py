@@ -1,0 +1,102 @@
+"""The writer dies in the middle of a topic's deletion, twice, and nobody repeats the request. After each lossless failover
+the topic must be gone, or whole: with its group's offset, and its part of a commit that was confirmed meanwhile."""
+
+import time
+from pathlib import Path
+
+from confluent_kafka import Producer
+from confluent_kafka.admin import NewTopic
+
+from deleting import Deletion, kept_copies, plain_failover, send_signal, topic_names
+from lib import QUIET, admin, attempt, committed, create_topic, main, need, pair, patiently, read, say, until
+from linking import commit
+from nodes import nodes
+from synchronous import Attempt, await_zero_loss, make_synchronous
+
+
+def controllers(p, cluster):
+    return p.layout["clusters"][cluster]["controllers"]
+
+
+def has_log(p, cluster, topic):
+    return Path(nodes(p, cluster)[0]["log_dir"], f"{topic}-0").exists()
+
+
+def await_no_log(p, cluster, topic, seconds):
+    end = time.monotonic() + seconds
+    while has_log(p, cluster, topic) and time.monotonic() < end:
+        time.sleep(0.002)
+
+
+def transfer(producer, name):
+    producer.begin_transaction()
+    for topic in ("debits", "credits"):
+        producer.produce(topic, name, partition=0)
+    need(producer.flush(60) == 0, "inconclusive: the writes failed")
+
+
+def before_the_standby_has_deleted(p):
+    """Its controller is down, while its brokers go on copying records."""
+    producer = Producer({"bootstrap.servers": p.east, "transactional.id": "bank", "transaction.timeout.ms": 600_000, **QUIET})
+    producer.init_transactions(60)
+    transfer(producer, "first")
+    producer.commit_transaction(60)
+    patiently(lambda: commit(p.east, "billing", "credits", 1))
+    transfer(producer, "second")
+    send_signal(controllers(p, "west"))
+    deletion = Deletion(nodes(p, "east")[0], "credits")
+    await_no_log(p, "east", "credits", 10)
+    committing = Attempt(lambda: producer.commit_transaction(60))
+    until(committing.succeeded, "the commit")
+    time.sleep(2)
+    send_signal(nodes(p, "east") + controllers(p, "east"))
+    p.act("start", "west")
+    need(deletion.code != 0, "the deletion was confirmed without the standby")
+    need(plain_failover(p.west), "inconclusive: the failover is not lossless")
+    need("credits" in topic_names(p.west), "inconclusive: the deletion crossed")
+    offset = committed(p.west, "billing", "credits")
+    need(offset == 1, f"the topic stays, and its group's confirmed offset is {offset}")
+    until(lambda: len(read(p.west, "debits")) == 2, "the commit's markers")
+    end = time.monotonic() + 20
+    while (credits := read(p.west, "credits")) != ["first", "second"]:
+        need(time.monotonic() < end, f"a confirmed commit is torn: credits has {credits}")
+    rejoin(p, "east")
+    need(read(p.east, "credits") == credits, "the old writer went on with the deletion")
+
+
+def after_the_standby_has_deleted(p):
+    """The writer dies while the standby's word is on the line."""
+    Deletion(nodes(p, "west")[0], "credits")
+    await_no_log(p, "east", "credits", 60)
+    send_signal(nodes(p, "west") + controllers(p, "west"))
+    need(not has_log(p, "east", "credits"), "inconclusive: the standby did not delete the topic")
+    say("the writer still had the topic:", has_log(p, "west", "credits"))
+    need(plain_failover(p.east), "inconclusive: the failover is not lossless")
+    need("credits" not in topic_names(p.east), "the topic is back")
+    rejoin(p, "west")
+    lost = attempt("lost", "--bootstrap-server", p.west)
+    need(lost.returncode == 0 and "left 0 records gone" in lost.stdout, f"the deletion counts as a loss: {lost.stdout}")
+    need("credits" not in topic_names(p.west), "the old writer still has the topic")
+    until(lambda: kept_copies(p, p.east).get("credits", {}).get("groups") == 1, "the kept copy, with its offset")
+    create_topic(admin(p.east), NewTopic("credits", 1, 1))
+    offset = committed(p.east, "billing", "credits")
+    need(offset < 0, f"a new topic of that name begins with the old one's offset, {offset}")
+
+
+def rejoin(p, cluster):
+    p.act("start", cluster)
+    until(lambda: attempt("rejoin", "--bootstrap-server", getattr(p, cluster)).returncode == 0, "the rejoin")
+    await_zero_loss(p)
+
+
+def check():
+    with pair("--mode", "sync", "--set", "auto.create.topics.enable=false", rtt_ms=150) as p:
+        p.topics(debits=1, credits=1)
+        await_zero_loss(p)
+        make_synchronous(p, "never")
+        before_the_standby_has_deleted(p)
+        after_the_standby_has_deleted(p)
+        return "the topic was whole after one failover, and gone after the other"
+
+
+main(check)
