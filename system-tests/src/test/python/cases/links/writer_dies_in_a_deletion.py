@@ -37,7 +37,9 @@ def transfer(producer, name):
 
 def before_the_standby_has_deleted(p):
     """Its controller is down, while its brokers go on copying records."""
-    producer = Producer({"bootstrap.servers": p.east, "transactional.id": "bank", "transaction.timeout.ms": 600_000, **QUIET})
+    producer = Producer(
+        {"bootstrap.servers": p.east, "transactional.id": "bank", "transaction.timeout.ms": 600_000, **QUIET}
+    )
     producer.init_transactions(60)
     transfer(producer, "first")
     producer.commit_transaction(60)

@@ -21,7 +21,9 @@ class Deletion(Attempt):
         wire.socket.settimeout(90)
 
         def ask():
-            self.code = wire.error(20, 3, struct.pack(">i", 1) + text(topic) + struct.pack(">i", 30_000), 10 + len(topic))
+            self.code = wire.error(
+                20, 3, struct.pack(">i", 1) + text(topic) + struct.pack(">i", 30_000), 10 + len(topic)
+            )
 
         super().__init__(ask)
 

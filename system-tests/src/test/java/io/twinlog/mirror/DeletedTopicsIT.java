@@ -236,8 +236,8 @@ class DeletedTopicsIT {
         eventually()
                 .untilAsserted(
                         () -> assertThat(west.reported("truncation", newer)).containsExactly("0-50"));
-assertThat(west.quarantined(newer)).containsExactly("0-50");
-assertThat(west.reported("deletion", newer)).isEmpty();
+        assertThat(west.quarantined(newer)).containsExactly("0-50");
+        assertThat(west.reported("deletion", newer)).isEmpty();
     }
 
     private static void delete(Site site, String topic) {

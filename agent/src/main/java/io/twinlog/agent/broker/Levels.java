@@ -37,8 +37,8 @@ public interface Levels {
      *
      * @param enter must not block, and must take effect only while the link has the version that it is given
      */
-CompletableFuture<Done> admit(Link link, Function<Link, CompletableFuture<?>> enter);
+    CompletableFuture<Done> admit(Link link, Function<Link, CompletableFuture<?>> enter);
 
-/** Sets how the driver learns that the writer has closed a log which lacks records that are here. It must be quick. */
+    /** Sets how the driver learns that the writer has closed a log which lacks records that are here. It must be quick. */
     void findShortWriter(Predicate<Link> isShort);
 }

@@ -1,7 +1,7 @@
 package io.twinlog.agent.controller;
 
-import io.twinlog.core.call.Done;
 import io.twinlog.core.Call;
+import io.twinlog.core.call.Done;
 import io.twinlog.core.link.LinkVersion;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.permissions.Update;
@@ -24,17 +24,17 @@ public interface ControllerCalls {
     record DropTopics(LinkVersion link, List<UUID> topics) implements Call<Applied> {}
 
     /** On the writer: deletes those of the topics whose deletion is decided. */
-record FinishDeletions(LinkVersion link, List<UUID> topics) implements Call<Applied> {}
+    record FinishDeletions(LinkVersion link, List<UUID> topics) implements Call<Applied> {}
 
-/** @param to one of the successors of {@code from} */
+    /** @param to one of the successors of {@code from} */
     record Rename(UUID from, UUID to, String name, Map<String, String> settings) {
-/** Whether one batch holds the renaming of so wide a topic, with its settings. */
-public static boolean fits(int partitions) {
-return partitions <= Batch.MAX_RECORDS - 100;
-}
-}
+        /** Whether one batch holds the renaming of so wide a topic, with its settings. */
+        public static boolean fits(int partitions) {
+            return partitions <= Batch.MAX_RECORDS - 100;
+        }
+    }
 
-/** Takes copies out of the link; on the writer, only under its lease. It does as many as fit one batch. */
+    /** Takes copies out of the link; on the writer, only under its lease. It does as many as fit one batch. */
     record SetTopicsAside(LinkVersion link, List<Rename> topics) implements Call<Applied> {}
 
     /**
@@ -42,7 +42,8 @@ return partitions <= Batch.MAX_RECORDS - 100;
      *
      * @param link the state, of the link that covers its name, in which the standby is known not to be level
      */
-record RestoreKept(Rename topic, boolean dryRun, @Nullable LinkVersion link) implements Call<Applied> {}
+    record RestoreKept(
+            Rename topic, boolean dryRun, @Nullable LinkVersion link) implements Call<Applied> {}
 
     /** Deletes copies that were set aside. */
     record DropKept(List<UUID> topics) implements Call<Applied> {}
@@ -104,9 +105,9 @@ record RestoreKept(Rename topic, boolean dryRun, @Nullable LinkVersion link) imp
      *
      * @param deleting whether the deletion of a topic is still under way
      */
-record TellCrossed(UUID link, int generation, long offset, boolean deleting) implements Call<Done> {}
+    record TellCrossed(UUID link, int generation, long offset, boolean deleting) implements Call<Done> {}
 
-record LeaseLeft(UUID link, int generation, long leftMs) {}
+    record LeaseLeft(UUID link, int generation, long leftMs) {}
 
     /** Of one run of one controller. */
     record ClockReading(UUID boot, long nanos) {}

@@ -1,25 +1,26 @@
 package io.twinlog.agent.controller;
 
-import org.apache.kafka.common.requests.IncrementalAlterConfigsRequest;
-import org.apache.kafka.common.config.ConfigResource;
-import org.apache.kafka.common.protocol.Errors;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Collections;
-import io.twinlog.core.Futures;
-import java.util.WeakHashMap;
-import org.apache.kafka.common.requests.AbstractResponse;
-import io.twinlog.core.call.Done;
-import java.util.concurrent.CompletableFuture;
-import java.util.Set;
-import java.util.concurrent.TimeUnit;
-import java.util.EnumSet;
-import org.apache.kafka.image.MetadataImage;
 import io.twinlog.agent.broker.AgentFeature;
-import org.apache.kafka.network.Request;
-import kafka.network.RequestChannel;
-import io.twinlog.core.link.Link;
-import org.apache.kafka.common.protocol.ApiKeys;
+import io.twinlog.core.Futures;
+import io.twinlog.core.call.Done;
 import io.twinlog.core.call.ProtocolVersion;
+import io.twinlog.core.link.Link;
+import java.util.Collections;
+import java.util.EnumSet;
+import java.util.Set;
+import java.util.WeakHashMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import kafka.network.RequestChannel;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.IncrementalAlterConfigsRequest;
+import org.apache.kafka.image.MetadataImage;
+import org.apache.kafka.network.Request;
+
 /**
  * Holds the answer to a change that was sent straight to the controller, until a broker says that every synchronous link's
  * standby has it. No broker sees such an answer, but each has all that reaches its metadata confirmed.
@@ -29,8 +30,14 @@ final class DirectChanges {
 
     /** Not the creation of topics, which brokers send this way for themselves, and admin clients cannot. */
     private static final Set<ApiKeys> CHANGES = EnumSet.of(
-            ApiKeys.CREATE_PARTITIONS, ApiKeys.DELETE_TOPICS, ApiKeys.ALTER_CONFIGS, ApiKeys.INCREMENTAL_ALTER_CONFIGS,
-            ApiKeys.CREATE_ACLS, ApiKeys.DELETE_ACLS, ApiKeys.ALTER_CLIENT_QUOTAS, ApiKeys.ALTER_USER_SCRAM_CREDENTIALS);
+            ApiKeys.CREATE_PARTITIONS,
+            ApiKeys.DELETE_TOPICS,
+            ApiKeys.ALTER_CONFIGS,
+            ApiKeys.INCREMENTAL_ALTER_CONFIGS,
+            ApiKeys.CREATE_ACLS,
+            ApiKeys.DELETE_ACLS,
+            ApiKeys.ALTER_CLIENT_QUOTAS,
+            ApiKeys.ALTER_USER_SCRAM_CREDENTIALS);
 
     private final MetadataLog log;
     private final Set<Request> unanswered = Collections.synchronizedSet(Collections.newSetFromMap(new WeakHashMap<>()));
@@ -39,7 +46,10 @@ final class DirectChanges {
 
     private record Wait(Link link, long offset, boolean deletion, CompletableFuture<Done> crossed) {
         boolean endsAt(ControllerCalls.TellCrossed word) {
-            return word.link().equals(link.spec().id()) && word.generation() == link.generation() && word.offset() >= offset && !(deletion && word.deleting());
+            return word.link().equals(link.spec().id())
+                    && word.generation() == link.generation()
+                    && word.offset() >= offset
+                    && !(deletion && word.deleting());
         }
     }
 
@@ -48,11 +58,15 @@ final class DirectChanges {
     }
 
     void see(MetadataImage image) {
-        linked = image.features().finalizedVersions().getOrDefault(AgentFeature.NAME, (short) 0) >= ProtocolVersion.SIXTH;
+        linked = image.features().finalizedVersions().getOrDefault(AgentFeature.NAME, (short) 0)
+                >= ProtocolVersion.SIXTH;
     }
 
     void arrived(Request request) {
-        if (linked && !request.isForwarded() && CHANGES.contains(request.header().apiKey()) && !isOfOneNode(request)) {
+        if (linked
+                && !request.isForwarded()
+                && CHANGES.contains(request.header().apiKey())
+                && !isOfOneNode(request)) {
             unanswered.add(request);
         }
     }
@@ -60,33 +74,50 @@ final class DirectChanges {
     /** Such settings do not cross, and any controller may be asked for its loggers. */
     private static boolean isOfOneNode(Request request) {
         return request.body() instanceof IncrementalAlterConfigsRequest change
-                && change.data().resources().stream().allMatch(each -> !each.resourceName().isEmpty()
-                        && (each.resourceType() == ConfigResource.Type.BROKER.id() || each.resourceType() == ConfigResource.Type.BROKER_LOGGER.id()));
+                && change.data().resources().stream()
+                        .allMatch(each -> !each.resourceName().isEmpty()
+                                && (each.resourceType() == ConfigResource.Type.BROKER.id()
+                                        || each.resourceType() == ConfigResource.Type.BROKER_LOGGER.id()));
     }
 
     /** True if the response will be sent later, when it passes here again. */
     boolean defer(RequestChannel channel, Request request, AbstractResponse response) {
-        if (!CHANGES.contains(request.header().apiKey()) || !unanswered.remove(request) || !response.errorCounts().containsKey(Errors.NONE)) {
+        if (!CHANGES.contains(request.header().apiKey())
+                || !unanswered.remove(request)
+                || !response.errorCounts().containsKey(Errors.NONE)) {
             return false;
         }
         boolean deletion = request.header().apiKey() == ApiKeys.DELETE_TOPICS;
         log.write("DirectChange", batch -> log.links())
                 .thenCompose(read -> Futures.all(read.answer().stream()
-                        .filter(link -> link.spec().synchronous() && link.state().inOffice())
+                        .filter(link ->
+                                link.spec().synchronous() && link.state().inOffice())
                         .map(link -> await(new Wait(link, read.offset(), deletion, new CompletableFuture<>())))
                         .toList()))
-                .whenCompleteAsync((crossed, failure) -> channel.sendResponse(request, failure == null ? response
-                        : request.body().getErrorResponse(0, Errors.REQUEST_TIMED_OUT.exception("The change is made, but no broker has said that the standby has it."))));
+                .whenCompleteAsync(
+                        (crossed, failure) -> channel.sendResponse(
+                                request,
+                                failure == null
+                                        ? response
+                                        : request.body()
+                                                .getErrorResponse(
+                                                        0,
+                                                        Errors.REQUEST_TIMED_OUT.exception(
+                                                                "The change is made, but no broker has said that the standby has it."))));
         return true;
     }
 
     private CompletableFuture<Done> await(Wait wait) {
         waits.add(wait);
-        return wait.crossed().orTimeout(LIMIT_SECONDS, TimeUnit.SECONDS).whenComplete((done, failure) -> waits.remove(wait));
+        return wait.crossed()
+                .orTimeout(LIMIT_SECONDS, TimeUnit.SECONDS)
+                .whenComplete((done, failure) -> waits.remove(wait));
     }
 
     Done hear(ControllerCalls.TellCrossed word) {
-        waits.stream().filter(wait -> wait.endsAt(word)).forEach(wait -> wait.crossed().complete(Done.DONE));
+        waits.stream()
+                .filter(wait -> wait.endsAt(word))
+                .forEach(wait -> wait.crossed().complete(Done.DONE));
         return Done.DONE;
     }
 }

@@ -66,12 +66,14 @@ final class RenamedTopics {
             throw new Refusal(rename.name() + " is a name of Kafka's or Twinlog's own; give another with --as.");
         }
         if (call.link() != null) {
-log.linkAt(call.link());
-}
-try { List<ApiMessageAndVersion> records = plan(rename);
+            log.linkAt(call.link());
+        }
+        try {
+            List<ApiMessageAndVersion> records = plan(rename);
             checkLinks(rename.name(), records);
             if (!call.dryRun()) {
-                batch.addAll(records); }
+                batch.addAll(records);
+            }
         } catch (ApiException e) {
             throw new Refusal("It cannot be restored as " + rename.name() + " (" + e.getMessage()
                     + "); give another name with --as.");

@@ -1,7 +1,5 @@
 package io.twinlog.agent.controller;
 
-import java.util.Set;
-import org.jspecify.annotations.Nullable;
 import io.twinlog.core.Futures;
 import io.twinlog.core.link.Internal;
 import io.twinlog.core.link.Link;
@@ -10,6 +8,7 @@ import io.twinlog.core.sync.Names;
 import io.twinlog.core.sync.TopicSettings;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.kafka.common.Uuid;
@@ -20,6 +19,7 @@ import org.apache.kafka.common.metadata.PartitionRecord;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.ApiError;
 import org.apache.kafka.server.common.ApiMessageAndVersion;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,14 +30,14 @@ import org.slf4j.LoggerFactory;
 public final class TopicGuard {
     private static final Logger LOG = LoggerFactory.getLogger(TopicGuard.class);
     private static final String CREATE = "create";
-private static final Set<String> NOT_REPEATABLE = Set.of("createTopics", "createPartitions", "deleteTopics");
+    private static final Set<String> NOT_REPEATABLE = Set.of("createTopics", "createPartitions", "deleteTopics");
 
     private final MetadataLog log;
     private final PassedLeases leases;
     private final RefusedChanges refused;
 
-/** Of the operation that is being planned. */
-private @Nullable ApiError toBeRepeated;
+    /** Of the operation that is being planned. */
+    private @Nullable ApiError toBeRepeated;
 
     TopicGuard(MetadataLog log, PassedLeases leases, RefusedChanges refused) {
         this.refused = refused;
@@ -49,16 +49,16 @@ private @Nullable ApiError toBeRepeated;
      * A broker forwards the whole request again if one part lacked the lease, so no other part may have taken effect. Its
      * client would be told that its new topics exist already.
      */
-List<ApiMessageAndVersion> review(String operation, List<ApiMessageAndVersion> records) {
-ApiError repeated = toBeRepeated;
-toBeRepeated = null;
-if (repeated != null && !records.isEmpty() && NOT_REPEATABLE.contains(operation)) {
-throw repeated.exception();
-}
-return records;
-}
+    List<ApiMessageAndVersion> review(String operation, List<ApiMessageAndVersion> records) {
+        ApiError repeated = toBeRepeated;
+        toBeRepeated = null;
+        if (repeated != null && !records.isEmpty() && NOT_REPEATABLE.contains(operation)) {
+            throw repeated.exception();
+        }
+        return records;
+    }
 
-Optional<ApiError> create(String topic) {
+    Optional<ApiError> create(String topic) {
         return check(() -> {
             List<String> covering = log.links().stream()
                     .filter(link -> link.spec().coversTopic(topic)
@@ -148,7 +148,9 @@ Optional<ApiError> create(String topic) {
             }
         } catch (RuntimeException e) {
             // Kafka's list gives no view that can be changed.
-while (records.size() > from) { records.remove(records.size() - 1); }
+            while (records.size() > from) {
+                records.remove(records.size() - 1);
+            }
             throw failed(e).exception();
         }
     }
@@ -176,14 +178,14 @@ while (records.size() > from) { records.remove(records.size() - 1); }
     }
 
     private ApiError lacksLease(Link link, String what) {
-ApiError refusal = leases.refusal(link, what);
-if (refusal.is(Errors.NOT_CONTROLLER)) {
-toBeRepeated = refusal;
-}
-return refusal;
-}
+        ApiError refusal = leases.refusal(link, what);
+        if (refusal.is(Errors.NOT_CONTROLLER)) {
+            toBeRepeated = refusal;
+        }
+        return refusal;
+    }
 
-private Optional<ApiError> refuseOnStandby(Link link, String change) {
+    private Optional<ApiError> refuseOnStandby(Link link, String change) {
         // Clients that a switchover has overtaken repeat their changes too, but only until they find the writer.
         if (link.phase() == Phase.FOLLOWING) {
             refused.note(link, change, null);

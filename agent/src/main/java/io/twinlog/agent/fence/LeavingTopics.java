@@ -1,6 +1,5 @@
 package io.twinlog.agent.fence;
 
-import org.jspecify.annotations.Nullable;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.core.sync.Leaving.Stage;
 import java.time.Duration;
@@ -24,18 +23,16 @@ public final class LeavingTopics {
 
     private final Supplier<LinkView> view;
     private final StoredDeletions stored;
-private final LongSupplier nanos;
+    private final LongSupplier nanos;
     private final Runnable awaitWrites;
     private final Map<UUID, Hold> byDeletion = new ConcurrentHashMap<>();
 
-    
-
-private record Hold(Set<UUID> topics, Stage stage, long untilNanos) {}
+    private record Hold(Set<UUID> topics, Stage stage, long untilNanos) {}
 
     /** @param awaitWrites returns once every write that was let in has ended */
     LeavingTopics(Supplier<LinkView> view, LongSupplier nanos, Runnable awaitWrites) {
         this.view = view;
-stored = new StoredDeletions(view);
+        stored = new StoredDeletions(view);
         this.nanos = nanos;
         this.awaitWrites = awaitWrites;
     }
@@ -54,10 +51,11 @@ stored = new StoredDeletions(view);
 
     /** By the log's own topic ID, since the log takes writes for a moment after its topic has left the metadata. */
     boolean isClosed(Partition partition) {
-return stored.isDecided(partition) || isHeldClosed(partition);
-}
+        return stored.isDecided(partition) || isHeldClosed(partition);
+    }
 
-private boolean isHeldClosed(Partition partition) { return !byDeletion.isEmpty()
+    private boolean isHeldClosed(Partition partition) {
+        return !byDeletion.isEmpty()
                 && holds().stream()
                         .anyMatch(hold -> hold.stage() == Stage.CLOSED
                                 && partition

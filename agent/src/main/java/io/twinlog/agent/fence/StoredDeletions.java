@@ -1,42 +1,43 @@
 package io.twinlog.agent.fence;
 
-import kafka.cluster.Partition;
-import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
-import io.twinlog.core.sync.Deletion;
-import io.twinlog.core.link.Link;
-import java.util.Set;
-import io.twinlog.agent.log.Attachments;
-import java.util.stream.Collectors;
 import io.twinlog.agent.broker.LinkView;
+import io.twinlog.agent.log.Attachments;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.sync.Deletion;
 import java.util.Collection;
+import java.util.Set;
 import java.util.UUID;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import kafka.cluster.Partition;
+import org.jspecify.annotations.Nullable;
+
 /** Reads the {@link Deletion}s in a view. */
 public final class StoredDeletions {
     private final Supplier<LinkView> view;
-private volatile @Nullable Decided decided;
+    private volatile @Nullable Decided decided;
 
-private record Decided(Object settings, Set<UUID> topics) {}
+    private record Decided(Object settings, Set<UUID> topics) {}
 
-public StoredDeletions(Supplier<LinkView> view) { this.view = view; }
+    public StoredDeletions(Supplier<LinkView> view) {
+        this.view = view;
+    }
 
-/** Cheap enough for each write. */
-public boolean isDecided(Partition partition) {
-Set<UUID> topics = decided();
-return !topics.isEmpty() && partition.topicId().exists(id -> topics.contains(LinkView.id(id)));
-}
+    /** Cheap enough for each write. */
+    public boolean isDecided(Partition partition) {
+        Set<UUID> topics = decided();
+        return !topics.isEmpty() && partition.topicId().exists(id -> topics.contains(LinkView.id(id)));
+    }
 
-private Set<UUID> decided() {
-LinkView now = view.get();
-Decided known = decided;
-if (known == null || known.settings() != now.image().configs()) {
-known = new Decided(now.image().configs(), StoredDeletions.decided(now));
-decided = known;
-}
-return known.topics();
-}
-
-
+    private Set<UUID> decided() {
+        LinkView now = view.get();
+        Decided known = decided;
+        if (known == null || known.settings() != now.image().configs()) {
+            known = new Decided(now.image().configs(), StoredDeletions.decided(now));
+            decided = known;
+        }
+        return known.topics();
+    }
 
     /** Also those that no longer count. */
     public static Collection<Deletion> of(LinkView view, Link link) {

@@ -71,12 +71,12 @@ final class LeasedProtections implements Protections, Levels {
     }
 
     @Override
-public CompletableFuture<Done> admit(Link link, Function<Link, CompletableFuture<?>> enter) {
-return driver.admit(link, enter);
-}
+    public CompletableFuture<Done> admit(Link link, Function<Link, CompletableFuture<?>> enter) {
+        return driver.admit(link, enter);
+    }
 
-@Override
-public void doubtCopies(Function<Link, Optional<String>> doubt) {
+    @Override
+    public void doubtCopies(Function<Link, Optional<String>> doubt) {
         logs.add(doubt);
     }
 

@@ -1,6 +1,5 @@
 package io.twinlog.agent.receipts;
 
-import io.twinlog.agent.fence.StoredDeletions;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Component;
 import io.twinlog.agent.broker.Doubts;
@@ -12,6 +11,7 @@ import io.twinlog.agent.broker.Protections.Holding;
 import io.twinlog.agent.broker.Receipts;
 import io.twinlog.agent.call.Access;
 import io.twinlog.agent.call.Ticker;
+import io.twinlog.agent.fence.StoredDeletions;
 import io.twinlog.agent.log.LocalMarks;
 import io.twinlog.agent.log.Logs;
 import io.twinlog.agent.mirror.Mirror;
@@ -53,7 +53,7 @@ public final class ReceiptKeeper implements Component, Receipts {
     private final Loop loop;
     private final Ticker ticker;
     private final Ledgers ledgers;
-private final StoredDeletions deletions;
+    private final StoredDeletions deletions;
     private final SlowMetadata metadata;
     private final Brakes brakes;
     private final ShortLogs shortLogs;
@@ -73,7 +73,7 @@ private final StoredDeletions deletions;
         this.protections = protections;
         this.mirror = mirror;
         this.doubts = doubts;
-deletions = new StoredDeletions(broker::view);
+        deletions = new StoredDeletions(broker::view);
         this.loop = loop;
         reviewedNanos = loop.nanos();
         ticker = new Ticker(loop, REVIEW, IDLE_REVIEW, this::review);
@@ -326,7 +326,9 @@ deletions = new StoredDeletions(broker::view);
             }
         }
         // The standby gives up a deleted topic first, and then sends no receipt for a late marker.
-return deletions.isDecided(partition) || !mirror.isOpen(link, partition) || doubts.isInDoubt(link, LinkView.id(log));
+        return deletions.isDecided(partition)
+                || !mirror.isOpen(link, partition)
+                || doubts.isInDoubt(link, LinkView.id(log));
     }
 
     /** A link that never degrades by itself still begins degraded, and must know when to return. */

@@ -35,7 +35,6 @@ final class ChangeGate {
     private static final List<ApiKeys> METADATA = List.of(
             ApiKeys.CREATE_TOPICS,
             ApiKeys.CREATE_PARTITIONS,
-            
             ApiKeys.ALTER_CONFIGS,
             ApiKeys.INCREMENTAL_ALTER_CONFIGS,
             ApiKeys.CREATE_ACLS,
@@ -63,7 +62,11 @@ final class ChangeGate {
     }
 
     void register(Requests requests, DeletionAnswers deletions) {
-requests.gate(ApiKeys.DELETE_TOPICS, (request, response) -> deletions.await((DeleteTopicsResponse) response).thenCompose(gone -> changed(request, response)));
+        requests.gate(
+                ApiKeys.DELETE_TOPICS,
+                (request, response) -> deletions
+                        .await((DeleteTopicsResponse) response)
+                        .thenCompose(gone -> changed(request, response)));
         METADATA.forEach(api -> requests.gate(api, this::changed));
         requests.gate(ApiKeys.DELETE_RECORDS, this::deleted);
     }
@@ -91,24 +94,29 @@ requests.gate(ApiKeys.DELETE_TOPICS, (request, response) -> deletions.await((Del
                 && deleted.data().responses().stream().allMatch(topic -> Objects.nonNull(topic.name()))) {
             return deleted.data().responses().stream().map(topic -> view.linkOfTopic(topic.name()));
         } else if (response instanceof AlterConfigsResponse altered) {
-            return altered.data().responses().stream().flatMap(of -> linksOf(view, of.resourceType(), of.resourceName()));
+            return altered.data().responses().stream()
+                    .flatMap(of -> linksOf(view, of.resourceType(), of.resourceName()));
         } else if (response instanceof IncrementalAlterConfigsResponse altered) {
-            return altered.data().responses().stream().flatMap(of -> linksOf(view, of.resourceType(), of.resourceName()));
+            return altered.data().responses().stream()
+                    .flatMap(of -> linksOf(view, of.resourceType(), of.resourceName()));
         }
         // One permission can reach into any link. A deposed writer still takes revocations, which cross back.
-return written(view);
+        return written(view);
     }
 
     private static Stream<@Nullable Link> linksOf(LinkView view, byte type, String name) {
         return switch (ConfigResource.Type.forId(type)) {
-            case TOPIC -> Stream.ofNullable(view.linkOfTopic(name)); case GROUP -> Stream.ofNullable(view.linkOfGroup(name));
-// The cluster's defaults cross with each topic.
-case BROKER -> name.isEmpty() ? written(view) : Stream.empty();
-default -> Stream.empty(); }; }
+            case TOPIC -> Stream.ofNullable(view.linkOfTopic(name));
+            case GROUP -> Stream.ofNullable(view.linkOfGroup(name));
+            // The cluster's defaults cross with each topic.
+            case BROKER -> name.isEmpty() ? written(view) : Stream.empty();
+            default -> Stream.empty();
+        };
+    }
 
-private static Stream<@Nullable Link> written(LinkView view) {
-return view.links().stream().filter(link -> link.state().inOffice()).map(link -> link);
-}
+    private static Stream<@Nullable Link> written(LinkView view) {
+        return view.links().stream().filter(link -> link.state().inOffice()).map(link -> link);
+    }
 
     private CompletableFuture<AbstractResponse> deleted(Request request, AbstractResponse response) {
         LinkView view = views.get();

@@ -1,12 +1,8 @@
 package io.twinlog.agent.sync;
 
-import io.twinlog.core.link.Positions;
-import java.util.function.BinaryOperator;
-import java.util.Comparator;
-import java.util.HashMap;
-import io.twinlog.core.Futures;
 import io.twinlog.agent.broker.Protections;
 import io.twinlog.agent.broker.Protections.Holding;
+import io.twinlog.core.Futures;
 import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Loop;
 import io.twinlog.core.call.Network;
@@ -14,14 +10,18 @@ import io.twinlog.core.link.Link;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Phase;
 import io.twinlog.core.link.Position;
+import io.twinlog.core.link.Positions;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BinaryOperator;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -36,9 +36,9 @@ final class Confirmations {
     static final Duration LIMIT = Duration.ofSeconds(60);
 
     /** Most starts move sooner by themselves, and then cost the standby no change of its metadata. */
-private static final Duration START_PATIENCE = Duration.ofSeconds(3);
+    private static final Duration START_PATIENCE = Duration.ofSeconds(3);
 
-private static final Duration PAUSE = Duration.ofMillis(50);
+    private static final Duration PAUSE = Duration.ofMillis(50);
 
     enum Outcome {
         STANDS,
@@ -110,11 +110,11 @@ private static final Duration PAUSE = Duration.ofMillis(50);
     }
 
     /** Blocks for the same, if the link needs it. Returns whether it stands. */
-boolean await(Link link) {
-return !areNeeded(link) || Futures.await(metadata(link)) == Outcome.STANDS;
-}
+    boolean await(Link link) {
+        return !areNeeded(link) || Futures.await(metadata(link)) == Outcome.STANDS;
+    }
 
-CompletableFuture<Outcome> starts(Link link, Map<PartitionId, Long> starts) {
+    CompletableFuture<Outcome> starts(Link link, Map<PartitionId, Long> starts) {
         Wait wait = new Wait(link, starts, loop.nanos());
         loop.execute(() -> {
             waits.add(wait);
@@ -173,7 +173,9 @@ CompletableFuture<Outcome> starts(Link link, Map<PartitionId, Long> starts) {
                 asked.stream().anyMatch(wait -> wait.starts.isEmpty()),
                 asked.stream()
                         .flatMap(wait -> wait.starts.keySet().stream())
-                        .distinct() .toList(), overdueStarts(asked));
+                        .distinct()
+                        .toList(),
+                overdueStarts(asked));
         network.call(Address.peer(link.spec()), call, PATIENCE)
                 .whenCompleteAsync(
                         (stored, failure) -> {
@@ -186,13 +188,17 @@ CompletableFuture<Outcome> starts(Link link, Map<PartitionId, Long> starts) {
     }
 
     private Positions overdueStarts(List<Wait> asked) {
-Map<PartitionId, Position> starts = new HashMap<>();
-asked.stream().filter(wait -> loop.nanos() - wait.beganNanos > START_PATIENCE.toNanos())
-.forEach(wait -> wait.starts.forEach((log, start) -> starts.merge(log, new Position(start, -1), BinaryOperator.maxBy(Comparator.comparingLong(Position::offset)))));
-return new Positions(starts);
-}
+        Map<PartitionId, Position> starts = new HashMap<>();
+        asked.stream()
+                .filter(wait -> loop.nanos() - wait.beganNanos > START_PATIENCE.toNanos())
+                .forEach(wait -> wait.starts.forEach((log, start) -> starts.merge(
+                        log,
+                        new Position(start, -1),
+                        BinaryOperator.maxBy(Comparator.comparingLong(Position::offset)))));
+        return new Positions(starts);
+    }
 
-/** A standby that answers is not late, even if a start has yet to move there. */
+    /** A standby that answers is not late, even if a start has yet to move there. */
     private void hear(Wait wait, StoredChanges.Stored stored) {
         wait.heardNanos = loop.nanos();
         if (!stored.writerIsRestored()

@@ -1,7 +1,5 @@
 package io.twinlog.agent.sync;
 
-import java.util.function.Predicate;
-import io.twinlog.core.point.Marks;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Coverage;
 import io.twinlog.agent.broker.History;
@@ -18,10 +16,10 @@ import io.twinlog.core.call.Steps;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.Mark;
 import io.twinlog.core.link.PartitionId;
+import io.twinlog.core.point.Marks;
 import io.twinlog.core.report.Event;
 import io.twinlog.core.report.Suffix;
 import io.twinlog.core.sync.Digest;
-import io.twinlog.core.sync.Leaving;
 import io.twinlog.core.sync.Names;
 import io.twinlog.core.sync.Successors;
 import io.twinlog.core.sync.TopicSpec;
@@ -35,6 +33,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.image.TopicImage;
@@ -111,7 +110,8 @@ final class DeletedCopies {
             }
             Map<Integer, Mark> ends = new HashMap<>();
             boolean atRest = whole.test(topic);
-allEnds.byPartition().forEach((partition, end) -> { if (atRest && partition.topic().equals(topic.id())) {
+            allEnds.byPartition().forEach((partition, end) -> {
+                if (atRest && partition.topic().equals(topic.id())) {
                     ends.put(partition.index(), end);
                 }
             });

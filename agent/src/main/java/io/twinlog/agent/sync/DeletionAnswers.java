@@ -1,21 +1,21 @@
 package io.twinlog.agent.sync;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.ArrayList;
-import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.Uuid;
+import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.controller.ControllerCalls;
+import io.twinlog.core.call.Loop;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.sync.Deletion;
 import java.time.Duration;
-import io.twinlog.core.call.Loop;
-import java.util.UUID;
-import org.apache.kafka.common.requests.DeleteTopicsResponse;
-import org.jspecify.annotations.Nullable;
-import org.apache.kafka.image.TopicImage;
-import io.twinlog.agent.broker.LinkView;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.DeleteTopicsResponseData.DeletableTopicResult;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.DeleteTopicsResponse;
+import org.apache.kafka.image.TopicImage;
+import org.jspecify.annotations.Nullable;
 
 /** Kafka says that a linked topic is deleted once its {@link Deletion} is stored. That answer waits here until it is true. */
 final class DeletionAnswers {
@@ -25,7 +25,10 @@ final class DeletionAnswers {
     private final Loop loop;
 
     /** @param topic null if this broker had not heard of it when Kafka answered */
-    private record Awaited(DeletableTopicResult result, Link link, @Nullable UUID topic) {}
+    private record Awaited(
+            DeletableTopicResult result,
+            Link link,
+            @Nullable UUID topic) {}
 
     DeletionAnswers(LocalMetadata metadata, Loop loop) {
         this.metadata = metadata;
@@ -37,7 +40,9 @@ final class DeletionAnswers {
         LinkView view = metadata.seen().view();
         List<Awaited> awaited = new ArrayList<>();
         for (DeletableTopicResult result : response.data().responses()) {
-            Link link = result.errorCode() == Errors.NONE.code() && result.name() != null ? view.linkOfTopic(result.name()) : null;
+            Link link = result.errorCode() == Errors.NONE.code() && result.name() != null
+                    ? view.linkOfTopic(result.name())
+                    : null;
             if (link != null) {
                 awaited.add(new Awaited(result, link, topicOf(view, result)));
             }
@@ -62,16 +67,27 @@ final class DeletionAnswers {
     }
 
     /** @param stored a place in the metadata log beyond the deletions */
-    private void review(List<Awaited> awaited, CompletableFuture<Long> stored, long deadline, CompletableFuture<Void> ended) {
+    private void review(
+            List<Awaited> awaited, CompletableFuture<Long> stored, long deadline, CompletableFuture<Void> ended) {
         LinkView view = metadata.seen().view();
-        if (view.image().offset() >= stored.exceptionally(silence -> Long.MAX_VALUE).getNow(Long.MAX_VALUE)) {
+        if (view.image().offset()
+                >= stored.exceptionally(silence -> Long.MAX_VALUE).getNow(Long.MAX_VALUE)) {
             awaited.removeIf(each -> hasEnded(view, each));
         }
         if (awaited.isEmpty() || loop.nanos() - deadline > 0) {
-            awaited.forEach(each -> fail(each, Errors.REQUEST_TIMED_OUT, "The deletion is stored, and goes on once the standby has given up its copy."));
+            awaited.forEach(each -> fail(
+                    each,
+                    Errors.REQUEST_TIMED_OUT,
+                    "The deletion is stored, and goes on once the standby has given up its copy."));
             ended.complete(null);
         } else {
-            loop.schedule(PAUSE, () -> review(awaited, stored.isCompletedExceptionally() ? metadata.committedOffset() : stored, deadline, ended));
+            loop.schedule(
+                    PAUSE,
+                    () -> review(
+                            awaited,
+                            stored.isCompletedExceptionally() ? metadata.committedOffset() : stored,
+                            deadline,
+                            ended));
         }
     }
 
@@ -81,15 +97,24 @@ final class DeletionAnswers {
             return true;
         }
         Link link = view.linkOfTopic(awaited.result().name());
-        if (link != null && link.state().inOffice() && view.attachmentNames(link.name()).contains(Deletion.ordered(link, present).key())) {
+        if (link != null
+                && link.state().inOffice()
+                && view.attachmentNames(link.name())
+                        .contains(Deletion.ordered(link, present).key())) {
             return false;
         }
         if (awaited.topic() != null && !present.equals(awaited.topic())) {
             return true;
         }
-        if (link != null && link.state().inOffice() && link.generation() == awaited.link().generation()
-                && !ControllerCalls.Rename.fits(view.partitions(awaited.result().name()).size())) {
-            fail(awaited, Errors.POLICY_VIOLATION, "The standby lacks part of it, and it has too many partitions for this cluster to keep a copy; try again, or exclude it from its link.");
+        if (link != null
+                && link.state().inOffice()
+                && link.generation() == awaited.link().generation()
+                && !ControllerCalls.Rename.fits(
+                        view.partitions(awaited.result().name()).size())) {
+            fail(
+                    awaited,
+                    Errors.POLICY_VIOLATION,
+                    "The standby lacks part of it, and it has too many partitions for this cluster to keep a copy; try again, or exclude it from its link.");
         } else {
             // The client asks again, and so reaches the new writer.
             fail(awaited, Errors.NOT_CONTROLLER, "Its link changed before it was deleted; try again.");

@@ -1,34 +1,34 @@
 package io.twinlog.agent.sync;
 
-import io.twinlog.core.sync.Leaving;
-import io.twinlog.core.Refusal;
-import io.twinlog.agent.controller.ControllerCalls;
-import org.slf4j.Logger;
-import java.time.Duration;
-import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.ConcurrentHashMap;
-import io.twinlog.core.NoAnswer;
-import io.twinlog.core.store.Json;
-import io.twinlog.core.Futures;
 import io.twinlog.agent.broker.Broker;
-import java.util.stream.Collectors;
-import java.util.List;
-import io.twinlog.agent.log.Attachments;
-import io.twinlog.core.link.Link;
-import java.util.Set;
-import io.twinlog.core.sync.Deletion;
-import java.util.function.BiPredicate;
-import java.util.function.BiConsumer;
-import java.util.Map;
-import java.util.UUID;
-import java.util.HashMap;
-import io.twinlog.core.sync.TopicSpec;
-import java.util.concurrent.locks.LockSupport;
-import io.twinlog.core.link.Phase;
-import java.util.Comparator;
-import io.twinlog.agent.fence.StoredDeletions;
 import io.twinlog.agent.broker.LinkView;
+import io.twinlog.agent.controller.ControllerCalls;
+import io.twinlog.agent.fence.StoredDeletions;
+import io.twinlog.agent.log.Attachments;
+import io.twinlog.core.NoAnswer;
+import io.twinlog.core.Refusal;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.link.Phase;
+import io.twinlog.core.store.Json;
+import io.twinlog.core.sync.Deletion;
+import io.twinlog.core.sync.Leaving;
+import io.twinlog.core.sync.TopicSpec;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BiConsumer;
+import java.util.function.BiPredicate;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+
 /**
  * On the writer's driver: carries out the stored {@link Deletion}s, in batches. The topics are brought to a recovery point,
  * and their deletion is decided. The standby then sets its copies aside, and the writer's go last. Where the standby lacked
@@ -56,7 +56,13 @@ final class DeletionDriver {
 
     private record Work(String link, Set<String> keys) {}
 
-    DeletionDriver(Broker broker, LocalMetadata metadata, LeavingCalls calls, Confirmations confirmations, DeletedCopies copies, EarlyDeletions early) {
+    DeletionDriver(
+            Broker broker,
+            LocalMetadata metadata,
+            LeavingCalls calls,
+            Confirmations confirmations,
+            DeletedCopies copies,
+            EarlyDeletions early) {
         this.broker = broker;
         this.metadata = metadata;
         this.calls = calls;
@@ -69,21 +75,30 @@ final class DeletionDriver {
     synchronized void tend() {
         LinkView view = metadata.seen().view();
         for (Link link : broker.isDriver() && broker.isCurrent(view) ? view.links() : List.<Link>of()) {
-            List<Work> begun = running.stream().filter(work -> work.link().equals(link.name())).toList();
+            List<Work> begun = running.stream()
+                    .filter(work -> work.link().equals(link.name()))
+                    .toList();
             List<Deletion> due = StoredDeletions.of(view, link).stream()
-                    .filter(each -> isDue(link, each) && begun.stream().noneMatch(work -> work.keys().contains(each.key())))
+                    .filter(each -> isDue(link, each)
+                            && begun.stream().noneMatch(work -> work.keys().contains(each.key())))
                     .sorted(Comparator.comparing(Deletion::decided).reversed())
                     .limit(BATCH_TOPICS)
                     .toList();
             if (!due.isEmpty() && begun.size() < BATCHES) {
-                begin(link, due.stream().filter(each -> each.decided() == due.get(0).decided()).toList());
+                begin(
+                        link,
+                        due.stream()
+                                .filter(each -> each.decided() == due.get(0).decided())
+                                .toList());
             }
         }
     }
 
     /** An old writer keeps them until it has rejoined, since they tell why the new one lacks a topic. */
     private static boolean isDue(Link link, Deletion deletion) {
-        return link.phase() == Phase.WRITING || link.phase() == Phase.FOLLOWING || (link.phase() == Phase.FENCED && deletion.decided());
+        return link.phase() == Phase.WRITING
+                || link.phase() == Phase.FOLLOWING
+                || (link.phase() == Phase.FENCED && deletion.decided());
     }
 
     private void begin(Link link, List<Deletion> batch) {
@@ -121,7 +136,10 @@ final class DeletionDriver {
     }
 
     private boolean isLive(Link link, Deletion deletion) {
-        return deletion.countsIn(link) && metadata.topic(deletion.topic()).filter(topic -> link.spec().coversTopic(topic.name())).isPresent();
+        return deletion.countsIn(link)
+                && metadata.topic(deletion.topic())
+                        .filter(topic -> link.spec().coversTopic(topic.name()))
+                        .isPresent();
     }
 
     private void forget(Link link, List<Deletion> deletions) {
@@ -131,18 +149,21 @@ final class DeletionDriver {
     private void decide(Link link, List<Deletion> ordered) {
         List<TopicSpec> topics = topics(ordered);
         Leaving.Outcome outcome = Leaving.run(calls.pair(link, ids(topics)), Orphans.partitions(topics), PATIENCE);
-        List<TopicSpec> restless = topics.stream().filter(topic -> outcome.ends().offsetsOf(topic) == null).toList();
+        List<TopicSpec> restless = topics.stream()
+                .filter(topic -> outcome.ends().offsetsOf(topic) == null)
+                .toList();
         Map<String, String> decisions = new HashMap<>();
         // The standby was not asked if one topic did not come to rest, so the others get another turn.
         List<TopicSpec> leaving = restless.isEmpty() ? topics : restless;
-for (TopicSpec topic : leaving) {
-            Deletion decided = Deletion.ordered(link, topic.id()).decide(outcome.covered() ? outcome.ends().offsetsOf(topic) : null);
+        for (TopicSpec topic : leaving) {
+            Deletion decided = Deletion.ordered(link, topic.id())
+                    .decide(outcome.covered() ? outcome.ends().offsetsOf(topic) : null);
             boolean safe = outcome.covered() || ControllerCalls.Rename.fits(topic.partitions());
             decisions.put(decided.key(), safe ? Json.write(decided) : "");
         }
         Link now = latest(link);
         if (now.phase() == Phase.WRITING) {
-early.note(now, outcome.covered() ? List.of() : leaving);
+            early.note(now, outcome.covered() ? List.of() : leaving);
             store(now, decisions);
         }
     }
@@ -168,7 +189,10 @@ early.note(now, outcome.covered() ? List.of() : leaving);
     /** A link may degrade while a step waits. */
     private Link latest(Link link) {
         Link now = metadata.seen().view().link(link.name());
-        if (now == null || !now.spec().id().equals(link.spec().id()) || now.generation() != link.generation() || !now.state().inOffice()) {
+        if (now == null
+                || !now.spec().id().equals(link.spec().id())
+                || now.generation() != link.generation()
+                || !now.state().inOffice()) {
             throw new NoAnswer("link " + link.name() + " has moved on");
         }
         return now;

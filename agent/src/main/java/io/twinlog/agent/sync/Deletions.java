@@ -44,7 +44,6 @@ import org.slf4j.LoggerFactory;
  */
 final class Deletions {
     private static final Logger LOG = LoggerFactory.getLogger(Deletions.class);
-    
 
     private static final Duration LEAST_PATIENCE = Duration.ofSeconds(2);
 
@@ -141,11 +140,13 @@ final class Deletions {
     private void leave(String name, List<TopicSpec> topics, Left left, Duration patience) {
         Leaving.Outcome outcome = Leaving.run(left.pair(), Orphans.partitions(topics), patience);
         Link link = broker.view().link(name);
-        if (outcome.covered() || link == null) { return; }
-if (!link.phase().takesWrites() || !broker.service(Leases.class).holds(link)) {
-// The controller may have another broker's lease, and would delete the only whole copy.
-throw Errors.NOT_CONTROLLER.exception("This broker has no lease for link " + name + "; try again.");
-}
+        if (outcome.covered() || link == null) {
+            return;
+        }
+        if (!link.phase().takesWrites() || !broker.service(Leases.class).holds(link)) {
+            // The controller may have another broker's lease, and would delete the only whole copy.
+            throw Errors.NOT_CONTROLLER.exception("This broker has no lease for link " + name + "; try again.");
+        }
         List<TopicSpec> present = topics.stream()
                 .filter(topic -> metadata.topic(topic.id()).isPresent())
                 .toList();

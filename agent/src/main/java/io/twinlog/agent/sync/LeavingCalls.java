@@ -1,6 +1,5 @@
 package io.twinlog.agent.sync;
 
-import java.util.HashSet;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Coverage;
 import io.twinlog.agent.broker.LinkView;
@@ -24,6 +23,7 @@ import io.twinlog.core.sync.Leaving;
 import io.twinlog.core.sync.LinkSize;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -134,7 +134,10 @@ final class LeavingCalls {
                 List<Leaving.Ends> answers = askAll(new HoldLeaving(deletion, topics, stage));
                 return new Leaving.Ends(
                         joined(answers.stream().map(Leaving.Ends::marks).toList()),
-                        answers.stream().anyMatch(Leaving.Ends::busy), answers.stream().flatMap(ends -> ends.busyTopics().stream()).collect(Collectors.toSet()));
+                        answers.stream().anyMatch(Leaving.Ends::busy),
+                        answers.stream()
+                                .flatMap(ends -> ends.busyTopics().stream())
+                                .collect(Collectors.toSet()));
             }
 
             @Override
@@ -195,8 +198,8 @@ final class LeavingCalls {
         for (Leader leader : leaders(call.topics())) {
             // In this order, so that the end is beyond the marker of one that has just ended.
             if (!leader.openBelow(Long.MAX_VALUE).isEmpty()) {
-busy.add(leader.id().topic());
-}
+                busy.add(leader.id().topic());
+            }
             ends.put(leader.id(), mark(leader.log(), leader.log().logEndOffset()));
         }
         return new Leaving.Ends(new Marks(ends), !busy.isEmpty(), busy);

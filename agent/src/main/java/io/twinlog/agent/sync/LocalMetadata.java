@@ -1,9 +1,9 @@
 package io.twinlog.agent.sync;
 
-import io.twinlog.agent.fence.StoredDeletions;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.controller.ControllerCalls;
+import io.twinlog.agent.fence.StoredDeletions;
 import io.twinlog.core.Call;
 import io.twinlog.core.Futures;
 import io.twinlog.core.NoAnswer;
@@ -61,7 +61,7 @@ final class LocalMetadata {
                 || delta.clientQuotasDelta() != null
                 || delta.scramDelta() != null
                 || !roles(view).equals(roles(seen.view()))
-|| !StoredDeletions.decided(view).equals(StoredDeletions.decided(seen.view()))
+                || !StoredDeletions.decided(view).equals(StoredDeletions.decided(seen.view()))
                 || (delta.configsDelta() != null
                         && !Set.of(LinkView.STATE)
                                 .containsAll(delta.configsDelta().changes().keySet()));

@@ -21,7 +21,6 @@ import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Phase;
 import io.twinlog.core.report.Event;
 import io.twinlog.core.report.Suffix;
-import io.twinlog.core.sync.TopicPlan;
 import io.twinlog.core.sync.TopicSpec;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -1,33 +1,33 @@
 package io.twinlog.agent.sync;
 
-import io.twinlog.core.link.LinkVersion;
-import org.jspecify.annotations.Nullable;
-import io.twinlog.agent.mirror.cut.ConfirmedStarts;
-import java.util.function.Function;
-import java.util.Collection;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.call.Access;
 import io.twinlog.agent.log.Logs;
+import io.twinlog.agent.mirror.cut.ConfirmedStarts;
 import io.twinlog.agent.mirror.writer.Restores;
 import io.twinlog.core.Call;
 import io.twinlog.core.Futures;
 import io.twinlog.core.NoAnswer;
 import io.twinlog.core.call.Address;
 import io.twinlog.core.link.Link;
+import io.twinlog.core.link.LinkVersion;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Position;
 import io.twinlog.core.link.Positions;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import kafka.cluster.Partition;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.image.TopicImage;
+import org.jspecify.annotations.Nullable;
 
 /** The standby's side of {@link Confirmations}. */
 final class StoredChanges {
@@ -40,16 +40,21 @@ final class StoredChanges {
      * @param logs those whose starts are wanted
      * @param overdue the starts to store as {@link ConfirmedStarts}; null from release 0.5.0
      */
-record ConfirmChanges(String link, UUID id, int generation, boolean metadata, List<PartitionId> logs, @Nullable Positions overdue)
-            implements Call<Stored> {}
+    record ConfirmChanges(
+            String link,
+            UUID id,
+            int generation,
+            boolean metadata,
+            List<PartitionId> logs,
+            @Nullable Positions overdue) implements Call<Stored> {}
 
     /** To a broker of the standby. */
     record AskLogStarts(List<PartitionId> logs) implements Call<Stored> {}
 
     /** To a broker of the standby, for the logs that it leads. */
-record StoreLogStarts(LinkVersion link, Positions starts) implements Call<Stored> {}
+    record StoreLogStarts(LinkVersion link, Positions starts) implements Call<Stored> {}
 
-/**
+    /**
      * @param starts the lowest among each log's live replicas, for the logs whose leaders answered
      * @param writerIsRestored whether nothing was copied, since the writer is a backup that nobody has chosen
      */
@@ -76,7 +81,12 @@ record StoreLogStarts(LinkVersion link, Positions starts) implements Call<Stored
     void register() {
         broker.calls().serveOnDriver(ConfirmChanges.class, Access.NODE, (call, caller) -> confirm(call));
         broker.calls().serve(AskLogStarts.class, Access.NODE, (call, caller) -> ledStarts(call.logs()));
-broker.calls().serve(StoreLogStarts.class, Access.NODE, (call, caller) -> new Stored(ConfirmedStarts.store(broker, broker.awaitLink(call.link()), call.starts())));
+        broker.calls()
+                .serve(
+                        StoreLogStarts.class,
+                        Access.NODE,
+                        (call, caller) -> new Stored(
+                                ConfirmedStarts.store(broker, broker.awaitLink(call.link()), call.starts())));
     }
 
     private Stored confirm(ConfirmChanges call) throws InterruptedException {
@@ -95,9 +105,15 @@ broker.calls().serve(StoreLogStarts.class, Access.NODE, (call, caller) -> new St
             copier.copyNow(link);
         }
         Positions starts = starts(call.logs(), AskLogStarts::new);
-Positions overdue = call.overdue();
-return new Stored(overdue != null && link.phase().mirrors() && link.generation() == call.generation() && !broker.service(Restores.class).isRestored(link)
-? starts.with(starts(overdue.byPartition().keySet(), led -> new StoreLogStarts(link.at(), overdue))) : starts);
+        Positions overdue = call.overdue();
+        return new Stored(
+                overdue != null
+                                && link.phase().mirrors()
+                                && link.generation() == call.generation()
+                                && !broker.service(Restores.class).isRestored(link)
+                        ? starts.with(
+                                starts(overdue.byPartition().keySet(), led -> new StoreLogStarts(link.at(), overdue)))
+                        : starts);
     }
 
     /** A switchover copies the metadata after its fence. */

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 final class UncrossedChanges {
     private static final ConfigResource DEFAULTS = new ConfigResource(ConfigResource.Type.BROKER, "");
 
-private final Confirmations confirmations;
+    private final Confirmations confirmations;
     private final Map<UUID, Uncrossed> byLink = new ConcurrentHashMap<>();
     private volatile LinkView applied;
 
@@ -65,19 +65,22 @@ private final Confirmations confirmations;
     }
 
     /** Whether a failover could undo settings under which a topic's records expire or are compacted. */
-boolean hasUncrossedSettings(LinkView view, String topic) {
-Link link = view.linkOfTopic(topic);
-MetadataImage crossed = link == null ? null : crossed(link);
-return crossed != null && settingsDiffer(new ConfigResource(ConfigResource.Type.TOPIC, topic), crossed, view.image());
-}
+    boolean hasUncrossedSettings(LinkView view, String topic) {
+        Link link = view.linkOfTopic(topic);
+        MetadataImage crossed = link == null ? null : crossed(link);
+        return crossed != null
+                && settingsDiffer(new ConfigResource(ConfigResource.Type.TOPIC, topic), crossed, view.image());
+    }
 
-/** A topic has the cluster's defaults too. */
-static boolean settingsDiffer(ConfigResource resource, MetadataImage one, MetadataImage other) {
-return Stream.of(resource, resource.type() == ConfigResource.Type.TOPIC ? DEFAULTS : resource)
-.anyMatch(each -> !one.configs().configMapForResource(each).equals(other.configs().configMapForResource(each)));
-}
+    /** A topic has the cluster's defaults too. */
+    static boolean settingsDiffer(ConfigResource resource, MetadataImage one, MetadataImage other) {
+        return Stream.of(resource, resource.type() == ConfigResource.Type.TOPIC ? DEFAULTS : resource)
+                .anyMatch(each -> !one.configs()
+                        .configMapForResource(each)
+                        .equals(other.configs().configMapForResource(each)));
+    }
 
-/** For all that the view shows. Kafka serves from a view a moment before it is applied here. */
+    /** For all that the view shows. Kafka serves from a view a moment before it is applied here. */
     CompletableFuture<Outcome> crossing(Link link, LinkView view) {
         Uncrossed changes = view == applied ? byLink.get(link.spec().id()) : null;
         return changes == null ? confirmations.metadata(link) : changes.latest();
@@ -138,7 +141,7 @@ return Stream.of(resource, resource.type() == ConfigResource.Type.TOPIC ? DEFAUL
         return switch (resource.type()) {
             case TOPIC -> link.coversTopic(resource.name());
             case GROUP -> link.coversGroup(resource.name());
-case BROKER -> resource.isDefault();
+            case BROKER -> resource.isDefault();
             default -> false;
         };
     }

@@ -1,12 +1,12 @@
 package io.twinlog.core.call;
 
-import io.twinlog.core.link.Shadow;
-import java.util.stream.Stream;
 import io.twinlog.core.link.Link;
+import io.twinlog.core.link.Shadow;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.stream.Stream;
 
 /** What this broker's metadata says about its own cluster. It may be out of date. */
 public interface LocalCluster {
@@ -40,14 +40,21 @@ public interface LocalCluster {
     /** The partitions without a leader that a flip may need: those of linked and of internal topics. */
     List<String> leaderless();
 
-/** The same without those that only another link needs. */
-default List<String> leaderless(Link link) {
-return leaderless().stream().filter(partition -> {
-String topic = partition.substring(0, partition.lastIndexOf('-'));
-return links().stream().map(Link::spec).filter(other -> !other.id().equals(link.spec().id()))
-.noneMatch(other -> other.coversTopic(topic) || Stream.of(Shadow.values()).anyMatch(shadow -> shadow.topic(other).equals(topic)));
-}).toList();
-}
+    /** The same without those that only another link needs. */
+    default List<String> leaderless(Link link) {
+        return leaderless().stream()
+                .filter(partition -> {
+                    String topic = partition.substring(0, partition.lastIndexOf('-'));
+                    return links().stream()
+                            .map(Link::spec)
+                            .filter(other -> !other.id().equals(link.spec().id()))
+                            .noneMatch(other -> other.coversTopic(topic)
+                                    || Stream.of(Shadow.values())
+                                            .anyMatch(shadow ->
+                                                    shadow.topic(other).equals(topic)));
+                })
+                .toList();
+    }
 
     record Topic(String name, UUID id, int partitions) {}
 }

@@ -1,17 +1,18 @@
 package io.twinlog.core.flip;
 
-import java.time.Duration;
-import io.twinlog.core.link.Phase;
-import java.util.concurrent.CompletionException;
-import io.twinlog.core.NoAnswer;
-import io.twinlog.core.link.Link;
-import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
-import io.twinlog.core.call.Done;
-import java.util.function.Function;
-import io.twinlog.core.Futures;
-import java.util.UUID;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.twinlog.core.Futures;
+import io.twinlog.core.NoAnswer;
+import io.twinlog.core.call.Done;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.link.Phase;
+import java.time.Duration;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Lets what was acknowledged long ago enter a link, such as a restored topic. Holding an answer cannot protect that. So
@@ -38,7 +39,8 @@ final class Admitting {
                 .thenCompose(link -> site.await(() -> isNotLevel(link) || hasMoved(link), PATIENCE)
                         .thenCompose(ended -> isNotLevel(link)
                                 ? enter.apply(link).thenApply(entered -> Done.DONE)
-                                : CompletableFuture.<Done>failedFuture(new NoAnswer("the standby has not stored that it is behind")))
+                                : CompletableFuture.<Done>failedFuture(
+                                        new NoAnswer("the standby has not stored that it is behind")))
                         .handleAsync((done, failure) -> outcome(link, failure), site.loop))
                 .whenComplete((done, failure) -> {
                     site.admitting.remove(id);
@@ -47,26 +49,32 @@ final class Admitting {
     }
 
     private CompletableFuture<Link> beginAnew(Link link) {
-        return link.state().protection().degraded() ? completedFuture(link) : site.commit(Transitions.returnToHolding(link));
+        return link.state().protection().degraded()
+                ? completedFuture(link)
+                : site.commit(Transitions.returnToHolding(link));
     }
 
     /** A new term alone would leave a failover lossless, since the witness has granted no degraded lease. */
     private boolean isNotLevel(Link link) {
         return link.state().protection().degraded()
                 ? site.mayPass(link)
-                : pilots.contacts(link).peerIs(peer -> peer.phase().mirrors()
-                        && peer.ticket().equals(link.state().ticket())
-                        && peer.protection().degraded());
+                : pilots.contacts(link)
+                        .peerIs(peer -> peer.phase().mirrors()
+                                && peer.ticket().equals(link.state().ticket())
+                                && peer.protection().degraded());
     }
 
     private boolean hasMoved(Link link) {
-        return site.sees(link.spec().id(), state -> state.version() > link.state().version());
+        return site.sees(
+                link.spec().id(), state -> state.version() > link.state().version());
     }
 
     private Done outcome(Link link, @Nullable Throwable failure) {
         if (failure == null) {
             return Done.DONE;
         }
-        throw hasMoved(link) && Futures.cause(failure) instanceof NoAnswer ? new Site.Overtaken(link.name()) : new CompletionException(Futures.cause(failure));
+        throw hasMoved(link) && Futures.cause(failure) instanceof NoAnswer
+                ? new Site.Overtaken(link.name())
+                : new CompletionException(Futures.cause(failure));
     }
 }

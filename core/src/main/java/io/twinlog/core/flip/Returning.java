@@ -45,7 +45,9 @@ final class Returning {
                 pauses.trying();
                 job.doing("having every broker wait for the standby");
                 String summary = "Writes wait for the standby.";
-                yield bindBrokers().thenCompose(bound -> job.until(() -> !job.site.admitting.contains(link.spec().id())))
+                yield bindBrokers()
+                        .thenCompose(bound -> job.until(
+                                () -> !job.site.admitting.contains(link.spec().id())))
                         .thenCompose(entered -> job.commit(
                                 Transitions.holdAnswers(link), () -> Logbook.note(job.site, link, "holding", summary)));
             }

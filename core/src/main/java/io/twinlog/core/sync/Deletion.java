@@ -1,9 +1,10 @@
 package io.twinlog.core.sync;
 
-import org.jspecify.annotations.Nullable;
 import io.twinlog.core.call.LocalCluster;
 import io.twinlog.core.link.Link;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
 /**
  * A client's deletion of a linked topic, as the writer stores it until the topic is gone. The standby gives its copy up
  * first, since the writer's own deletion removes offsets and drops markers, and those effects cross at once. It counts only
@@ -12,7 +13,11 @@ import java.util.UUID;
  * @param decided whether the topic is closed for good, and is no longer offered to the standby
  * @param coveredOffsets the sum of its partitions' ends, if the standby's recovery point had reached them all
  */
-public record Deletion(int generation, UUID topic, boolean decided, @Nullable Long coveredOffsets) {
+public record Deletion(
+        int generation,
+        UUID topic,
+        boolean decided,
+        @Nullable Long coveredOffsets) {
     public static final String PREFIX = "deleting.";
 
     public static Deletion ordered(Link link, UUID topic) {

@@ -1,14 +1,14 @@
 package io.twinlog.core.sync;
 
-import java.util.Objects;
 import io.twinlog.core.link.Mark;
-import org.jspecify.annotations.Nullable;
-import java.util.UUID;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.point.Marks;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Brings topics that are about to be deleted to a recovery point. Their transactions end, they close, and the standby's
@@ -33,24 +33,24 @@ public final class Leaving {
      * @param busy whether a transaction is open in one of these partitions
      * @param busyTopics where; release 0.5.0 does not say
      */
-public record Ends(Marks marks, boolean busy, Set<UUID> busyTopics) {
-public Ends {
-busyTopics = Objects.requireNonNullElse(busyTopics, Set.of());
-}
+    public record Ends(Marks marks, boolean busy, Set<UUID> busyTopics) {
+        public Ends {
+            busyTopics = Objects.requireNonNullElse(busyTopics, Set.of());
+        }
 
-/** The sum of a topic's ends; null unless all are known, and no transaction is open in it. */
-public @Nullable Long offsetsOf(TopicSpec topic) {
-long sum = 0;
-for (int index = 0; index < topic.partitions(); index++) {
-Mark end = marks.byPartition().get(new PartitionId(topic.id(), index));
-if (end == null) {
-return null;
-}
-sum += end.offset();
-}
-return busyTopics.contains(topic.id()) ? null : sum;
-}
-}
+        /** The sum of a topic's ends; null unless all are known, and no transaction is open in it. */
+        public @Nullable Long offsetsOf(TopicSpec topic) {
+            long sum = 0;
+            for (int index = 0; index < topic.partitions(); index++) {
+                Mark end = marks.byPartition().get(new PartitionId(topic.id(), index));
+                if (end == null) {
+                    return null;
+                }
+                sum += end.offset();
+            }
+            return busyTopics.contains(topic.id()) ? null : sum;
+        }
+    }
 
     /** Its methods block. */
     public interface Pair {

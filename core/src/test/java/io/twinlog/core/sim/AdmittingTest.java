@@ -1,13 +1,13 @@
 package io.twinlog.core.sim;
 
-import io.twinlog.core.call.Done;
-import io.twinlog.core.NoAnswer;
-import io.twinlog.core.link.FailoverPolicy;
-import org.junit.jupiter.api.Test;
-import java.util.concurrent.CompletableFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinlog.core.NoAnswer;
+import io.twinlog.core.call.Done;
+import io.twinlog.core.link.FailoverPolicy;
 import io.twinlog.core.link.Protection.Stage;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
 
 /** Single stories of old records that enter a synchronous link, as a restored topic's do. */
 class AdmittingTest extends SynchronousStories {
@@ -67,7 +67,10 @@ class AdmittingTest extends SynchronousStories {
     }
 
     private CompletableFuture<Done> admit(long delayMillis) {
-        SimBroker broker = world.east.brokers.stream().filter(SimBroker::isDriver).findFirst().orElseThrow();
+        SimBroker broker = world.east.brokers.stream()
+                .filter(SimBroker::isDriver)
+                .findFirst()
+                .orElseThrow();
         return broker.driver.admit(world.east.link(), state -> {
             CompletableFuture<Done> stored = new CompletableFuture<>();
             world.clock.after(delayMillis, () -> {

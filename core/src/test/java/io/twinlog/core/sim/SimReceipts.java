@@ -70,11 +70,11 @@ final class SimReceipts {
     }
 
     /** Records that were acknowledged long ago have entered the link. */
-void entered(Link writer) {
-passedAt.put(Era.of(writer), world.clock.millis());
-}
+    void entered(Link writer) {
+        passedAt.put(Era.of(writer), world.clock.millis());
+    }
 
-/** A standby that has not heard of a topic claims nothing of it. */
+    /** A standby that has not heard of a topic claims nothing of it. */
     private static int standbysRevision(SimBroker writer) {
         Link standby = writer.cluster.peer().link();
         return standby == null ? -1 : standby.state().agreement().revision();

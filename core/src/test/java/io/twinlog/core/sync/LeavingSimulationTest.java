@@ -170,7 +170,8 @@ class LeavingSimulationTest {
                     busy |= all.stream().anyMatch(each -> each.unmarked.contains(broker));
                 }
             }
-            return new Leaving.Ends(new Marks(marks), busy && weakening != Weakening.OPEN_TRANSACTIONS_ARE_IGNORED, Set.of());
+            return new Leaving.Ends(
+                    new Marks(marks), busy && weakening != Weakening.OPEN_TRANSACTIONS_ARE_IGNORED, Set.of());
         }
 
         @Override

@@ -51,9 +51,9 @@ public final class ShareGroups {
     private static final long SETTLING_MS = 10_000;
 
     /** A restore that has not made its topic by then has failed. */
-private static final long RESTORING_MS = 60_000;
+    private static final long RESTORING_MS = 60_000;
 
-private static final long TIMEOUT_SECONDS = 5;
+    private static final long TIMEOUT_SECONDS = 5;
 
     /** Tells Kafka that a partition has no start offset. */
     private static final long NO_START = -1;
@@ -311,7 +311,7 @@ private static final long TIMEOUT_SECONDS = 5;
         String holder = ShareOffsets.holder(name);
         Crossed crossed = write(coordinator, generation, (shard, records) -> {
             Crossed found = crossed(shard, holder);
-found.cut().forEach(this::awaitTopic);
+            found.cut().forEach(this::awaitTopic);
             if (shard.group(name) instanceof ShareGroup group) {
                 dismiss(shard, group, records);
             }
@@ -339,14 +339,15 @@ found.cut().forEach(this::awaitTopic);
     }
 
     /** A restored topic's offsets come just before the topic, and Kafka would not take them yet. */
-private void awaitTopic(Slot slot, Commit start) {
-if (start.metadata().isEmpty() && !broker.server().metadataCache().contains(slot.topic())
-&& System.currentTimeMillis() - start.timestampMs() < RESTORING_MS) {
-throw new NoAnswer(slot.topic() + " is being restored");
-}
-}
+    private void awaitTopic(Slot slot, Commit start) {
+        if (start.metadata().isEmpty()
+                && !broker.server().metadataCache().contains(slot.topic())
+                && System.currentTimeMillis() - start.timestampMs() < RESTORING_MS) {
+            throw new NoAnswer(slot.topic() + " is being restored");
+        }
+    }
 
-private Map<PartitionId, Long> stored(String name, Collection<PartitionId> partitions) {
+    private Map<PartitionId, Long> stored(String name, Collection<PartitionId> partitions) {
         return await(StoredStarts.read(CoordinatorInternals.persister(broker), name, partitions));
     }
 

@@ -1,20 +1,21 @@
 package io.twinlog.agent.mirror.cut;
 
+import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.broker.LinkView;
+import io.twinlog.agent.log.Attachments;
+import io.twinlog.agent.log.Leader;
+import io.twinlog.agent.log.Logs;
 import io.twinlog.agent.mirror.writer.Acceptance;
-import io.twinlog.core.link.Position;
+import io.twinlog.agent.mirror.writer.Restores;
 import io.twinlog.core.NoAnswer;
 import io.twinlog.core.link.Link;
-import java.util.HashMap;
-import io.twinlog.agent.log.Logs;
+import io.twinlog.core.link.PartitionId;
+import io.twinlog.core.link.Position;
 import io.twinlog.core.link.Positions;
 import io.twinlog.core.store.Json;
-import io.twinlog.agent.log.Leader;
+import java.util.HashMap;
 import java.util.Map;
-import io.twinlog.agent.mirror.writer.Restores;
-import io.twinlog.agent.broker.LinkView;
-import io.twinlog.agent.broker.Broker;
-import io.twinlog.agent.log.Attachments;
-import io.twinlog.core.link.PartitionId;
+
 /**
  * The log starts that a standby has confirmed before its copies could take them. A copy deletes records only behind the
  * recovery point, since a lossy failover may need them again, and one offline partition stops that point. A flip that loses
@@ -29,7 +30,8 @@ public final class ConfirmedStarts {
      */
     record Confirmed(PartitionId log, int generation, long restore, Position start) {
         boolean countsIn(LinkView view, Link link) {
-            return generation == link.state().localBand() - 1 && restore == Acceptance.of(view, link, generation).stamp();
+            return generation == link.state().localBand() - 1
+                    && restore == Acceptance.of(view, link, generation).stamp();
         }
     }
 
@@ -46,7 +48,13 @@ public final class ConfirmedStarts {
                 stored.put(leader.id(), start);
                 if (start.offset() > startOf(view, link, leader)) {
                     Position place = Logs.lineage(leader.log()).position(start.offset());
-                    notes.put(key(leader.id()), Json.write(new Confirmed(leader.id(), link.generation(), Acceptance.of(view, link).stamp(), place)));
+                    notes.put(
+                            key(leader.id()),
+                            Json.write(new Confirmed(
+                                    leader.id(),
+                                    link.generation(),
+                                    Acceptance.of(view, link).stamp(),
+                                    place)));
                 }
             }
         }
@@ -81,7 +89,8 @@ public final class ConfirmedStarts {
     private static long startOf(LinkView view, Link link, Leader leader) {
         long own = leader.log().logStartOffset();
         return view.attachment(link.name(), key(leader.id()), Confirmed.class)
-                .filter(note -> note.countsIn(view, link) && !Logs.lineage(leader.log()).lacks(note.start()))
+                .filter(note ->
+                        note.countsIn(view, link) && !Logs.lineage(leader.log()).lacks(note.start()))
                 .map(note -> Math.max(own, note.start().offset()))
                 .orElse(own);
     }

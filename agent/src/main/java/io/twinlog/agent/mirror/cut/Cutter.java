@@ -286,9 +286,9 @@ public final class Cutter {
         Map<Long, Integer> decided = broker.service(ProducerNotes.class).commitsToComplete(link, leader.log());
         boolean finished = leader.exclusive(() -> !isOpen(link, leader), () -> {
             suffix.ifPresent(range -> leader.truncate(range.suffixStart()));
-if (keepsTransactions(link) || broker.view().abortsOpen(link)) {
-ConfirmedStarts.take(broker.view(), link, leader);
-}
+            if (keepsTransactions(link) || broker.view().abortsOpen(link)) {
+                ConfirmedStarts.take(broker.view(), link, leader);
+            }
             if (!keepsTransactions(link)) {
                 leader.endBelow(
                         Logs.lineage(leader.log()).startOfBand(link.state().localBand()), decided);

@@ -1,6 +1,5 @@
 package io.twinlog.agent.mirror.replicas;
 
-import java.util.function.Predicate;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Coverage;
 import io.twinlog.agent.broker.Health;
@@ -34,6 +33,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.kafka.storage.internals.log.LogSegment;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
@@ -53,7 +53,7 @@ public final class Cleaning {
 
     private volatile Predicate<String> hasUncrossedSettings = topic -> false;
 
-/** To each broker of the writer: the standby keeps these partitions up to here, whatever happens. */
+    /** To each broker of the writer: the standby keeps these partitions up to here, whatever happens. */
     record AllowCleaning(UUID link, int generation, Positions below) implements Call<Done> {}
 
     /** What the standby has said in one generation. */
@@ -65,15 +65,15 @@ public final class Cleaning {
         this.broker = broker;
         broker.calls().serve(AllowCleaning.class, Access.NODE, (call, caller) -> allow(call));
         broker.health().register(this::report);
-broker.provide(Cleaning.class, this);
+        broker.provide(Cleaning.class, this);
     }
 
     /** Nothing of such a topic expires or is compacted, since that would cross ahead of the settings. */
-public void holdWhile(Predicate<String> hasUncrossedSettings) {
-this.hasUncrossedSettings = hasUncrossedSettings;
-}
+    public void holdWhile(Predicate<String> hasUncrossedSettings) {
+        this.hasUncrossedSettings = hasUncrossedSettings;
+    }
 
-/** The offset from which a local log must not be compacted. */
+    /** The offset from which a local log must not be compacted. */
     public long limit(UnifiedLog log) {
         String topic = log.topicPartition().topic();
         boolean offsets = broker.links().stream()
@@ -91,7 +91,9 @@ this.hasUncrossedSettings = hasUncrossedSettings;
             return link.phase() == Phase.FOLLOWING ? Math.min(kept(link, log), aged) : 0;
         }
         if (link != null) {
-            return link.phase() == Phase.DEPOSED || hasUncrossedSettings.test(topic) ? 0 : writerLimit(link, LinkView.id(log), holdMs(log));
+            return link.phase() == Phase.DEPOSED || hasUncrossedSettings.test(topic)
+                    ? 0
+                    : writerLimit(link, LinkView.id(log), holdMs(log));
         }
         long limit = Long.MAX_VALUE;
         for (Shadow shadow : Shadow.values()) {
@@ -251,7 +253,8 @@ this.hasUncrossedSettings = hasUncrossedSettings;
     public boolean mayExpire(UnifiedLog log) {
         String topic = log.topicPartition().topic();
         Link link = Logs.linkOf(broker.view(), topic);
-        return !Logs.isCopy(broker.view(), topic) && (link == null || (isSurelyWriter(link) && !hasUncrossedSettings.test(topic)));
+        return !Logs.isCopy(broker.view(), topic)
+                && (link == null || (isSurelyWriter(link) && !hasUncrossedSettings.test(topic)));
     }
 
     /** Of the segments that retention would delete, those whose records are deleted already. */
