@@ -23,13 +23,17 @@ def text(string):
     return struct.pack(">h", -1) if string is None else struct.pack(">h", len(string)) + string.encode()
 
 
+def compact(string):
+    return bytes([len(string) + 1]) + string.encode()
+
+
 class Wire:
     """One producer's connection to a cluster of one broker. It dials again after the broker has hung up."""
 
     def __init__(self, address, producer_id=-1, epoch=0, name=None, software="librdkafka"):
         self.producer_id, self.epoch, self.name, self.software = producer_id, epoch, name, software
         self.timestamp = int(time.time() * 1000)
-        self.correlation_id = 1
+        self.correlation_id, self.client_id = 1, "wire"
         self.move(address)
 
     def move(self, address):
@@ -38,10 +42,10 @@ class Wire:
 
     def connect(self):
         self.socket = socket.create_connection(self.address, 30)
-        self.exchange(18, 3, b"\0" + bytes([len(self.software) + 1]) + self.software.encode() + b"\x042.1\0")
+        self.exchange(18, 3, b"\0" + compact(self.software) + b"\x042.1\0")
 
     def exchange(self, api, version, body):
-        request = struct.pack(">hhi", api, version, self.correlation_id) + text("wire") + body
+        request = struct.pack(">hhi", api, version, self.correlation_id) + text(self.client_id) + body
         self.socket.sendall(struct.pack(">i", len(request)) + request)
         stream = self.socket.makefile("rb")
         size = stream.read(4)
@@ -93,13 +97,13 @@ class Wire:
 
     def timeout_ms(self):
         """The transaction timeout that the coordinator has for this name."""
-        self.coordinate(65, 0, b"\0\x02" + bytes([len(self.name) + 1]) + self.name.encode() + b"\0", 6)
+        self.coordinate(65, 0, b"\0\x02" + compact(self.name) + b"\0", 6)
         state = 9 + len(self.name)
         return struct.unpack_from(">i", self.answer, state + self.answer[state])[0]
 
     def end_version_2(self, commit):
         """A commit keeps the old epoch, as for a producer that never gets the answer. An abort takes the next identity."""
-        name = bytes([len(self.name) + 1]) + self.name.encode()
+        name = compact(self.name)
         code = self.coordinate(26, 5, b"\0" + name + struct.pack(">qh?b", self.producer_id, self.epoch, commit, 0), 5)
         if code == 0 and not commit:
             self.producer_id, self.epoch = struct.unpack_from(">qh", self.answer, 7)

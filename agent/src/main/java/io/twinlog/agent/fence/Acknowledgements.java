@@ -1,5 +1,6 @@
 package io.twinlog.agent.fence;
 
+import java.util.Set;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Clients;
 import io.twinlog.agent.broker.LinkView;
@@ -20,18 +21,23 @@ import org.jspecify.annotations.Nullable;
 
 /** Checks the fence again before a write is acknowledged, and words its refusals for the client that gets them. */
 public final class Acknowledgements {
+    private static final String EARLIER_TRIES = " Without idempotence, an earlier try may have been stored.";
+
     private final Broker broker;
     private final Fence fence;
     private final Listeners listeners;
+    private final FinalRefusals finalRefusals;
     private final DirectProducers direct = new DirectProducers();
 
     Acknowledgements(Broker broker, Fence fence, Listeners listeners) {
         this.broker = broker;
         this.fence = fence;
         this.listeners = listeners;
+        finalRefusals = new FinalRefusals(broker, listeners);
     }
 
     void register() {
+        finalRefusals.register();
         broker.requests().after(ApiKeys.PRODUCE, this::produced);
         broker.requests().after(ApiKeys.DELETE_RECORDS, this::deleted);
         broker.health().register(direct::report);
@@ -52,20 +58,22 @@ public final class Acknowledgements {
 
     private AbstractResponse produced(Request request, AbstractResponse response) {
         LinkView view = broker.view();
+        Set<TopicPartition> refusable = finalRefusals.of(request);
         for (TopicProduceResponse topic : ((ProduceResponse) response).data().responses()) {
-            Link link = view.linkOfTopic(topicName(view, topic));
+            String name = topicName(view, topic);
+            Link link = view.linkOfTopic(name);
             if (link == null) {
                 continue;
             }
-            Verdict verdict = verdict(link, request);
+            Verdict verdict = new Verdict(name, fence.mayAcknowledge(link, request), refusable);
             for (PartitionProduceResponse partition : topic.partitionResponses()) {
-                short error = verdict.apply(partition.errorCode());
-                if (error == Errors.NONE.code() && escapedHold(link, request, topicName(view, topic), partition)) {
+                short error = verdict.apply(partition.index(), partition.errorCode());
+                if (error == Errors.NONE.code() && escapedHold(link, request, name, partition)) {
                     error = Errors.NOT_ENOUGH_REPLICAS_AFTER_APPEND.code();
                 }
                 if (error != partition.errorCode()) {
                     partition.setErrorCode(error).setBaseOffset(-1).setLogAppendTimeMs(-1);
-                    partition.setErrorMessage(verdict.isFinal() ? Fence.standbyMessage(link) : null);
+                    partition.setErrorMessage(error == Errors.POLICY_VIOLATION.code() ? Fence.standbyMessage(link) + EARLIER_TRIES : null);
                 }
             }
             if (verdict.acknowledges()
@@ -91,27 +99,23 @@ public final class Acknowledgements {
     }
 
     private AbstractResponse deleted(Request request, AbstractResponse response) {
+        Set<TopicPartition> refusable = finalRefusals.of(request);
         for (var topic : ((DeleteRecordsResponse) response).data().topics()) {
             Link link = broker.view().linkOfTopic(topic.name());
             if (link != null) {
-                Verdict verdict = verdict(link, request);
-                topic.partitions().forEach(partition -> partition.setErrorCode(verdict.apply(partition.errorCode())));
+                Verdict verdict = new Verdict(topic.name(), fence.mayAcknowledge(link, request), refusable);
+                topic.partitions().forEach(partition -> partition.setErrorCode(verdict.apply(partition.partitionIndex(), partition.errorCode())));
             }
         }
         return response;
     }
 
-    private Verdict verdict(Link link, Request request) {
-        return new Verdict(
-                fence.mayAcknowledge(link, request), Fence.isFinal(link) && listeners.followed(request) == null);
-    }
-
-    private record Verdict(boolean acknowledges, boolean isFinal) {
-        short apply(short error) {
+    private record Verdict(String topic, boolean acknowledges, Set<TopicPartition> refusable) {
+        short apply(int partition, short error) {
             if (error == Errors.NONE.code() && !acknowledges) {
                 return Errors.NOT_LEADER_OR_FOLLOWER.code();
             }
-            return error == Errors.NOT_LEADER_OR_FOLLOWER.code() && isFinal ? Errors.POLICY_VIOLATION.code() : error;
+            return error == Errors.NOT_LEADER_OR_FOLLOWER.code() && refusable.contains(new TopicPartition(topic, partition)) ? Errors.POLICY_VIOLATION.code() : error;
         }
     }
 }

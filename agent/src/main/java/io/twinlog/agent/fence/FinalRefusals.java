@@ -1,0 +1,129 @@
+package io.twinlog.agent.fence;
+
+import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.broker.LinkView;
+import io.twinlog.agent.log.Internals;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.link.Phase;
+import io.twinlog.core.producers.Sequences;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.WeakHashMap;
+import java.util.function.BiPredicate;
+import kafka.cluster.Partition;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.record.internal.DefaultRecordBatch;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.requests.DeleteRecordsRequest;
+import org.apache.kafka.common.requests.ProduceRequest;
+import org.apache.kafka.network.Request;
+import org.apache.kafka.storage.internals.log.ProducerStateEntry;
+import org.apache.kafka.storage.internals.log.UnifiedLog;
+
+/**
+ * Finds the parts of a request that a cluster which does not write may refuse for good. A client takes that to mean that
+ * nothing was done, so it must also hold for earlier tries, which this cluster may have taken while it was the writer.
+ */
+final class FinalRefusals {
+    private final Broker broker;
+    private final Listeners listeners;
+    private final long startedMs = System.currentTimeMillis();
+
+    /** Judged on arrival, since Kafka drops a write's records before it answers. */
+    private final Map<Request, Set<TopicPartition>> untried = Collections.synchronizedMap(new WeakHashMap<>());
+
+    FinalRefusals(Broker broker, Listeners listeners) {
+        this.broker = broker;
+        this.listeners = listeners;
+    }
+
+    void register() {
+        broker.requests().before(ApiKeys.PRODUCE, this::producing);
+        broker.requests().before(ApiKeys.DELETE_RECORDS, this::deleting);
+    }
+
+    /** Once, as its answer leaves. */
+    Set<TopicPartition> of(Request request) {
+        return mayRefuse(request) ? Objects.requireNonNullElse(untried.remove(request), Set.of()) : Set.of();
+    }
+
+    private boolean mayRefuse(Request request) {
+        return broker.links().stream().anyMatch(Fence::isFinal) && listeners.followed(request) == null;
+    }
+
+    private boolean producing(Request request) {
+        if (!mayRefuse(request)) {
+            return false;
+        }
+        LinkView view = broker.view();
+        for (var topic : request.body(ProduceRequest.class).data().topicData()) {
+            String name = Acknowledgements.topicName(view, topic.name(), topic.topicId());
+            for (var partition : topic.partitionData()) {
+                judge(
+                        request,
+                        new TopicPartition(name, partition.index()),
+                        (link, log) -> partition.records() instanceof MemoryRecords records
+                                && records.firstBatch() instanceof DefaultRecordBatch batch
+                                && mayBeStored(link, log, batch));
+            }
+        }
+        return false;
+    }
+
+    private boolean deleting(Request request) {
+        for (var topic : request.body(DeleteRecordsRequest.class).data().topics()) {
+            for (var asked : topic.partitions()) {
+                judge(
+                        request,
+                        new TopicPartition(topic.name(), asked.partitionIndex()),
+                        (link, log) -> isDeletedUpTo(log, asked.offset()));
+            }
+        }
+        return false;
+    }
+
+    private static boolean isDeletedUpTo(UnifiedLog log, long offset) {
+        long start = log.logStartOffset();
+        return start > 0 && start == (offset == DeleteRecordsRequest.HIGH_WATERMARK ? log.highWatermark() : offset);
+    }
+
+    /** Any broker but the leader sends the client there. */
+    private void judge(Request request, TopicPartition name, BiPredicate<Link, UnifiedLog> mayBeDone) {
+        Link link = broker.view().linkOfTopic(name.topic());
+        if (link == null || !Fence.isFinal(link)) {
+            return;
+        }
+        var log = broker.server().replicaManager().onlinePartition(name).flatMap(Partition::leaderLogIfLocal);
+        if (log.isDefined() && !mayBeDone.test(link, log.get())) {
+            untried.computeIfAbsent(request, first -> new HashSet<>()).add(name);
+        }
+    }
+
+    private boolean mayBeStored(Link link, UnifiedLog log, DefaultRecordBatch batch) {
+        if (!batch.hasProducerId()) {
+            return false;
+        }
+        // Until it has rejoined, a log that lost power may lack a batch that had crossed.
+        if (link.phase() != Phase.FOLLOWING && batch.baseTimestamp() < startedMs) {
+            return true;
+        }
+        synchronized (Internals.lock(log)) {
+            return log.producerStateManager()
+                    .lastEntry(batch.producerId())
+                    .filter(producer -> mayRepeat(producer, batch))
+                    .isPresent();
+        }
+    }
+
+    /** After any refusal librdkafka numbers all its open batches anew, but their records keep their times. */
+    private static boolean mayRepeat(ProducerStateEntry producer, DefaultRecordBatch batch) {
+        return producer.batchMetadata().stream()
+                .anyMatch(stored -> producer.producerEpoch() == batch.producerEpoch()
+                        ? !Sequences.isBefore(stored.lastSeq(), batch.baseSequence())
+                        : batch.baseTimestamp() <= stored.timestamp());
+    }
+}
