@@ -1,5 +1,6 @@
 package io.twinlog.agent.fence;
 
+import io.twinlog.agent.broker.Withdrawals;
 import io.twinlog.agent.broker.Requests;
 import io.twinlog.agent.network.Pipelining;
 import io.twinlog.core.call.Loop;
@@ -27,8 +28,6 @@ final class CoordinatorGate {
     /** For whatever may hold up a group or transaction that is not the link's. */
     static final Duration BYSTANDERS_LIMIT = Duration.ofSeconds(1);
 
-    private static final Errors RETRY = Errors.COORDINATOR_LOAD_IN_PROGRESS;
-
     private final Requests requests;
     private final Statements statements;
     private final CoordinatorLogs logs;
@@ -55,7 +54,7 @@ final class CoordinatorGate {
         Statement expected = statements.expected(request);
         boolean refused = expected != null && isInDoubt(expected);
         if (refused) {
-            requests.fail(request, RETRY.exception());
+            requests.fail(request, Errors.COORDINATOR_LOAD_IN_PROGRESS.exception());
         }
         return refused;
     }
@@ -76,9 +75,9 @@ final class CoordinatorGate {
     private static AbstractResponse withdrawn(Request request, AbstractResponse response, Statement statement) {
         Consumer<Errors> withdraw = statement.withdraw();
         if (withdraw == null) {
-            return request.body().getErrorResponse(0, RETRY.exception());
+            return Withdrawals.answer(request);
         }
-        withdraw.accept(RETRY);
+        withdraw.accept(Withdrawals.error(request.header().apiKey()));
         return response;
     }
 

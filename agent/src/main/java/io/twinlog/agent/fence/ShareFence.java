@@ -1,5 +1,6 @@
 package io.twinlog.agent.fence;
 
+import io.twinlog.agent.broker.Withdrawals;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.core.link.Link;
 import java.util.Set;
@@ -64,7 +65,7 @@ final class ShareFence {
                 .after(
                         api,
                         (request, response) -> isClosed(group.apply(request.body())) && !sendsOn(response)
-                                ? request.body().getErrorResponse(0, error.exception())
+                                ? Withdrawals.answer(request)
                                 : response);
     }
 

@@ -1,5 +1,6 @@
 package io.twinlog.agent.follow;
 
+import io.twinlog.agent.broker.Withdrawals;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.fence.Listeners;
 import io.twinlog.core.link.Link;
@@ -10,7 +11,6 @@ import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.message.ShareFetchResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
-import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.network.Request;
 
 /**
@@ -65,7 +65,7 @@ final class LateAnswers {
                     .after(
                             api,
                             (request, response) -> isLate(request)
-                                    ? request.body().getErrorResponse(0, Errors.NOT_LEADER_OR_FOLLOWER.exception())
+                                    ? Withdrawals.answer(request)
                                     : response);
         }
     }

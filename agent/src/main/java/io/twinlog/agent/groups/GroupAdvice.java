@@ -30,6 +30,15 @@ final class GroupAdvice {
                 @Advice.Argument(1) Object request) {
             GroupHooks.member(shard, client, request);
         }
+
+        @Advice.OnMethodExit
+        static void exit(
+                @Advice.This GroupCoordinatorShard shard,
+                @Advice.Argument(0) AuthorizableRequestContext client,
+                @Advice.Argument(1) Object request,
+                @Advice.Return CoordinatorResult<?, ?> result) {
+            GroupHooks.memberAnswered(shard, client, request, result);
+        }
     }
 
     static final class Change {

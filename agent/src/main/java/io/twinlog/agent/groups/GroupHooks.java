@@ -1,5 +1,13 @@
 package io.twinlog.agent.groups;
 
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
+import io.twinlog.agent.broker.Clients;
+import java.util.Optional;
+import org.apache.kafka.coordinator.group.streams.StreamsGroupHeartbeatResult;
+import io.twinlog.agent.groups.coordinator.Shard;
+import io.twinlog.agent.groups.coordinator.LostAssignments;
+import io.twinlog.core.link.Link;
+import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.groups.coordinator.Admission;
 import io.twinlog.agent.groups.coordinator.CommitRequest;
@@ -34,6 +42,9 @@ public final class GroupHooks {
 
         if (request instanceof ConsumerGroupHeartbeatRequestData heartbeat) {
             gate().consumerMember(shard, (RequestContext) client, heartbeat);
+            if (Clients.isLibrdkafka((RequestContext) client)) {
+                linked(shard, heartbeat.groupId()).ifPresent(own -> LostAssignments.admit(own, heartbeat));
+            }
         } else if (request instanceof StreamsGroupHeartbeatRequestData heartbeat) {
             gate().streamsMember(shard, heartbeat.groupId(), heartbeat.memberId(), heartbeat.memberEpoch());
         } else if (request instanceof ShareGroupHeartbeatRequestData heartbeat) {
@@ -47,6 +58,23 @@ public final class GroupHooks {
         } else {
             gate().classicLeave(shard, (LeaveGroupRequestData) request);
         }
+    }
+
+    public static void memberAnswered(
+            GroupCoordinatorShard shard, AuthorizableRequestContext client, Object request, CoordinatorResult<?, ?> result) {
+        if (request instanceof StreamsGroupHeartbeatRequestData heartbeat
+                && result.response() instanceof StreamsGroupHeartbeatResult answer) {
+            linked(shard, heartbeat.groupId()).ifPresent(own -> LostAssignments.repeat(own, heartbeat, answer.data()));
+        } else if (request instanceof ConsumerGroupHeartbeatRequestData heartbeat
+                && result.response() instanceof ConsumerGroupHeartbeatResponseData answer
+                && Clients.isLibrdkafka((RequestContext) client)) {
+            linked(shard, heartbeat.groupId()).ifPresent(own -> LostAssignments.repeat(own, heartbeat, answer));
+        }
+    }
+
+    private static Optional<Shard> linked(GroupCoordinatorShard shard, String group) {
+        LinkView view = Objects.requireNonNull(Broker.running()).view();
+        return Optional.ofNullable(view.linkOfGroup(group)).map(link -> new Shard(shard, view, link));
     }
 
     public static Admission beforeChange(

@@ -65,8 +65,8 @@ class ShareFenceTest {
     @ParameterizedTest
     @CsvSource({
         "NOT_COORDINATOR, NOT_COORDINATOR",
-        "NONE, COORDINATOR_LOAD_IN_PROGRESS",
-        "GROUP_ID_NOT_FOUND, COORDINATOR_LOAD_IN_PROGRESS"
+        "NONE, COORDINATOR_NOT_AVAILABLE",
+        "GROUP_ID_NOT_FOUND, COORDINATOR_NOT_AVAILABLE"
     })
     void aMemberHearsOnlyThatItsCoordinatorHasMoved(Errors answered, Errors expected) throws Exception {
         var heartbeat =

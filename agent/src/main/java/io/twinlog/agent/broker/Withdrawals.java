@@ -1,0 +1,29 @@
+package io.twinlog.agent.broker;
+
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.network.Request;
+
+/**
+ * The error that takes the place of an answer whose request may have had its effect. Every client retries after it, in a
+ * way that recovers the whole answer.
+ */
+public final class Withdrawals {
+    private Withdrawals() {}
+
+    public static Errors error(ApiKeys api) {
+        return switch (api) {
+            // Kafka repeats an assignment only for a full heartbeat, which librdkafka does not send after "loading".
+            case CONSUMER_GROUP_HEARTBEAT, STREAMS_GROUP_HEARTBEAT, SHARE_GROUP_HEARTBEAT ->
+                Errors.COORDINATOR_NOT_AVAILABLE;
+            case SHARE_FETCH, SHARE_ACKNOWLEDGE, LIST_OFFSETS, DESCRIBE_PRODUCERS -> Errors.NOT_LEADER_OR_FOLLOWER;
+            // Some libraries lose their place in a classic group, or their transaction, with their coordinator.
+            default -> Errors.COORDINATOR_LOAD_IN_PROGRESS;
+        };
+    }
+
+    public static AbstractResponse answer(Request request) {
+        return request.body().getErrorResponse(0, error(request.header().apiKey()).exception());
+    }
+}
