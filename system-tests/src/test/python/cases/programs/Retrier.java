@@ -49,7 +49,7 @@ public class Retrier {
                 try {
                     if (record.value().equals("busy") && args[1].equals("asks")) {
                         consumer.committed(consumer.assignment()).forEach(consumer::seek);
-                    } else if (record.value().equals("busy") && args[1].equals("retries")) {
+                    } else if (record.value().equals("busy") && args[1].startsWith("retries")) {
                         consumer.seek(partition, record.offset());
                     } else if (record.value().equals("busy") && args[1].equals("pauses")) {
                         pauseUntilDismissed(consumer);

@@ -1,5 +1,7 @@
 package io.twinlog.agent.groups.lossy;
 
+import java.util.Optional;
+import java.util.Map;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Clients;
 import io.twinlog.agent.broker.Component;
@@ -46,12 +48,14 @@ public final class OldPositions implements Component {
 
     private record Promotion(UUID link, int generation) {}
 
-    private record Look(CompletableFuture<Set<Reader>> readers, long nanos) {}
+    /** @param readers empty if a coordinator has yet to answer */
+    private record Look(CompletableFuture<Optional<Set<Reader>>> readers, long nanos) {}
 
     private final Broker broker;
     private final Set<Request> admitted = ConcurrentHashMap.newKeySet();
     private volatile @Nullable Long promotedNanos;
     private @Nullable Look latest;
+    private Map<Integer, Away> lastAnswers = new ConcurrentHashMap<>();
 
     /** The list only shrinks, so whoever was not on it need not wait for another look. */
     private volatile @Nullable Set<Reader> known;
@@ -66,6 +70,7 @@ public final class OldPositions implements Component {
     public synchronized void beforeMetadata(LinkView previous, LinkView view) {
         if (!failovers(previous).containsAll(failovers(view))) {
             latest = null;
+            lastAnswers = new ConcurrentHashMap<>();
             known = null;
             promotedNanos = System.nanoTime();
         }
@@ -141,7 +146,7 @@ public final class OldPositions implements Component {
         }
         look().thenAcceptAsync(
                         away -> {
-                            if (Collections.disjoint(away, readers)) {
+                            if (away.isPresent() && Collections.disjoint(away.get(), readers)) {
                                 admitted.add(request);
                                 broker.requests().resume(request);
                             } else {
@@ -161,30 +166,35 @@ public final class OldPositions implements Component {
                 .execute(() -> broker.requests().fail(request, new TimeoutException("This member was dismissed.")));
     }
 
-    /** A silent broker holds up nobody. */
-    private synchronized CompletableFuture<Set<Reader>> look() {
+    /** A silent broker's last answer stands. Without one, anybody may be its member until Kafka fences it. */
+    private synchronized CompletableFuture<Optional<Set<Reader>>> look() {
         Look last = latest;
         if (last != null && (!last.readers().isDone() || System.nanoTime() - last.nanos() < PAUSE.toNanos())) {
             return last.readers();
         }
-        List<CompletableFuture<Away>> answers = broker.liveBrokers().stream()
+        Map<Integer, Away> heard = lastAnswers;
+        List<CompletableFuture<Optional<Away>>> answers = broker.liveBrokers().stream()
                 .map(id -> broker.network()
                         .call(new Address.Broker(id), new ListAwayMembers(), TIMEOUT)
-                        .exceptionally(silent -> new Away(Set.of(), Set.of())))
+                        .handle((away, silent) -> Optional.ofNullable(heard.compute(id, (same, before) -> away == null ? before : away))))
                 .toList();
         Look next = new Look(Futures.all(answers).thenApply(OldPositions::awaited), System.nanoTime());
         latest = next;
-        next.readers().thenAccept(readers -> learn(next, readers));
+        next.readers().thenAccept(whole -> whole.ifPresent(readers -> learn(next, readers)));
         return next.readers();
     }
 
-    private static Set<Reader> awaited(List<Away> answers) {
+    private static Optional<Set<Reader>> awaited(List<Optional<Away>> asked) {
+        List<Away> answers = asked.stream().flatMap(Optional::stream).toList();
+        if (answers.size() < asked.size()) {
+            return Optional.empty();
+        }
         Set<String> present =
                 answers.stream().flatMap(each -> each.present().stream()).collect(Collectors.toSet());
-        return answers.stream()
+        return Optional.of(answers.stream()
                 .flatMap(each -> each.readers().stream())
                 .filter(reader -> !present.contains(reader.clientId()))
-                .collect(Collectors.toSet());
+                .collect(Collectors.toSet()));
     }
 
     private synchronized void learn(Look look, Set<Reader> readers) {
