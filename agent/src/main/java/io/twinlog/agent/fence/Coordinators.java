@@ -12,6 +12,7 @@ public final class Coordinators implements Component {
         broker.provide(CoordinatorLogs.class, logs);
         broker.provide(Statements.class, statements);
         new AddedWrites(broker, logs).register();
+        new EmptyAborts(broker).register();
         new CoordinatorGate(
                         broker.requests(),
                         statements,

@@ -1,0 +1,64 @@
+package io.twinlog.agent.fence;
+
+import io.twinlog.agent.broker.Broker;
+import io.twinlog.core.producers.Recent;
+import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.EndTxnRequest;
+import org.apache.kafka.common.requests.EndTxnResponse;
+import org.apache.kafka.network.Request;
+
+/**
+ * Lets a producer abort a transaction whose every adding was refused. librdkafka sends that abort, and Kafka takes it for one
+ * of the last commit, with an error that ends the producer. A link refuses addings for much longer than Kafka alone.
+ */
+final class EmptyAborts {
+    private static final int MAX_REMEMBERED = 100_000;
+
+    private record Producer(String id, long producerId, short epoch) {
+        static Producer of(TransactionRequest asked) {
+            return new Producer(asked.id(), asked.producerId(), asked.producerEpoch());
+        }
+    }
+
+    private final Broker broker;
+
+    /** Those that have had an adding refused since they last asked to commit, and so have begun another transaction. */
+    private final Recent<Producer, Boolean> begun = new Recent<>(MAX_REMEMBERED);
+
+    EmptyAborts(Broker broker) {
+        this.broker = broker;
+    }
+
+    void register() {
+        broker.requests().after(ApiKeys.ADD_PARTITIONS_TO_TXN, this::added);
+        broker.requests().after(ApiKeys.ADD_OFFSETS_TO_TXN, this::added);
+        broker.requests().after(ApiKeys.END_TXN, this::ended);
+    }
+
+    private AbstractResponse added(Request request, AbstractResponse response) {
+        TransactionRequest asked = TransactionRequest.of(request);
+        if (asked != null
+                && !broker.links().isEmpty()
+                && response.errorCounts().keySet().stream()
+                        .anyMatch(error ->
+                                error.exception() instanceof RetriableException || error == Errors.POLICY_VIOLATION)) {
+            begun.put(Producer.of(asked), true);
+        }
+        return response;
+    }
+
+    private AbstractResponse ended(Request request, AbstractResponse response) {
+        var end = request.body(EndTxnRequest.class).data();
+        Producer producer = new Producer(end.transactionalId(), end.producerId(), end.producerEpoch());
+        var answer = ((EndTxnResponse) response).data();
+        if (end.committed()) {
+            begun.remove(producer);
+        } else if (answer.errorCode() == Errors.INVALID_TXN_STATE.code() && begun.get(producer) != null) {
+            answer.setErrorCode(Errors.NONE.code());
+        }
+        return response;
+    }
+}
