@@ -1,5 +1,6 @@
 package io.twinlog.agent.receipts;
 
+import io.twinlog.agent.fence.Fence;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Leases;
 import io.twinlog.agent.broker.Protections;
@@ -49,11 +50,14 @@ final class BoundedWatermarks {
      */
     boolean holdsInVain(Partition partition) {
         var log = partition.log();
-        if (log.isEmpty() || log.get().highWatermark() >= LocalMarks.of(log.get())) {
+        Link link = broker.view().linkOfTopic(partition.topic());
+        if (log.isEmpty() || link == null || !link.spec().synchronous()) {
             return false;
         }
-        Link link = broker.view().linkOfTopic(partition.topic());
-        return link != null && link.spec().synchronous() && !(link.state().inOffice() && leases.holds(link));
+        // Once the writer is replaced, nothing would wake a write that still waits for its own replicas.
+        return Fence.isFinal(link)
+                || (log.get().highWatermark() < LocalMarks.of(log.get())
+                        && !(link.state().inOffice() && leases.holds(link)));
     }
 
     /** Whether a topic's clients may have to wait for the standby. */
