@@ -4,6 +4,7 @@ const { Kafka, logLevel } = require('kafkajs')
 
 const PARTITIONS = [0, 1, 2, 3, 4, 5]
 const PAUSE_MS = 20
+const SEND_LIMIT_MS = 60_000
 const [name, bootstrap, together] = process.argv.slice(2)
 const kafka = new Kafka({ brokers: bootstrap.split('=')[1].split(','), logLevel: logLevel.NOTHING })
 
@@ -25,13 +26,17 @@ function send (sender, topic, partitions, number) {
 }
 
 async function produce () {
-  const producer = kafka.producer({ idempotent: true, maxInFlightRequests: 1 })
+  // The library asks idempotent producers for this. Its default of five retries may not outlast one broker's death.
+  const retry = { retries: Number.MAX_SAFE_INTEGER }
+  const producer = kafka.producer({ idempotent: true, maxInFlightRequests: 1, retry })
   await producer.connect()
   for (let number = 0; ; number++) {
     for (const partitions of together ? [PARTITIONS] : PARTITIONS.map(partition => [partition])) {
+      const limit = setTimeout(() => say('failed', 'produce', 'a send took too long'), SEND_LIMIT_MS)
       for (const at of await send(producer, `${name}-events`, partitions, number)) {
         say('sent', at.topicName, at.partition, at.baseOffset, number)
       }
+      clearTimeout(limit)
     }
     await sleep(PAUSE_MS)
   }
