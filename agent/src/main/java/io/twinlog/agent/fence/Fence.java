@@ -54,6 +54,7 @@ public final class Fence implements Component {
         new Acknowledgements(broker, this, listeners).register();
         new TransactionFence(broker, this, listeners).register();
         new ShareFence(broker, this).register();
+        new ProducerDescriptions(broker).register();
         new TopicChanges(listeners, this::takesChanges, this::controllersLinks).register(broker.requests());
         broker.calls().serve(Steps.ConfirmFence.class, Access.NODE, (call, caller) -> confirm(call));
     }
@@ -154,7 +155,7 @@ public final class Fence implements Component {
     }
 
     /** Whether waiting is of no use to a client that cannot move: only an operator makes this cluster the writer. */
-    static boolean isFinal(Link link) {
+    public static boolean isFinal(Link link) {
         return link.phase().mirrors() || link.phase() == Phase.DEPOSED;
     }
 

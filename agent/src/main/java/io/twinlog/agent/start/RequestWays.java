@@ -15,7 +15,7 @@ final class RequestWays {
 
             // Records, and where to find them.
             Way.of(ApiKeys.PRODUCE)
-                    .before("TransactionFence", "SequenceGaps", "SharedProducers", "AddedWrites")
+                    .before("FinalRefusals", "TransactionFence", "SequenceGaps", "SharedProducers", "AddedWrites")
                     .gate("AddedWrites")
                     .after(
                             "Brakes",
@@ -33,12 +33,13 @@ final class RequestWays {
                     .after("LateAnswers", "ClosedReads", "Resets", "FirstFetches"),
             Way.of(ApiKeys.FIND_COORDINATOR).before("ConnectTasks").after("Following"),
             Way.of(ApiKeys.DELETE_RECORDS)
-                    .before("StaleDeletions")
+                    .before("FinalRefusals", "StaleDeletions")
                     .gate("ChangeGate")
                     .after("Acknowledgements"),
             Way.of(ApiKeys.OFFSET_FOR_LEADER_EPOCH)
                     .before("OldPositions", "LateStarts")
                     .after("UncutPartitions", "StandbyReaders", "ClosedReads", "OldBuffers"),
+            Way.of(ApiKeys.DESCRIBE_PRODUCERS).gate("ProducerDescriptions"),
             Way.of(ApiKeys.METADATA).gate("ReadGate").after("Following", "LateAnswers", "Scope", "Groups"),
 
             // Groups.
@@ -93,15 +94,15 @@ final class RequestWays {
             Way.of(ApiKeys.ADD_PARTITIONS_TO_TXN)
                     .before("TransactionFence", "CoordinatorGate", "ReturningProducers")
                     .gate("CoordinatorGate")
-                    .after("TransactionFence"),
+                    .after("TransactionFence", "EmptyAborts"),
             Way.of(ApiKeys.ADD_OFFSETS_TO_TXN)
                     .before("TransactionFence", "CoordinatorGate", "ReturningProducers", "Owners")
                     .gate("CoordinatorGate")
-                    .after("TransactionFence", "StalledOffsets"),
+                    .after("TransactionFence", "EmptyAborts", "StalledOffsets"),
             Way.of(ApiKeys.END_TXN)
                     .before("TransactionFence", "CoordinatorGate", "ReturningProducers", "CommitAdmission")
                     .gate("CoordinatorGate")
-                    .after("TransactionFence", "StalledOffsets", "ConnectLeaders"),
+                    .after("TransactionFence", "EmptyAborts", "StalledOffsets", "ConnectLeaders"),
             Way.of(ApiKeys.WRITE_TXN_MARKERS)
                     .before("ClusterRequests", "CoordinatorGate", "MarkerFence")
                     .gate("CoordinatorGate")

@@ -1,0 +1,56 @@
+package io.twinlog.agent.fence;
+
+import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.broker.Receipts;
+import io.twinlog.agent.broker.Withdrawals;
+import io.twinlog.core.Futures;
+import io.twinlog.core.link.Link;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.message.DescribeProducersResponseData.PartitionResponse;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.DescribeProducersResponse;
+import org.apache.kafka.network.Request;
+
+/** Kafka describes a partition's producers as of its log's end, so on a synchronous link the answer waits for that to cross. */
+final class ProducerDescriptions {
+    private final Broker broker;
+
+    ProducerDescriptions(Broker broker) {
+        this.broker = broker;
+    }
+
+    void register() {
+        broker.requests().gate(ApiKeys.DESCRIBE_PRODUCERS, this::pass);
+    }
+
+    private CompletableFuture<AbstractResponse> pass(Request request, AbstractResponse response) {
+        List<CompletableFuture<PartitionResponse>> parts = new ArrayList<>();
+        for (var topic : ((DescribeProducersResponse) response).data().topics()) {
+            Link link = broker.view().linkOfTopic(topic.name());
+            if (link != null && link.phase().writerSide()) {
+                topic.partitions().stream()
+                        .filter(part -> part.errorCode() == Errors.NONE.code())
+                        .forEach(part -> parts.add(onceCrossed(link, topic.name(), part)));
+            }
+        }
+        return Futures.all(parts).thenApply(all -> response);
+    }
+
+    private CompletableFuture<PartitionResponse> onceCrossed(Link link, String topic, PartitionResponse part) {
+        TopicPartition name = new TopicPartition(topic, part.partitionIndex());
+        var log = broker.server().replicaManager().localLog(name);
+        return broker.service(Receipts.class)
+                .crossed(link, name, log.isDefined() ? log.get().logEndOffset() : Long.MAX_VALUE)
+                .orTimeout(CoordinatorGate.LIMIT.toMillis(), TimeUnit.MILLISECONDS)
+                .handle((crossed, failure) -> failure == null
+                        ? part
+                        : part.setActiveProducers(List.of())
+                                .setErrorCode(Withdrawals.error(ApiKeys.DESCRIBE_PRODUCERS).code()));
+    }
+}
