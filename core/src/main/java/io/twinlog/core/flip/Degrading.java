@@ -9,18 +9,20 @@ import io.twinlog.core.link.Order;
 import io.twinlog.core.link.Phase;
 import io.twinlog.core.report.FlipReport;
 import java.util.HashSet;
-import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /** Ends a synchronous link's promise, on either side. Any broker may, so nothing waits for a driver. */
 final class Degrading {
     private final Site site;
+    private final WholeWriter logs;
     private final Set<UUID> storing = new HashSet<>();
 
     Degrading(Site site) {
         this.site = site;
+        logs = new WholeWriter(site);
     }
 
     /**
@@ -30,42 +32,30 @@ final class Degrading {
      */
     void late(Link seen, String why) {
         if (seen.phase() == Phase.WRITING && seen.spec().failover().degrades()) {
-            once(
-                    seen,
-                    why,
-                    Logbook.note(
-                            site,
-                            seen,
-                            "degraded",
-                            "Writes go on without waiting for the standby, since " + why + "."));
+            once(seen, why, () -> logs.isWhole(seen));
         }
     }
 
     /** On the standby, which may then grant that lease. */
     void askedForDegradedLease(Link standby) {
-        once(standby, "the writer asks for a degraded lease", Map.of());
+        once(standby, "the writer asks for a degraded lease", () -> completedFuture(true));
     }
 
-    private void once(Link seen, String why, Map<String, String> event) {
+    private void once(Link seen, String why, Supplier<CompletableFuture<Boolean>> allowed) {
         UUID id = seen.spec().id();
         if (!seen.state().protection().degraded() && storing.add(id)) {
-            site.commit(Transitions.degrade(seen, why), event).whenComplete((stored, failure) -> storing.remove(id));
+            completedFuture(seen)
+                    .thenCompose(link -> allowed.get())
+                    .thenCompose(may -> may ? site.commit(Transitions.degrade(seen, why)) : completedFuture(seen))
+                    .whenComplete((stored, failure) -> storing.remove(id));
         }
     }
 
     /** On the standby, or for a log that its promotion has yet to take over. This broker's view may lack a LEVEL that is stored. */
     CompletableFuture<Done> endLevel(Link seen, String why) {
-        return site.read(seen.spec().id()).thenCompose(found -> {
-            Link link = found.orElseThrow(() -> new NoAnswer("the link is gone"));
-            Order order = link.state().order();
-            if (link.state().awaited() != null || (order != null && order.lossless())) {
-                throw new NoAnswer("a lossless failover is under way");
-            }
-            if (link.phase().writerSide() != seen.phase().writerSide()) {
-                throw new NoAnswer("the link has flipped");
-            }
+        return readSettled(seen).thenCompose(link -> {
             if (link.state().inOffice()) {
-                return retractVerdict(link, why);
+                return retract(link, why);
             }
             if (!link.phase().mirrors() || link.state().protection().degraded()) {
                 return completedFuture(Done.DONE);
@@ -76,7 +66,27 @@ final class Degrading {
         });
     }
 
-    private CompletableFuture<Done> retractVerdict(Link writer, String why) {
+    /** On the writer that a failover made. The loss is in the past, so writes go on waiting for the standby. */
+    CompletableFuture<Done> retractVerdict(Link seen, String why) {
+        return readSettled(seen)
+                .thenCompose(link -> link.state().inOffice() ? retract(link, why) : completedFuture(Done.DONE));
+    }
+
+    private CompletableFuture<Link> readSettled(Link seen) {
+        return site.read(seen.spec().id()).thenApply(found -> {
+            Link link = found.orElseThrow(() -> new NoAnswer("the link is gone"));
+            Order order = link.state().order();
+            if (link.state().awaited() != null || (order != null && order.lossless())) {
+                throw new NoAnswer("a lossless failover is under way");
+            }
+            if (link.phase().writerSide() != seen.phase().writerSide()) {
+                throw new NoAnswer("the link has flipped");
+            }
+            return link;
+        });
+    }
+
+    private CompletableFuture<Done> retract(Link writer, String why) {
         FlipReport report = Logbook.lastReport(site, writer).orElse(null);
         if (report == null || !report.lossless() || report.generation() != writer.generation()) {
             return completedFuture(Done.DONE);
@@ -85,7 +95,7 @@ final class Degrading {
             throw new NoAnswer("a switchover is under way");
         }
         Logbook doubted = new Logbook(site, writer).abridged(report.doubted(why));
-        return site.commit(Transitions.degrade(writer, why), doubted.attachments())
+        return site.commit(Transitions.retractVerdict(writer, why), doubted.attachments())
                 .thenApply(stored -> Done.DONE);
     }
 }
