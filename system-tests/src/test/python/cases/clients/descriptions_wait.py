@@ -42,4 +42,4 @@ def check():
         return "nothing was described before it had crossed"
 
 
-main(check)
+main(check, known="a share group that has not crossed")

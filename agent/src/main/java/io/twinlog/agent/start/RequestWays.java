@@ -47,6 +47,7 @@ final class RequestWays {
                             ApiKeys.OFFSET_COMMIT,
                             ApiKeys.LEAVE_GROUP,
                             ApiKeys.OFFSET_DELETE,
+                            ApiKeys.SHARE_GROUP_DESCRIBE,
                             ApiKeys.DESCRIBE_TRANSACTIONS,
                             ApiKeys.LIST_TRANSACTIONS)
                     .before("CoordinatorGate")
@@ -119,7 +120,7 @@ final class RequestWays {
                     .after("ShareFence"),
             Way.of(ApiKeys.SHARE_FETCH).before("ShareFence", "ShareFetches").after("LateAnswers", "ShareFence"),
             Way.of(ApiKeys.SHARE_ACKNOWLEDGE).before("ShareFence").after("LateAnswers", "ShareFence"),
-            Way.of(ApiKeys.DESCRIBE_SHARE_GROUP_OFFSETS).before("ShareChanges"),
+            Way.of(ApiKeys.DESCRIBE_SHARE_GROUP_OFFSETS).before("CoordinatorGate", "ShareChanges").gate("CoordinatorGate"),
             Way.of(ApiKeys.ALTER_SHARE_GROUP_OFFSETS, ApiKeys.DELETE_SHARE_GROUP_OFFSETS)
                     .before("ShareFence", "CoordinatorGate", "ShareChanges")
                     .hold("ShareChanges")
@@ -156,6 +157,7 @@ final class RequestWays {
                     .gate("ReadGate")
                     .after("ClusterRequests"),
             Way.of(ApiKeys.DESCRIBE_LOG_DIRS, ApiKeys.LIST_PARTITION_REASSIGNMENTS)
+                    .gate("ReadGate")
                     .after("ClusterRequests"));
 
     private RequestWays() {}

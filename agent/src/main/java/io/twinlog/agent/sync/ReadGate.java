@@ -45,6 +45,8 @@ final class ReadGate {
             ApiKeys.DESCRIBE_TOPIC_PARTITIONS,
             ApiKeys.DESCRIBE_CONFIGS,
             ApiKeys.LIST_CONFIG_RESOURCES,
+            ApiKeys.DESCRIBE_LOG_DIRS,
+            ApiKeys.LIST_PARTITION_REASSIGNMENTS,
             ApiKeys.DESCRIBE_ACLS,
             ApiKeys.DESCRIBE_CLIENT_QUOTAS,
             ApiKeys.DESCRIBE_USER_SCRAM_CREDENTIALS);
