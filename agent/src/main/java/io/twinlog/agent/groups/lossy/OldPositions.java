@@ -38,7 +38,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a dismissed member from reading the new log at an old position, ahead of the records that it will be led back to.
- * Java gets there by a seek, and librdkafka by the answer to its check. Both wait until they have joined again.
+ * Java gets there by a seek, librdkafka by the answer to its check, and others by checking nothing. All wait until they
+ * have joined again.
  */
 public final class OldPositions implements Component {
     private static final Duration TIMEOUT = Duration.ofSeconds(1);
@@ -95,7 +96,7 @@ public final class OldPositions implements Component {
 
     private boolean fetching(Request request) {
         FetchRequest fetch = request.body(FetchRequest.class);
-        if (fetch.isFromFollower() || !isWatched(request) || !Clients.isJava(request.context())) {
+        if (fetch.isFromFollower() || !isWatched(request) || Clients.isLibrdkafka(request.context()) || Clients.isTwinlog(request.context())) {
             return false;
         }
         LinkView view = broker.view();

@@ -1,0 +1,40 @@
+"""Members of aiokafka and kafka-python, each in a group of its own and with its own client ID. Prints "GROUP VALUE"."""
+
+import asyncio
+import os
+import sys
+import threading
+
+from aiokafka import AIOKafkaConsumer
+from kafka import KafkaConsumer
+
+
+def settings(name, reset):
+    return {"bootstrap_servers": sys.argv[1].split(","), "group_id": name, "client_id": name, "auto_offset_reset": reset}
+
+
+def show(name, record):
+    os.write(1, f"{name} {record.value.decode()}\n".encode())
+
+
+def aiokafka(name, reset):
+    async def consume():
+        async with AIOKafkaConsumer("t", **settings(name, reset)) as consumer:
+            async for record in consumer:
+                show(name, record)
+
+    asyncio.run(consume())
+
+
+def kafka_python(name, reset):
+    consumer = KafkaConsumer("t", **settings(name, reset))
+    while True:
+        for records in consumer.poll(200).values():
+            for record in records:
+                show(name, record)
+
+
+for group in sys.argv[2:]:
+    library, policy, _ = group.split("-")
+    threading.Thread(target=globals()[library], args=(group, policy)).start()
+threading.Event().wait()
