@@ -4,7 +4,6 @@ told them again, also by the next writer."""
 from lib import Java, main, need, pair, until
 from synchronous import await_zero_loss
 
-
 LONG_SESSIONS = [f"--set=group.streams.{most}session.timeout.ms=300000" for most in ("", "max.")]
 
 

@@ -14,14 +14,18 @@ from synchronous import await_zero_loss, high_watermark
 
 PYTHON = os.path.abspath(f"{PROGRAMS}/../../../../../../.tools/python-clients/bin/python")
 MEMBERS = f"{PROGRAMS}/python_members.py"
-GROUPS = [f"{lib}-{reset}-{i}" for lib in ("aiokafka", "kafka_python") for reset in ("earliest", "latest") for i in range(4)]
+GROUPS = [
+    f"{lib}-{reset}-{i}" for lib in ("aiokafka", "kafka_python") for reset in ("earliest", "latest") for i in range(4)
+]
 NEW = named("new", 0, 1500)
 
 
 def start_members(p):
     seen = {group: [] for group in GROUPS}
     log = open(f"{p.folder}/members.log", "w")
-    process = subprocess.Popen([PYTHON, "-B", MEMBERS, p.clients, *GROUPS], stdout=subprocess.PIPE, stderr=log, text=True)
+    process = subprocess.Popen(
+        [PYTHON, "-B", MEMBERS, p.clients, *GROUPS], stdout=subprocess.PIPE, stderr=log, text=True
+    )
     Java.started.append(process)
     lines = map(str.split, process.stdout)
     threading.Thread(target=lambda: [seen[group].append(value) for group, value in lines], daemon=True).start()

@@ -21,16 +21,26 @@ import org.apache.kafka.common.utils.Utils;
 /** A Streams member that ignores its tasks. To each address on its input it reports that it holds none, and prints what it is told. */
 public class LosesTasks {
     public static void main(String[] args) throws Exception {
-        send(args[0], new FindCoordinatorRequest.Builder(new FindCoordinatorRequestData().setKey("app")).build((short) 1));
-        var topology = new Topology().setSubtopologies(List.of(new Subtopology().setSubtopologyId("0").setSourceTopics(List.of("t"))));
-        var answer = beat(args[0], holdsNothing(0).setTopology(topology).setRebalanceTimeoutMs(300_000).setProcessId("process"));
+        send(args[0], new FindCoordinatorRequest.Builder(new FindCoordinatorRequestData().setKey("app")).build((short)
+                        1));
+        var topology = new Topology()
+                .setSubtopologies(
+                        List.of(new Subtopology().setSubtopologyId("0").setSourceTopics(List.of("t"))));
+        var answer = beat(
+                args[0],
+                holdsNothing(0)
+                        .setTopology(topology)
+                        .setRebalanceTimeoutMs(300_000)
+                        .setProcessId("process"));
         while (answer.activeTasks() == null || answer.activeTasks().isEmpty()) {
             answer = beat(args[0], holdsNothing(answer.memberEpoch()));
         }
         System.out.println("assigned");
         for (Scanner orders = new Scanner(System.in); orders.hasNextLine(); ) {
-            var tasks = beat(orders.nextLine(), holdsNothing(answer.memberEpoch())).activeTasks();
-            System.out.println(tasks == null ? "no tasks" : new TreeSet<>(tasks.get(0).partitions()));
+            var tasks =
+                    beat(orders.nextLine(), holdsNothing(answer.memberEpoch())).activeTasks();
+            System.out.println(
+                    tasks == null ? "no tasks" : new TreeSet<>(tasks.get(0).partitions()));
         }
     }
 
@@ -44,10 +54,13 @@ public class LosesTasks {
                 .setWarmupTasks(List.of());
     }
 
-    private static StreamsGroupHeartbeatResponseData beat(String address, StreamsGroupHeartbeatRequestData data) throws Exception {
+    private static StreamsGroupHeartbeatResponseData beat(String address, StreamsGroupHeartbeatRequestData data)
+            throws Exception {
         while (true) {
             Thread.sleep(200);
-            var answer = (StreamsGroupHeartbeatResponseData) send(address, new StreamsGroupHeartbeatRequest(data, (short) 0)).data();
+            var answer =
+                    (StreamsGroupHeartbeatResponseData) send(address, new StreamsGroupHeartbeatRequest(data, (short) 0))
+                            .data();
             if (answer.errorCode() == 0) {
                 return answer;
             }

@@ -13,7 +13,15 @@ import org.apache.kafka.common.serialization.StringDeserializer;
 public class Tailers implements ConsumerRebalanceListener {
     public static void main(String[] args) {
         for (int n = 0; n < Integer.parseInt(args[1]); n++) {
-            Map<String, Object> settings = new HashMap<>(Map.of("bootstrap.servers", args[0], "group.id", "tails" + n, "enable.auto.commit", false, "auto.offset.reset", "earliest"));
+            Map<String, Object> settings = new HashMap<>(Map.of(
+                    "bootstrap.servers",
+                    args[0],
+                    "group.id",
+                    "tails" + n,
+                    "enable.auto.commit",
+                    false,
+                    "auto.offset.reset",
+                    "earliest"));
             Arrays.stream(args, 2, args.length).forEach(each -> settings.put(each.split("=")[0], each.split("=")[1]));
             new Thread(() -> tail(settings)).start();
         }

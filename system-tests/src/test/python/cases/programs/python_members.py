@@ -10,7 +10,12 @@ from kafka import KafkaConsumer
 
 
 def settings(name, reset):
-    return {"bootstrap_servers": sys.argv[1].split(","), "group_id": name, "client_id": name, "auto_offset_reset": reset}
+    return {
+        "bootstrap_servers": sys.argv[1].split(","),
+        "group_id": name,
+        "client_id": name,
+        "auto_offset_reset": reset,
+    }
 
 
 def show(name, record):

@@ -24,6 +24,7 @@ public final class Withdrawals {
     }
 
     public static AbstractResponse answer(Request request) {
-        return request.body().getErrorResponse(0, error(request.header().apiKey()).exception());
+        return request.body()
+                .getErrorResponse(0, error(request.header().apiKey()).exception());
     }
 }

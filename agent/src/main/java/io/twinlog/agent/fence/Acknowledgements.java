@@ -1,10 +1,10 @@
 package io.twinlog.agent.fence;
 
-import java.util.Set;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Clients;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.core.link.Link;
+import java.util.Set;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
@@ -73,7 +73,10 @@ public final class Acknowledgements {
                 }
                 if (error != partition.errorCode()) {
                     partition.setErrorCode(error).setBaseOffset(-1).setLogAppendTimeMs(-1);
-                    partition.setErrorMessage(error == Errors.POLICY_VIOLATION.code() ? Fence.standbyMessage(link) + EARLIER_TRIES : null);
+                    partition.setErrorMessage(
+                            error == Errors.POLICY_VIOLATION.code()
+                                    ? Fence.standbyMessage(link) + EARLIER_TRIES
+                                    : null);
                 }
             }
             if (verdict.acknowledges()
@@ -104,7 +107,9 @@ public final class Acknowledgements {
             Link link = broker.view().linkOfTopic(topic.name());
             if (link != null) {
                 Verdict verdict = new Verdict(topic.name(), fence.mayAcknowledge(link, request), refusable);
-                topic.partitions().forEach(partition -> partition.setErrorCode(verdict.apply(partition.partitionIndex(), partition.errorCode())));
+                topic.partitions()
+                        .forEach(partition -> partition.setErrorCode(
+                                verdict.apply(partition.partitionIndex(), partition.errorCode())));
             }
         }
         return response;
@@ -115,7 +120,10 @@ public final class Acknowledgements {
             if (error == Errors.NONE.code() && !acknowledges) {
                 return Errors.NOT_LEADER_OR_FOLLOWER.code();
             }
-            return error == Errors.NOT_LEADER_OR_FOLLOWER.code() && refusable.contains(new TopicPartition(topic, partition)) ? Errors.POLICY_VIOLATION.code() : error;
+            return error == Errors.NOT_LEADER_OR_FOLLOWER.code()
+                            && refusable.contains(new TopicPartition(topic, partition))
+                    ? Errors.POLICY_VIOLATION.code()
+                    : error;
         }
     }
 }

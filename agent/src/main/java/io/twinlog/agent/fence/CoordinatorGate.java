@@ -1,7 +1,7 @@
 package io.twinlog.agent.fence;
 
-import io.twinlog.agent.broker.Withdrawals;
 import io.twinlog.agent.broker.Requests;
+import io.twinlog.agent.broker.Withdrawals;
 import io.twinlog.agent.network.Pipelining;
 import io.twinlog.core.call.Loop;
 import io.twinlog.core.link.Link;

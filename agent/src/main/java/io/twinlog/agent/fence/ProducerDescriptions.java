@@ -51,6 +51,7 @@ final class ProducerDescriptions {
                 .handle((crossed, failure) -> failure == null
                         ? part
                         : part.setActiveProducers(List.of())
-                                .setErrorCode(Withdrawals.error(ApiKeys.DESCRIBE_PRODUCERS).code()));
+                                .setErrorCode(Withdrawals.error(ApiKeys.DESCRIBE_PRODUCERS)
+                                        .code()));
     }
 }

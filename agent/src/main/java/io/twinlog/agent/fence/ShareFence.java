@@ -1,7 +1,7 @@
 package io.twinlog.agent.fence;
 
-import io.twinlog.agent.broker.Withdrawals;
 import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.broker.Withdrawals;
 import io.twinlog.core.link.Link;
 import java.util.Set;
 import java.util.function.Function;

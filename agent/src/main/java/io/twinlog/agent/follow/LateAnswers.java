@@ -1,7 +1,7 @@
 package io.twinlog.agent.follow;
 
-import io.twinlog.agent.broker.Withdrawals;
 import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.broker.Withdrawals;
 import io.twinlog.agent.fence.Listeners;
 import io.twinlog.core.link.Link;
 import java.util.List;
@@ -62,11 +62,7 @@ final class LateAnswers {
         });
         for (ApiKeys api : List.of(ApiKeys.LIST_OFFSETS, ApiKeys.SHARE_ACKNOWLEDGE)) {
             broker.requests()
-                    .after(
-                            api,
-                            (request, response) -> isLate(request)
-                                    ? Withdrawals.answer(request)
-                                    : response);
+                    .after(api, (request, response) -> isLate(request) ? Withdrawals.answer(request) : response);
         }
     }
 

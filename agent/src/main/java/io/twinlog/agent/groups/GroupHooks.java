@@ -1,21 +1,19 @@
 package io.twinlog.agent.groups;
 
-import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
-import io.twinlog.agent.broker.Clients;
-import java.util.Optional;
-import org.apache.kafka.coordinator.group.streams.StreamsGroupHeartbeatResult;
-import io.twinlog.agent.groups.coordinator.Shard;
-import io.twinlog.agent.groups.coordinator.LostAssignments;
-import io.twinlog.core.link.Link;
-import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.broker.Clients;
+import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.groups.coordinator.Admission;
 import io.twinlog.agent.groups.coordinator.CommitRequest;
+import io.twinlog.agent.groups.coordinator.LostAssignments;
+import io.twinlog.agent.groups.coordinator.Shard;
 import io.twinlog.agent.groups.promotion.EarlyMarkers;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
 import org.apache.kafka.common.message.HeartbeatRequestData;
 import org.apache.kafka.common.message.JoinGroupRequestData;
 import org.apache.kafka.common.message.LeaveGroupRequestData;
@@ -31,6 +29,7 @@ import org.apache.kafka.common.requests.RequestContext;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorResult;
 import org.apache.kafka.coordinator.group.GroupCoordinatorShard;
+import org.apache.kafka.coordinator.group.streams.StreamsGroupHeartbeatResult;
 import org.apache.kafka.server.authorizer.AuthorizableRequestContext;
 import org.jspecify.annotations.Nullable;
 
@@ -61,7 +60,10 @@ public final class GroupHooks {
     }
 
     public static void memberAnswered(
-            GroupCoordinatorShard shard, AuthorizableRequestContext client, Object request, CoordinatorResult<?, ?> result) {
+            GroupCoordinatorShard shard,
+            AuthorizableRequestContext client,
+            Object request,
+            CoordinatorResult<?, ?> result) {
         if (request instanceof StreamsGroupHeartbeatRequestData heartbeat
                 && result.response() instanceof StreamsGroupHeartbeatResult answer) {
             linked(shard, heartbeat.groupId()).ifPresent(own -> LostAssignments.repeat(own, heartbeat, answer.data()));

@@ -1,10 +1,10 @@
 package io.twinlog.agent.receipts;
 
-import io.twinlog.agent.fence.Fence;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Leases;
 import io.twinlog.agent.broker.Protections;
 import io.twinlog.agent.broker.Protections.Holding;
+import io.twinlog.agent.fence.Fence;
 import io.twinlog.agent.log.Internals;
 import io.twinlog.agent.log.LocalMarks;
 import io.twinlog.agent.log.Logs;

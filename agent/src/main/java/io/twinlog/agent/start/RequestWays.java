@@ -120,7 +120,9 @@ final class RequestWays {
                     .after("ShareFence"),
             Way.of(ApiKeys.SHARE_FETCH).before("ShareFence", "ShareFetches").after("LateAnswers", "ShareFence"),
             Way.of(ApiKeys.SHARE_ACKNOWLEDGE).before("ShareFence").after("LateAnswers", "ShareFence"),
-            Way.of(ApiKeys.DESCRIBE_SHARE_GROUP_OFFSETS).before("CoordinatorGate", "ShareChanges").gate("CoordinatorGate"),
+            Way.of(ApiKeys.DESCRIBE_SHARE_GROUP_OFFSETS)
+                    .before("CoordinatorGate", "ShareChanges")
+                    .gate("CoordinatorGate"),
             Way.of(ApiKeys.ALTER_SHARE_GROUP_OFFSETS, ApiKeys.DELETE_SHARE_GROUP_OFFSETS)
                     .before("ShareFence", "CoordinatorGate", "ShareChanges")
                     .hold("ShareChanges")

@@ -1,7 +1,5 @@
 package io.twinlog.agent.groups.lossy;
 
-import java.util.Optional;
-import java.util.Map;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Clients;
 import io.twinlog.agent.broker.Component;
@@ -22,6 +20,8 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -96,7 +96,10 @@ public final class OldPositions implements Component {
 
     private boolean fetching(Request request) {
         FetchRequest fetch = request.body(FetchRequest.class);
-        if (fetch.isFromFollower() || !isWatched(request) || Clients.isLibrdkafka(request.context()) || Clients.isTwinlog(request.context())) {
+        if (fetch.isFromFollower()
+                || !isWatched(request)
+                || Clients.isLibrdkafka(request.context())
+                || Clients.isTwinlog(request.context())) {
             return false;
         }
         LinkView view = broker.view();
@@ -177,7 +180,8 @@ public final class OldPositions implements Component {
         List<CompletableFuture<Optional<Away>>> answers = broker.liveBrokers().stream()
                 .map(id -> broker.network()
                         .call(new Address.Broker(id), new ListAwayMembers(), TIMEOUT)
-                        .handle((away, silent) -> Optional.ofNullable(heard.compute(id, (same, before) -> away == null ? before : away))))
+                        .handle((away, silent) ->
+                                Optional.ofNullable(heard.compute(id, (same, before) -> away == null ? before : away))))
                 .toList();
         Look next = new Look(Futures.all(answers).thenApply(OldPositions::awaited), System.nanoTime());
         latest = next;
