@@ -10,7 +10,8 @@ public final class Coordinators implements Component {
         Statements statements =
                 new Statements(broker, new Listeners(broker), id -> TransactionFence.topicsOf(broker, id));
         broker.provide(CoordinatorLogs.class, logs);
-        broker.provide(Statements.class, statements);
+        broker.provide(OffsetLinks.class, statements.offsets);
+        broker.provide(UnlinkedGroups.class, statements.unlinked);
         new AddedWrites(broker, logs).register();
         new EmptyAborts(broker).register();
         new CoordinatorGate(

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
 import org.apache.kafka.common.message.HeartbeatRequestData;
@@ -39,23 +40,28 @@ public final class GroupHooks {
 
     public static void member(GroupCoordinatorShard shard, AuthorizableRequestContext client, Object request) {
 
-        if (request instanceof ConsumerGroupHeartbeatRequestData heartbeat) {
-            gate().consumerMember(shard, (RequestContext) client, heartbeat);
+        GroupGate gate = gate();
+        BiConsumer<String, Runnable> ifLinked = (group, judge) -> gate.member(shard, client, request, group, judge);
+        if (request instanceof ConsumerGroupHeartbeatRequestData beat) {
+            ifLinked.accept(beat.groupId(), () -> gate.consumerMember(shard, (RequestContext) client, beat));
             if (Clients.isLibrdkafka((RequestContext) client)) {
-                linked(shard, heartbeat.groupId()).ifPresent(own -> LostAssignments.admit(own, heartbeat));
+                linked(shard, beat.groupId()).ifPresent(own -> LostAssignments.admit(own, beat));
             }
-        } else if (request instanceof StreamsGroupHeartbeatRequestData heartbeat) {
-            gate().streamsMember(shard, heartbeat.groupId(), heartbeat.memberId(), heartbeat.memberEpoch());
-        } else if (request instanceof ShareGroupHeartbeatRequestData heartbeat) {
-            gate().shareMember(shard, heartbeat.groupId(), heartbeat.memberId(), heartbeat.memberEpoch() == 0);
-        } else if (request instanceof HeartbeatRequestData heartbeat) {
-            gate().classicHeartbeat(shard, heartbeat.groupId(), heartbeat.memberId());
+        } else if (request instanceof StreamsGroupHeartbeatRequestData beat) {
+            ifLinked.accept(
+                    beat.groupId(),
+                    () -> gate.streamsMember(shard, beat.groupId(), beat.memberId(), beat.memberEpoch()));
+        } else if (request instanceof ShareGroupHeartbeatRequestData beat) {
+            gate.shareMember(shard, beat.groupId(), beat.memberId(), beat.memberEpoch() == 0);
+        } else if (request instanceof HeartbeatRequestData beat) {
+            ifLinked.accept(beat.groupId(), () -> gate.classicHeartbeat(shard, beat.groupId(), beat.memberId()));
         } else if (request instanceof JoinGroupRequestData join) {
-            gate().classicMember(shard, join.groupId(), join.memberId(), true);
+            ifLinked.accept(join.groupId(), () -> gate.classicMember(shard, join.groupId(), join.memberId(), true));
         } else if (request instanceof SyncGroupRequestData sync) {
-            gate().classicMember(shard, sync.groupId(), sync.memberId(), false);
+            ifLinked.accept(sync.groupId(), () -> gate.classicMember(shard, sync.groupId(), sync.memberId(), false));
         } else {
-            gate().classicLeave(shard, (LeaveGroupRequestData) request);
+            LeaveGroupRequestData leave = (LeaveGroupRequestData) request;
+            ifLinked.accept(leave.groupId(), () -> gate.classicLeave(shard, leave));
         }
     }
 

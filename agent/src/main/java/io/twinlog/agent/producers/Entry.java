@@ -1,6 +1,7 @@
 package io.twinlog.agent.producers;
 
 import io.twinlog.agent.broker.LinkView;
+import io.twinlog.core.link.Internal;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.producers.Marking;
 import io.twinlog.core.producers.Outcomes.Epoch;
@@ -80,7 +81,7 @@ record Entry(
     }
 
     /** For one that is unfinished. */
-    Entry ownedBy(Link link) {
+    Entry ownedBy(@Nullable Link link) {
         return new Entry(name, id, timeoutMs, Owners.mark(link), version, unfinished, renewal, bumped);
     }
 
@@ -159,6 +160,11 @@ record Entry(
 
     Set<TopicPartition> partitions() {
         return unfinished == null ? Set.of() : unfinished.partitions();
+    }
+
+    boolean holdsOnlyOffsets() {
+        return !partitions().isEmpty()
+                && partitions().stream().map(TopicPartition::topic).allMatch(Internal::isInternal);
     }
 
     boolean belongsTo(Link link, LinkView view) {

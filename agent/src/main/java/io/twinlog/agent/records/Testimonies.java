@@ -20,14 +20,10 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.internals.Topic;
 import org.apache.kafka.image.TopicImage;
 import org.apache.kafka.metadata.LeaderRecoveryState;
 import org.apache.kafka.metadata.Replicas;
@@ -78,6 +74,7 @@ final class Testimonies {
             } else if (reboots.isAhead(link.spec().id())) {
                 catchUps.refresh(link);
             }
+            OldHolders.note(broker, link, reboots.custody(link).isProven() && hasAllDisks() && !tails.hasAny(link));
         }
     }
 
@@ -167,7 +164,8 @@ final class Testimonies {
             saveTails(link, verdicts.cuts(link, link.generation()));
         }
         String key = KEY + link.name() + "/" + link.generation() + "/" + broker.brokerId();
-        journal.put(key, new Testimony(link.name(), link.generation(), broker.brokerId(), holders(view, link)));
+        journal.put(
+                key, new Testimony(link.name(), link.generation(), broker.brokerId(), OldHolders.awaited(view, link)));
         verdicts.note(link);
         given.put(link.spec().id(), link.generation());
     }
@@ -222,15 +220,6 @@ final class Testimonies {
             });
         }
         return partitions;
-    }
-
-    private static Set<Integer> holders(LinkView view, Link link) {
-        return Stream.concat(
-                        view.topics(link).stream(),
-                        Stream.ofNullable(view.image().topics().getTopic(Topic.TRANSACTION_STATE_TOPIC_NAME)))
-                .flatMap(topic -> topic.partitions().values().stream())
-                .flatMap(partition -> Replicas.toList(partition.replicas).stream())
-                .collect(Collectors.toCollection(TreeSet::new));
     }
 
     private void record(Link link, String kind, String id, String summary, List<Suffix> ranges) {

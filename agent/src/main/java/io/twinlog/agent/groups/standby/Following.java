@@ -21,6 +21,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 import org.jspecify.annotations.Nullable;
 
@@ -116,9 +117,18 @@ public final class Following {
         checkStillFollows(shard);
         if (shard.access() == GroupAccess.CLOSED) {
             // They have moved, and are not live on the standby.
-            Copies.dismissMembers(shard, name -> true, records);
+            Copies.dismissMembers(shard, name -> !shard.stays(name) || mayCountLostRecords(shard, name), records);
         }
         return true;
+    }
+
+    /** Such a group's members must go back to its offsets, which the rejoin lowers. */
+    private boolean mayCountLostRecords(Shard shard, String group) {
+        GroupMark writers = reader.mark();
+        GroupMark.Failover lossy = writers == null ? null : writers.failover();
+        return lossy != null
+                && lossy.generation() == generation
+                && shard.slots(group).stream().anyMatch(shard::covers);
     }
 
     private void copy(Link link) {
@@ -175,8 +185,10 @@ public final class Following {
         }
         Set<String> live = shard.names().stream()
                 .filter(name -> shard.isLive(name) && !own.contains(name))
-                .collect(Collectors.toSet());
+                .collect(Collectors.toCollection(HashSet::new));
         again.addAll(live);
+        live.removeIf(name -> shard.isUnlinked(name, Stream.empty())
+                && (!read.containsKey(name) || shard.isUnlinked(read.get(name))));
         return new Outcome(again, live);
     }
 

@@ -106,7 +106,7 @@ final class Truncator {
         attacher.attach(
                 link,
                 inParallel(saved, repairs, this::apply).stream()
-                        .filter(plan -> plan.copy().state() == Copy.State.ALIGNING)
+                        .filter(plan -> plan.attempt().isUnderWay())
                         .toList());
         offsets.afterTruncation();
     }
@@ -167,6 +167,9 @@ final class Truncator {
                 .undoneCommits(
                         link, link.generation(), leader.log(), plan.alignment().keepBelow());
         try {
+            if (link.state().hasRejoinOrder() && plan.dropsLostCut()) {
+                broker.service(Quarantine.class).noteLostCut(link);
+            }
             leader.save(link, plan.alignment().keepBelow(), plan.own().end(), undone);
         } catch (RuntimeException e) {
             throw new IllegalStateException("its suffix cannot be quarantined (" + Futures.message(e) + ")", e);
@@ -226,7 +229,8 @@ final class Truncator {
         Copy copy = plan.copy();
         Leader leader = copy.leader;
         boolean applied = leader.exclusive(
-                () -> copy.mayChange()
+                () -> plan.attempt().isUnderWay()
+                        && copy.mayChange()
                         && leader.log().logEndOffset() == plan.own().end(),
                 () -> {
                     if (plan.alignment().restart() == Restart.NONE) {
@@ -250,9 +254,9 @@ final class Truncator {
         }
         // The new epoch also shows this broker its own note of a refill.
         if (applied && (plan.copiesAgain() || (plan.hasSuffix() && copy.shadow == null))) {
-            copy.truncated();
+            plan.attempt().truncated();
         } else if (!applied || plan.dropsSuffixOnly() || plan.dropsReusedEpochs()) {
-            copy.postpone(null);
+            plan.attempt().postpone(null);
         }
     }
 }

@@ -14,6 +14,7 @@ import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.core.link.EpochBands;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.PartitionId;
+import io.twinlog.core.link.Position;
 import io.twinlog.core.link.Shadow;
 import io.twinlog.core.mirror.Standing;
 import io.twinlog.core.mirror.Standing.Kind;
@@ -22,6 +23,7 @@ import java.util.UUID;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.metadata.LeaderRecoveryState;
 import org.apache.kafka.metadata.PartitionRegistration;
+import org.apache.kafka.storage.internals.log.UnifiedLog;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,8 +35,9 @@ import org.slf4j.LoggerFactory;
  * <pre>
  * any              DOUBTED  a replica is elected that may have lost its tail
  * DOUBTED, SHORT   WHOLE    the standby has found its copy in the log
- * any              SHORT    the standby has records that the log lacks, and that nobody chose to give up
- * any              CHOSEN   an unclean election was enabled or ordered; or the operator's word, see {@link Choices}
+ * any              SHORT    the log lacks records that the standby has or its cut kept, and that nobody chose to give up
+ * any but SHORT    CHOSEN   an unclean election was ordered, or enabled before the log closed
+ * DOUBTED, SHORT   CHOSEN   the operator's word, see {@link Choices}
  * </pre>
  */
 public final class DoubtedLogs implements Doubts {
@@ -72,10 +75,42 @@ public final class DoubtedLogs implements Doubts {
         }
         PartitionId id = WrittenLogs.id(view, name).orElseThrow();
         for (Link link : isSpoken(view) ? WrittenLogs.linksOf(view, name.topic()) : List.<Link>of()) {
-            if (UncleanSettings.allows(broker, view, name.topic())) {
+            if (UncleanSettings.allows(broker, view, name.topic()) && !standings.closes(link, id)) {
                 standings.add(link, Standing.atElection(id, state.leaderEpoch, Kind.CHOSEN));
             } else if (suspect && mayHaveBeenCopied(view, link)) {
                 standings.add(link, Standing.atElection(id, state.leaderEpoch, Kind.DOUBTED));
+            }
+        }
+    }
+
+    /**
+     * Whether a writer's log lacks records that its promotion kept, and has yet to issue their offsets again. That takes no
+     * standby to tell.
+     */
+    public boolean endsBelowCut(UnifiedLog log) {
+        LinkView view = broker.view();
+        Link link = view.linkOfTopic(log.topicPartition().topic());
+        if (link == null || !link.state().inOffice() || !isSpoken(view)) {
+            return false;
+        }
+        Position cut = view.cuts(link)
+                .map(cuts -> cuts.positions().get(LinkView.id(log)))
+                .orElse(null);
+        long end = log.logEndOffset();
+        return cut != null && end < cut.offset() && Logs.lineage(log).startOfBand(link.generation()) >= end;
+    }
+
+    /** Closes such a log, unless someone has chosen it since it last may have lost records. */
+    public void electedBelowCut(UnifiedLog log, int localEpoch, boolean suspect) {
+        PartitionId id = LinkView.id(log);
+        for (Link link : WrittenLogs.linksOf(broker.view(), log.topicPartition().topic())) {
+            Standing last = standings.of(link, id);
+            boolean chosen = UncleanSettings.allows(
+                            broker, broker.view(), log.topicPartition().topic())
+                    || (last != null && (!suspect || last.leaderEpoch() >= localEpoch));
+            if (!chosen || standings.closes(link, id)) {
+                LOG.warn("{} ends below the cut of link {}, and serves it nothing", log.topicPartition(), link.name());
+                standings.add(link, Standing.after(last, id, localEpoch, Kind.SHORT, localEpoch));
             }
         }
     }
@@ -100,12 +135,14 @@ public final class DoubtedLogs implements Doubts {
             return null;
         }
         PartitionId id = sharedId(leader);
-        boolean enabled = UncleanSettings.allows(broker, view, leader.name().topic());
+
         Standing last = standings.of(link, id);
-        if (last != null && last.closes() && (enabled || !compares)) {
+        if (last != null && last.closes() && !compares) {
             standings.add(link, Standing.after(last, id, leader.localEpoch(), Kind.CHOSEN, last.lostBelow()));
             last = standings.of(link, id);
         }
+        // A log that had closed before the setting was turned on awaits a word for its own loss.
+        boolean enabled = UncleanSettings.allows(broker, view, leader.name().topic()) && !standings.closes(link, id);
         int chosen = enabled ? Integer.MAX_VALUE : last == null ? Integer.MIN_VALUE : last.droppableBelow();
         return new Claim(last != null && last.closes(), Math.max(chosen, outdatedBelow(view, link, id)));
     }
@@ -144,7 +181,11 @@ public final class DoubtedLogs implements Doubts {
     private void settle(Link link, TopicPartition name, Comparison found) {
         Standing last = standings.of(link, found.partition());
         Integer lacked = found.lackedEpoch();
-        if (lacked == null && last != null && last.closes()) {
+        // A standby that is new, or short itself, cannot vouch for what the cut kept.
+        boolean belowCut = Logs.partition(broker, name)
+                .filter(local -> endsBelowCut(local.localLogOrException()))
+                .isPresent();
+        if (lacked == null && last != null && last.closes() && !belowCut) {
             standings.add(link, Standing.after(last, found.partition(), found.sourceEpoch(), Kind.WHOLE, 0));
         } else if (lacked != null && (last == null || (last.kind() != Kind.SHORT && lacked >= last.droppableBelow()))) {
             LOG.warn("{} lacks records that the standby of link {} holds, and serves it nothing", name, link.name());

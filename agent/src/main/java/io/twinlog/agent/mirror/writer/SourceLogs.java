@@ -9,6 +9,7 @@ import io.twinlog.agent.log.CleanerReach;
 import io.twinlog.agent.log.Leader;
 import io.twinlog.agent.log.LocalMarks;
 import io.twinlog.agent.log.Logs;
+import io.twinlog.agent.log.ShortShadows;
 import io.twinlog.core.Call;
 import io.twinlog.core.NoAnswer;
 import io.twinlog.core.link.Cuts;
@@ -232,7 +233,7 @@ public final class SourceLogs {
     /** The old writer gives up its own transactions for a copy of this log, which must therefore hold them. */
     private boolean awaitsSettlement(Link link, TopicPartition log) {
         return log.topic().equals(Shadow.TRANSACTIONS.sourceTopic())
-                && link.state().protection().beganWithHandover()
+                && ShortShadows.isHandedOver(broker, link)
                 && Settled.isOwed(broker, link, log.partition());
     }
 
