@@ -1,13 +1,13 @@
 """Behind a cut line, a record and a share group's first member wait for the standby. Nothing may describe them meanwhile, since a
-lossless failover would take them back."""
+lossless failover would take them back. The link has only some groups."""
 
 import struct
 
 from lib import main, need, pair, until
-from synchronous import is_stored, make_synchronous
+from synchronous import await_zero_loss, is_stored, make_synchronous
 from wire import Wire, compact, text
 
-DESCRIBE_PRODUCERS, SHARE_HEARTBEAT, DESCRIBE_SHARE_GROUP, FIND_COORDINATOR = 61, 76, 77, 10
+DESCRIBE_PRODUCERS, SHARE_HEARTBEAT, DESCRIBE_SHARE_GROUP, FIND_COORDINATOR, LIST_GROUPS = 61, 76, 77, 10, 16
 
 
 def last_sequence(wire):
@@ -26,7 +26,9 @@ def is_described(wire, group):
 
 def check():
     with pair("--combined", "--mode", "sync") as p:
+        p.command("link alter", p.east, "--groups", "first,second")
         p.topics(t=1)
+        await_zero_loss(p)
         wire = Wire(p.east, 77)
         wire.error(FIND_COORDINATOR, 0, text("first"), 0)
         until(lambda: wire.produce("t", 0) == 0 and joins(wire, "first"), "a write and a share group")
@@ -37,9 +39,10 @@ def check():
         need(is_stored(p, "t", b"r1"), "inconclusive: the record was not appended")
         need(last_sequence(wire) is None, "a record that has not crossed was described")
         need(not is_described(wire, "second"), "a share group that has not crossed was described")
+        need(wire.error(LIST_GROUPS, 0, b"", 0) != 0, "a group that has not crossed was listed")
         p.act("heal", "east")
         until(lambda: last_sequence(wire) == 1 and is_described(wire, "second"), "descriptions once the line is back")
         return "nothing was described before it had crossed"
 
 
-main(check, known="a share group that has not crossed")
+main(check)

@@ -1,5 +1,7 @@
 package io.twinlog.agent.fence;
 
+import org.apache.kafka.common.message.DescribeShareGroupOffsetsResponseData;
+import org.apache.kafka.common.message.ShareGroupDescribeResponseData;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.broker.TransactionOwners;
@@ -75,6 +77,8 @@ final class Statements {
             ApiKeys.DESCRIBE_GROUPS,
             ApiKeys.CONSUMER_GROUP_DESCRIBE,
             ApiKeys.STREAMS_GROUP_DESCRIBE,
+            ApiKeys.SHARE_GROUP_DESCRIBE,
+            ApiKeys.DESCRIBE_SHARE_GROUP_OFFSETS,
             ApiKeys.INIT_PRODUCER_ID,
             ApiKeys.ADD_PARTITIONS_TO_TXN,
             ApiKeys.ADD_OFFSETS_TO_TXN,
@@ -204,6 +208,10 @@ final class Statements {
             described.groups().forEach(group -> addGroup(all, group.groupId(), group.errorCode(), group::setErrorCode));
         } else if (answer instanceof StreamsGroupDescribeResponseData described) {
             described.groups().forEach(group -> addGroup(all, group.groupId(), group.errorCode(), group::setErrorCode));
+        } else if (answer instanceof ShareGroupDescribeResponseData described) {
+            described.groups().forEach(group -> addGroup(all, group.groupId(), group.errorCode(), group::setErrorCode));
+        } else if (answer instanceof DescribeShareGroupOffsetsResponseData described) {
+            described.groups().forEach(group -> addGroup(all, group.groupId(), group.errorCode(), error -> group.setErrorCode(error).setTopics(List.of())));
         } else if (answer instanceof DescribeTransactionsResponseData described) {
             addDescriptions(all, request, described);
         } else if (answer instanceof AddPartitionsToTxnResponseData added) {
@@ -218,12 +226,15 @@ final class Statements {
         return all;
     }
 
-    /** A list also says what is absent, so it rests on each log that this broker leads. One that has bystanders' names must not fail. */
+    /**
+     * A list also says what is absent, so it rests on each log that this broker leads. One that has bystanders' names does not
+     * wait for a rejoin.
+     */
     private void addListing(List<Statement> all, Request request, Shadow log, Function<LinkSpec, NameFilter> names) {
         Link followed = listeners.followed(request);
         List<Link> possible = followed == null ? written() : written(Stream.of(followed));
         List<Link> owners = possible.stream()
-                .filter(link -> followed != null || names.apply(link.spec()).equals(NameFilter.ALL))
+                .filter(link -> followed != null || link.state().inOffice() || names.apply(link.spec()).equals(NameFilter.ALL))
                 .toList();
         broker.view()
                 .ledBy(broker.brokerId(), log.sourceTopic())
