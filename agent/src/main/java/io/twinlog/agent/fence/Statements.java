@@ -1,7 +1,5 @@
 package io.twinlog.agent.fence;
 
-import org.apache.kafka.common.message.DescribeShareGroupOffsetsResponseData;
-import org.apache.kafka.common.message.ShareGroupDescribeResponseData;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.broker.TransactionOwners;
@@ -32,6 +30,7 @@ import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.DeleteGroupsResponseData;
 import org.apache.kafka.common.message.DeleteShareGroupOffsetsRequestData;
 import org.apache.kafka.common.message.DescribeGroupsResponseData;
+import org.apache.kafka.common.message.DescribeShareGroupOffsetsResponseData;
 import org.apache.kafka.common.message.DescribeTransactionsResponseData;
 import org.apache.kafka.common.message.HeartbeatRequestData;
 import org.apache.kafka.common.message.JoinGroupRequestData;
@@ -42,6 +41,7 @@ import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetDeleteRequestData;
 import org.apache.kafka.common.message.OffsetFetchRequestData;
 import org.apache.kafka.common.message.OffsetFetchResponseData;
+import org.apache.kafka.common.message.ShareGroupDescribeResponseData;
 import org.apache.kafka.common.message.ShareGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.StreamsGroupDescribeResponseData;
 import org.apache.kafka.common.message.StreamsGroupHeartbeatRequestData;
@@ -211,7 +211,13 @@ final class Statements {
         } else if (answer instanceof ShareGroupDescribeResponseData described) {
             described.groups().forEach(group -> addGroup(all, group.groupId(), group.errorCode(), group::setErrorCode));
         } else if (answer instanceof DescribeShareGroupOffsetsResponseData described) {
-            described.groups().forEach(group -> addGroup(all, group.groupId(), group.errorCode(), error -> group.setErrorCode(error).setTopics(List.of())));
+            described
+                    .groups()
+                    .forEach(group -> addGroup(
+                            all,
+                            group.groupId(),
+                            group.errorCode(),
+                            error -> group.setErrorCode(error).setTopics(List.of())));
         } else if (answer instanceof DescribeTransactionsResponseData described) {
             addDescriptions(all, request, described);
         } else if (answer instanceof AddPartitionsToTxnResponseData added) {
@@ -234,7 +240,9 @@ final class Statements {
         Link followed = listeners.followed(request);
         List<Link> possible = followed == null ? written() : written(Stream.of(followed));
         List<Link> owners = possible.stream()
-                .filter(link -> followed != null || link.state().inOffice() || names.apply(link.spec()).equals(NameFilter.ALL))
+                .filter(link -> followed != null
+                        || link.state().inOffice()
+                        || names.apply(link.spec()).equals(NameFilter.ALL))
                 .toList();
         broker.view()
                 .ledBy(broker.brokerId(), log.sourceTopic())
