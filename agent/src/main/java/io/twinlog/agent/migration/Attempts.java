@@ -5,6 +5,7 @@ import io.twinlog.core.call.Done;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /** Waits a moment for something that is on its way, so that a whole step is not repeated for it. */
@@ -37,5 +38,13 @@ final class Attempts {
             }
             return Done.DONE;
         });
+    }
+
+    /** Returns as soon as it holds, and after a moment in any case. */
+    static void awaitBriefly(BooleanSupplier condition) {
+        long startNanos = System.nanoTime();
+        while (!condition.getAsBoolean() && System.nanoTime() - startNanos < PATIENCE_NANOS) {
+            LockSupport.parkNanos(PAUSE_NANOS);
+        }
     }
 }

@@ -3,7 +3,9 @@ package io.twinlog.agent.migration;
 import io.twinlog.core.migration.FencePlan;
 import io.twinlog.core.migration.FencePlan.Level;
 import io.twinlog.core.migration.Migration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -49,6 +51,39 @@ final class FenceAcls {
                 .toList();
     }
 
+    static Stream<AclBinding> all(FencePlan fence) {
+        return Stream.concat(denials(fence, Level.EVERYTHING).stream(), grants(fence).stream());
+    }
+
+    /** The denials to add, in requests of about a size. Each comes with its resource's mark, so a late one can be told. */
+    static List<List<AclBinding>> missing(FencePlan fence, Level level, Set<AclBinding> acls, int size) {
+        List<List<AclBinding>> requests = new ArrayList<>();
+        for (List<AclBinding> together : denials(fence, level).stream()
+                .collect(Collectors.groupingBy(AclBinding::pattern))
+                .values()) {
+            if (acls.containsAll(together)) {
+                continue;
+            }
+            if (requests.isEmpty() || requests.get(requests.size() - 1).size() + together.size() > size) {
+                requests.add(new ArrayList<>());
+            }
+            requests.get(requests.size() - 1).addAll(together);
+        }
+        return requests;
+    }
+
+    /** What a late request has put back. An operator's denial has no mark, and its grant has other ACLs beside it. */
+    static List<AclBinding> returned(FencePlan lifted, Set<AclBinding> acls) {
+        Map<ResourcePattern, Long> counts =
+                acls.stream().collect(Collectors.groupingBy(AclBinding::pattern, Collectors.counting()));
+        return all(lifted)
+                .filter(acls::contains)
+                .filter(acl -> acls.contains(mark(acl.pattern()))
+                        || (acl.entry().permissionType() == AclPermissionType.ALLOW
+                                && counts.getOrDefault(acl.pattern(), 0L) == 1))
+                .toList();
+    }
+
     /** What any migration's fence may have put among a source's ACLs. */
     static Set<AclBinding> within(Set<AclBinding> acls) {
         return acls.stream()
@@ -60,10 +95,12 @@ final class FenceAcls {
                 .collect(Collectors.toSet());
     }
 
-    /** On a topic that does not exist: it shows whether the source takes ACLs, and what a first one does there. */
-    static AclBinding trial(Migration migration) {
-        return mark(new ResourcePattern(
-                ResourceType.TOPIC, "twinlog-trial-" + migration.spec().id(), PatternType.LITERAL));
+    /** On a topic and a group that do not exist: they show whether the source takes ACLs, and what a first one does there. */
+    static List<AclBinding> trials(Migration migration) {
+        return Stream.of(ResourceType.TOPIC, ResourceType.GROUP)
+                .map(type -> mark(new ResourcePattern(
+                        type, "twinlog-trial-" + migration.spec().id(), PatternType.LITERAL)))
+                .toList();
     }
 
     private static Stream<ResourcePattern> resources(FencePlan fence, Level level) {

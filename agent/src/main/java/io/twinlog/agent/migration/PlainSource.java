@@ -11,8 +11,11 @@ import io.twinlog.core.sync.Names;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
@@ -35,7 +38,7 @@ final class PlainSource implements Cutover.Source, AutoCloseable {
     public FencePlan plan(Migration migration) {
         transactions.refuseHanging(migration.topics().keySet());
         Set<String> groups = new SourceGroups(cluster)
-                .read(migration.spec().choice().groups(), migration::copies, false).entrySet().stream()
+                .read(migration.spec().choice().groups(), Set.of(), migration::copies, false).entrySet().stream()
                         // As the name of an ACL's resource, one would mean every group, and Kafka refuses the other.
                         .filter(group ->
                                 !Set.of(ResourcePattern.WILDCARD_RESOURCE, "").contains(group.getKey()))
@@ -63,8 +66,46 @@ final class PlainSource implements Cutover.Source, AutoCloseable {
     }
 
     @Override
-    public Set<String> openTransactions(Migration migration) {
-        return transactions.open(migration.topics().keySet());
+    public boolean hasReturned(FencePlan lifted) {
+        return fence.hasReturned(lifted);
+    }
+
+    @Override
+    public void liftAgain(FencePlan lifted) {
+        fence.liftAgain(lifted);
+    }
+
+    @Override
+    public Map<String, Migration.Undecided> openTransactions(
+            Migration migration, Map<PartitionId, SourceRange> before) {
+        Map<String, Migration.Undecided> open = new TreeMap<>();
+        transactions.open(migration.topics().keySet()).forEach((id, transaction) -> {
+            TopicPartition log = transaction.partitions().stream()
+                    .filter(one -> migration.copies(one.topic()))
+                    .findFirst()
+                    .orElseThrow();
+            UUID localId =
+                    Objects.requireNonNull(migration.topics().get(log.topic())).localId();
+            SourceRange range = before.get(new PartitionId(localId, log.partition()));
+            open.put(
+                    id,
+                    new Migration.Undecided(
+                            log.topic(), log.partition(), transaction.producerId(), range == null ? 0 : range.end()));
+        });
+        return open;
+    }
+
+    @Override
+    public Map<String, Boolean> outcomes(Map<String, Migration.Undecided> undecided) {
+        return new SourceMarkers(cluster).outcomes(undecided);
+    }
+
+    @Override
+    public Set<String> offsetHolders(Migration migration) {
+        return transactions.lastingOutside(
+                migration.topics().keySet(),
+                () -> new SourceGroups(cluster)
+                        .unstableLogs(migration.spec().choice().groups(), migration::copies));
     }
 
     @Override

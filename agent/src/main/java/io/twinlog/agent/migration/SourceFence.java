@@ -1,10 +1,10 @@
 package io.twinlog.agent.migration;
 
-import io.twinlog.core.NoAnswer;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.migration.FencePlan;
 import io.twinlog.core.migration.FencePlan.Level;
 import io.twinlog.core.migration.Migration;
+import io.twinlog.core.sync.Names;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -14,19 +14,23 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.AlterConfigsOptions;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.common.acl.AclBinding;
+import org.apache.kafka.common.acl.AclPermissionType;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.config.TopicConfig;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.requests.DescribeAclsRequest;
-import org.apache.kafka.common.requests.DescribeAclsResponse;
 import org.apache.kafka.common.resource.ResourceType;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /**
  * Stops a source's writers with what stock Kafka offers. ACLs stop all but super users. A size limit stops those too, but
@@ -39,6 +43,10 @@ final class SourceFence {
 
     /** A KRaft controller takes 10,000 changes at once, and ZooKeeper must get through them in time. */
     private static final int CHANGES_A_REQUEST = 1_000;
+
+    /** ZooKeeper's authorizer makes a resource's name a node of a path. */
+    private static final Pattern NO_ZNODE =
+            Pattern.compile("^\\.\\.?$|[/\\p{Cc}\\x{d800}-\\x{f8ff}\\x{fff0}-\\x{10ffff}]");
 
     private final SourceCluster source;
 
@@ -68,11 +76,11 @@ final class SourceFence {
                 + ". Stop its producers and consumers, and repeat the command with --producers-stopped.");
     }
 
-    /** @param groups those that read nothing but migrated topics */
-    FencePlan plan(Migration migration, Set<String> groups) {
+    /** @param readers the groups that the source shows to read nothing but migrated topics */
+    FencePlan plan(Migration migration, Set<String> readers) {
         boolean stopped = Objects.requireNonNull(migration.order()).terms().producersStopped();
         Set<String> topics = migration.topics().keySet();
-        Set<Integer> silent = source.layout(topics).silentBrokers();
+        Set<Integer> silent = source.silentBrokers(topics);
         if (!silent.isEmpty() && !stopped) {
             throw cannotFence("its brokers " + silent + " are down or cut off, and would not learn of the fence");
         }
@@ -89,17 +97,20 @@ final class SourceFence {
             throw cannotFence("it has no authorizer");
         }
         boolean sizes = isAllowed(stopped, () -> setLimits(bare, topics, Level.EVERYTHING, true));
-        if (acls.isEmpty() || !isAllowed(stopped, () -> create(List.of(FenceAcls.trial(migration))))) {
+        AtomicBoolean shutsOut = new AtomicBoolean();
+        if (acls.isEmpty()
+                || !isAllowed(stopped, () -> shutsOut.set(new UnguardedNames(source).firstAclShutsOut(migration)))) {
             return new FencePlan(limits, sizes, false, Set.of(), Set.of(), Set.of());
         }
         Set<String> unguarded = new TreeSet<>();
-        if (firstAclShutsOut(FenceAcls.trial(migration))) {
+        Set<String> groups = fenceable(readers, acls.get(), stopped);
+        // Only on proof: where names without ACLs are closed, these grants would open them to all.
+        if (shutsOut.get()) {
             Map.of(ResourceType.TOPIC, topics, ResourceType.GROUP, groups)
                     .forEach((type, names) -> names.stream()
                             .filter(acls.get().guards(type).negate())
                             .forEach(name -> unguarded.add(FenceAcls.key(type, name))));
         }
-        delete(List.of(FenceAcls.trial(migration)));
         FencePlan whole = new FencePlan(limits, sizes, true, groups, unguarded, Set.of());
         Set<String> present = FenceAcls.denials(whole, Level.EVERYTHING).stream()
                 .filter(acls.get().all()::contains)
@@ -122,59 +133,118 @@ final class SourceFence {
         }
     }
 
-    /** No request shows {@code allow.everyone.if.no.acl.found}, and a grant where it is off would open the topics to all. */
-    private boolean firstAclShutsOut(AclBinding trial) {
-        String with = trial.pattern().name();
-        String without = with + "-bare";
-        return Attempts.briefly(() -> source.onAny(connection -> {
-                    DescribeAclsResponse known =
-                            connection.call(new DescribeAclsRequest.Builder(trial.toFilter()), SourceCluster.TIMEOUT);
-                    Map<String, Errors> errors =
-                            source.layout(connection, List.of(with, without)).errors();
-                    return Optional.of(errors.get(with) == Errors.TOPIC_AUTHORIZATION_FAILED
-                                    && errors.get(without) == Errors.UNKNOWN_TOPIC_OR_PARTITION)
-                            .filter(answer -> !known.acls().isEmpty());
-                })
-                .orElseThrow(() -> new NoAnswer("the source's brokers have yet to learn of a new ACL")));
+    /** Kafka leaves out a group's offsets for the topics that the login may not describe, and says nothing of it. */
+    private Set<String> fenceable(Set<String> readers, SourceAcls acls, boolean stopped) {
+        Map<String, Errors> hidden = new TreeMap<>(
+                readers.isEmpty()
+                        ? Map.of()
+                        : source.layout(acls.kindsOfTopics()).errors());
+        hidden.values().removeIf(error -> error != Errors.TOPIC_AUTHORIZATION_FAILED);
+        if (!hidden.isEmpty() && !stopped) {
+            throw cannotFence("the login needs Describe on every topic to tell whether " + Names.some(readers)
+                    + " also read one that stays, and lacks it for names such as " + Names.some(hidden.keySet()));
+        }
+        Set<String> groups = new TreeSet<>(hidden.isEmpty() ? readers : Set.of());
+        List<String> odd = groups.stream().filter(NO_ZNODE.asPredicate()).toList();
+        if (!odd.isEmpty() && !source.onAny(broker -> broker.serves(ApiKeys.DESCRIBE_QUORUM, SourceCluster.TIMEOUT))) {
+            if (!stopped) {
+                throw cannotFence("ZooKeeper cannot store an ACL for the groups " + Names.some(odd));
+            }
+            odd.forEach(groups::remove);
+        }
+        return groups;
     }
 
     void impose(Migration migration, @Nullable FencePlan fence, Level level) {
-        Set<AclBinding> acls = SourceAcls.read(source).map(SourceAcls::all).orElse(Set.of());
-        if (acls.contains(FenceAcls.trial(migration))) {
-            delete(List.of(FenceAcls.trial(migration)));
-        }
+        Set<AclBinding> acls = acls();
+        delete(FenceAcls.trials(migration).stream().filter(acls::contains).toList());
         if (fence == null) {
             return;
         }
         if (level == Level.NONE) {
-            Set<String> topics = new TreeSet<>(fence.limits().keySet());
-            Map<String, Errors> errors = source.layout(topics).errors();
-            topics.removeIf(topic -> errors.get(topic) == Errors.UNKNOWN_TOPIC_OR_PARTITION);
+            // A broker that shows the old limit may be behind, and any third value is an operator's.
+            BiPredicate<String, String> ours =
+                    (topic, limit) -> isOwn(limit) || limit.equals(limit(fence, topic, level));
             // One topic's refused setting must not leave the denials on all.
-            source.together(() -> setLimits(fence, topics, level, false), () -> {
-                delete(FenceAcls.denials(fence, Level.EVERYTHING));
-                delete(FenceAcls.grants(fence));
-            });
+            source.together(
+                    () -> setLimits(fence, withLimit(fence, ours), level, false),
+                    () -> lift(FenceAcls.all(fence).toList()));
         } else {
             create(FenceAcls.grants(fence).stream()
                     .filter(acl -> !acls.contains(acl))
                     .toList());
             source.together(
-                    () -> create(FenceAcls.denials(fence, level).stream()
-                            .filter(acl -> !acls.contains(acl))
-                            .toList()),
+                    () -> FenceAcls.missing(fence, level, acls, CHANGES_A_REQUEST)
+                            .forEach(this::create),
                     () -> setLimits(fence, fence.limits().keySet(), level, false));
         }
     }
 
-    private void create(List<AclBinding> acls) {
+    private Set<AclBinding> acls() {
+        return SourceAcls.read(source).map(SourceAcls::all).orElse(Set.of());
+    }
+
+    static boolean isOwn(String limit) {
+        return limit.equals("0") || limit.equals(String.valueOf(MARKER_BYTES));
+    }
+
+    /** Of the fence's topics that still exist. The test takes a topic and its own limit, which is empty for none. */
+    private Set<String> withLimit(FencePlan fence, BiPredicate<String, String> test) {
+        Set<String> existing =
+                fence.sizes() ? source.layout(fence.limits().keySet()).topics().keySet() : Set.of();
+        return SourceSettings.read(source, existing).entrySet().stream()
+                .filter(topic ->
+                        test.test(topic.getKey(), topic.getValue().own().getOrDefault(LIMIT, "")))
+                .map(Map.Entry::getKey)
+                .collect(Collectors.toSet());
+    }
+
+    boolean hasReturned(FencePlan lifted) {
+        return !returnedAcls(lifted).isEmpty()
+                || !withLimit(lifted, (topic, limit) -> isOwn(limit)).isEmpty();
+    }
+
+    void liftAgain(FencePlan lifted) {
+        LoggerFactory.getLogger(SourceFence.class)
+                .warn("Part of a lifted fence has returned on the source, and is lifted again");
+        source.together(
+                () -> setLimits(lifted, withLimit(lifted, (topic, limit) -> isOwn(limit)), Level.NONE, false),
+                () -> lift(returnedAcls(lifted)));
+    }
+
+    private List<AclBinding> returnedAcls(FencePlan lifted) {
+        return FenceAcls.returned(lifted, acls());
+    }
+
+    /** The grants go last, since they keep the denials from shutting out readers. */
+    private void lift(List<AclBinding> acls) {
+        for (AclPermissionType type : List.of(AclPermissionType.DENY, AclPermissionType.ALLOW)) {
+            delete(acls.stream()
+                    .filter(acl -> acl.entry().permissionType() == type)
+                    .toList());
+        }
+    }
+
+    /** Those of these topics that lack part of the whole fence. */
+    Set<String> unfenced(FencePlan fence, Set<String> topics) {
+        Set<String> open =
+                new TreeSet<>(withLimit(fence, (topic, limit) -> !limit.equals(limit(fence, topic, Level.EVERYTHING))));
+        Set<AclBinding> acls = acls();
+        FenceAcls.denials(fence, Level.RECORDS).stream()
+                .filter(acl -> !acls.contains(acl))
+                .forEach(acl -> open.add(acl.pattern().name()));
+        open.retainAll(topics);
+        return open;
+    }
+
+    void create(List<AclBinding> acls) {
         inParts(
                 acls,
                 some -> source.admin(
                         "create ACLs", admin -> admin.createAcls(some).all()));
     }
 
-    private void delete(List<AclBinding> acls) {
+    void delete(List<AclBinding> acls) {
         inParts(
                 acls.stream().map(AclBinding::toFilter).toList(),
                 some -> source.admin(
