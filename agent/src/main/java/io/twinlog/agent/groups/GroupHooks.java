@@ -1,14 +1,20 @@
 package io.twinlog.agent.groups;
 
 import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.broker.Clients;
+import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.groups.coordinator.Admission;
 import io.twinlog.agent.groups.coordinator.CommitRequest;
+import io.twinlog.agent.groups.coordinator.LostAssignments;
+import io.twinlog.agent.groups.coordinator.Shard;
 import io.twinlog.agent.groups.promotion.EarlyMarkers;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
 import org.apache.kafka.common.message.HeartbeatRequestData;
 import org.apache.kafka.common.message.JoinGroupRequestData;
 import org.apache.kafka.common.message.LeaveGroupRequestData;
@@ -24,6 +30,7 @@ import org.apache.kafka.common.requests.RequestContext;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorResult;
 import org.apache.kafka.coordinator.group.GroupCoordinatorShard;
+import org.apache.kafka.coordinator.group.streams.StreamsGroupHeartbeatResult;
 import org.apache.kafka.server.authorizer.AuthorizableRequestContext;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +44,9 @@ public final class GroupHooks {
         BiConsumer<String, Runnable> ifLinked = (group, judge) -> gate.member(shard, client, request, group, judge);
         if (request instanceof ConsumerGroupHeartbeatRequestData beat) {
             ifLinked.accept(beat.groupId(), () -> gate.consumerMember(shard, (RequestContext) client, beat));
+            if (Clients.isLibrdkafka((RequestContext) client)) {
+                linked(shard, beat.groupId()).ifPresent(own -> LostAssignments.admit(own, beat));
+            }
         } else if (request instanceof StreamsGroupHeartbeatRequestData beat) {
             ifLinked.accept(
                     beat.groupId(),
@@ -53,6 +63,26 @@ public final class GroupHooks {
             LeaveGroupRequestData leave = (LeaveGroupRequestData) request;
             ifLinked.accept(leave.groupId(), () -> gate.classicLeave(shard, leave));
         }
+    }
+
+    public static void memberAnswered(
+            GroupCoordinatorShard shard,
+            AuthorizableRequestContext client,
+            Object request,
+            CoordinatorResult<?, ?> result) {
+        if (request instanceof StreamsGroupHeartbeatRequestData heartbeat
+                && result.response() instanceof StreamsGroupHeartbeatResult answer) {
+            linked(shard, heartbeat.groupId()).ifPresent(own -> LostAssignments.repeat(own, heartbeat, answer.data()));
+        } else if (request instanceof ConsumerGroupHeartbeatRequestData heartbeat
+                && result.response() instanceof ConsumerGroupHeartbeatResponseData answer
+                && Clients.isLibrdkafka((RequestContext) client)) {
+            linked(shard, heartbeat.groupId()).ifPresent(own -> LostAssignments.repeat(own, heartbeat, answer));
+        }
+    }
+
+    private static Optional<Shard> linked(GroupCoordinatorShard shard, String group) {
+        LinkView view = Objects.requireNonNull(Broker.running()).view();
+        return Optional.ofNullable(view.linkOfGroup(group)).map(link -> new Shard(shard, view, link));
     }
 
     public static Admission beforeChange(

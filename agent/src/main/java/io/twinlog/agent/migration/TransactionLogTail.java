@@ -92,8 +92,10 @@ final class TransactionLogTail implements AutoCloseable {
                     id,
                     new Unfinished(
                             value.producerId(),
+                            value.transactionStartTimestampMs(),
                             value.transactionPartitions().stream()
-                                    .map(TransactionLogValue.PartitionsSchema::topic)
+                                    .flatMap(topic -> topic.partitionIds().stream()
+                                            .map(index -> new TopicPartition(topic.topic(), index)))
                                     .collect(Collectors.toSet()),
                             value.transactionStatus() == TransactionState.ONGOING.id()));
         }

@@ -4,6 +4,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * All that a cut-over changes on the source, and what was there before. It is stored before the first change.
@@ -35,5 +36,19 @@ public record FencePlan(
         groups = new TreeSet<>(groups);
         unguarded = new TreeSet<>(unguarded);
         present = new TreeSet<>(present);
+    }
+
+    /** All that either changes. What was there before is as this one found it. */
+    FencePlan and(@Nullable FencePlan earlier) {
+        if (earlier == null) {
+            return this;
+        }
+        FencePlan both =
+                new FencePlan(earlier.limits, sizes || earlier.sizes, acls || earlier.acls, groups, unguarded, present);
+        both.limits.putAll(limits);
+        both.groups.addAll(earlier.groups);
+        both.unguarded.addAll(earlier.unguarded);
+        both.present.addAll(earlier.present);
+        return both;
     }
 }
