@@ -1,5 +1,6 @@
 package io.twinlog.core.sync;
 
+import java.util.function.Predicate;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.UUID;
@@ -13,7 +14,21 @@ public final class Successors {
     /** The same topic can be set aside again, once a writer that was restored has brought it back. */
     private static final int CHOICES = 4;
 
-    private Successors() {}
+    /** A topic may be deleted and restored three times while a broker is away. */
+private static final int MISSED_STEPS = 6;
+
+private Successors() {}
+
+/** Those that pass the test, of the first step that has any. */
+public static List<UUID> nearest(UUID topic, Predicate<UUID> exists) {
+List<UUID> step = List.of(topic);
+for (int steps = 0; steps < MISSED_STEPS; steps++) {
+step = step.stream().flatMap(id -> of(id).stream()).toList();
+if (step.stream().anyMatch(exists)) {
+return step.stream().filter(exists).toList();
+}}
+return List.of();
+}
 
     public static List<UUID> of(UUID topic) {
         return IntStream.range(0, CHOICES)
