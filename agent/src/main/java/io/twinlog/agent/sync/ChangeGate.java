@@ -87,17 +87,25 @@ final class ChangeGate {
 
     private static Stream<@Nullable Link> concerned(LinkView view, AbstractResponse response) {
         if (response instanceof CreateTopicsResponse created) {
-            return created.data().topics().stream().filter(part -> isDone(part.errorCode())).map(topic -> view.linkOfTopic(topic.name()));
+            return created.data().topics().stream()
+                    .filter(part -> isDone(part.errorCode()))
+                    .map(topic -> view.linkOfTopic(topic.name()));
         } else if (response instanceof CreatePartitionsResponse grown) {
-            return grown.data().results().stream().filter(part -> isDone(part.errorCode())).map(topic -> view.linkOfTopic(topic.name()));
+            return grown.data().results().stream()
+                    .filter(part -> isDone(part.errorCode()))
+                    .map(topic -> view.linkOfTopic(topic.name()));
         } else if (response instanceof DeleteTopicsResponse deleted
                 && deleted.data().responses().stream().allMatch(topic -> Objects.nonNull(topic.name()))) {
-            return deleted.data().responses().stream().filter(part -> isDone(part.errorCode())).map(topic -> view.linkOfTopic(topic.name()));
+            return deleted.data().responses().stream()
+                    .filter(part -> isDone(part.errorCode()))
+                    .map(topic -> view.linkOfTopic(topic.name()));
         } else if (response instanceof AlterConfigsResponse altered) {
-            return altered.data().responses().stream().filter(part -> isDone(part.errorCode()))
+            return altered.data().responses().stream()
+                    .filter(part -> isDone(part.errorCode()))
                     .flatMap(of -> linksOf(view, of.resourceType(), of.resourceName()));
         } else if (response instanceof IncrementalAlterConfigsResponse altered) {
-            return altered.data().responses().stream().filter(part -> isDone(part.errorCode()))
+            return altered.data().responses().stream()
+                    .filter(part -> isDone(part.errorCode()))
                     .flatMap(of -> linksOf(view, of.resourceType(), of.resourceName()));
         }
         // One permission can reach into any link. A deposed writer still takes revocations, which cross back.
@@ -105,10 +113,10 @@ final class ChangeGate {
     }
 
     private static boolean isDone(short error) {
-return DONE.contains(Errors.forCode(error));
-}
+        return DONE.contains(Errors.forCode(error));
+    }
 
-private static Stream<@Nullable Link> linksOf(LinkView view, byte type, String name) {
+    private static Stream<@Nullable Link> linksOf(LinkView view, byte type, String name) {
         return switch (ConfigResource.Type.forId(type)) {
             case TOPIC -> Stream.ofNullable(view.linkOfTopic(name));
             case GROUP -> Stream.ofNullable(view.linkOfGroup(name));

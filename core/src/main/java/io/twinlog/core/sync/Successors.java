@@ -1,9 +1,9 @@
 package io.twinlog.core.sync;
 
-import java.util.function.Predicate;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /**
@@ -15,20 +15,21 @@ public final class Successors {
     private static final int CHOICES = 4;
 
     /** A topic may be deleted and restored three times while a broker is away. */
-private static final int MISSED_STEPS = 6;
+    private static final int MISSED_STEPS = 6;
 
-private Successors() {}
+    private Successors() {}
 
-/** Those that pass the test, of the first step that has any. */
-public static List<UUID> nearest(UUID topic, Predicate<UUID> exists) {
-List<UUID> step = List.of(topic);
-for (int steps = 0; steps < MISSED_STEPS; steps++) {
-step = step.stream().flatMap(id -> of(id).stream()).toList();
-if (step.stream().anyMatch(exists)) {
-return step.stream().filter(exists).toList();
-}}
-return List.of();
-}
+    /** Those that pass the test, of the first step that has any. */
+    public static List<UUID> nearest(UUID topic, Predicate<UUID> exists) {
+        List<UUID> step = List.of(topic);
+        for (int steps = 0; steps < MISSED_STEPS; steps++) {
+            step = step.stream().flatMap(id -> of(id).stream()).toList();
+            if (step.stream().anyMatch(exists)) {
+                return step.stream().filter(exists).toList();
+            }
+        }
+        return List.of();
+    }
 
     public static List<UUID> of(UUID topic) {
         return IntStream.range(0, CHOICES)
