@@ -1,28 +1,58 @@
-"""A member of a share group holds the first record, and acknowledges the next. After a switchover, that one
-should not come again. It is expected to, since only the start offset crosses."""
+"""A member of a share group holds its first record, and acknowledges the next. After a switchover, the held one must come again,
+and the other not. The same goes for a lossless failover, so behind a cut line no acknowledgement may be confirmed."""
+
+import time
 
 from lib import Java, main, need, pair, until, write
+from synchronous import await_zero_loss, make_synchronous
 
 SETTINGS = (
     *("--set", "group.share.min.heartbeat.interval.ms=500", "--set", "group.share.heartbeat.interval.ms=500"),
     *("--set", "group.share.max.record.lock.duration.ms=600000", "--set", "group.share.record.lock.duration.ms=600000"),
 )
+SILENCE_S = 3
+
+
+def take(p, cluster, *steps):
+    """A member that has fetched, and the values that it got. It fetches no more."""
+    member = Java(p, f"member-{cluster}", "Queue", getattr(p, cluster), *steps, "hold")
+    until(lambda: "holding" in member.lines, "the first record is held", 120)
+    return member, member.lines[: member.lines.index("holding")]
+
+
+def acknowledge_next(member, value):
+    member.tell("next")
+    until(lambda: f"confirmed {value}" in member.lines, f"the acknowledgement of {value}")
+
+
+def need_only(got, due):
+    need(set(got) <= set(due), f"an acknowledged record was delivered again: {got}")
+    need(got == due, f"of {due}, only {got} were delivered")
 
 
 def check():
     with pair("--combined", *SETTINGS) as p:
         p.topics(t=1)
-        # One member takes both, since a member that holds a record may still have a fetch under way.
-        write(p.east, "t", ["held", "acknowledged"], **{"linger.ms": 1000})
-        holder = Java(p, "holder", "Queue", p.east, "earliest", "hold")
-        until(lambda: "holding" in holder.lines, "the first record is held", 120)
-        need("acknowledged" in holder.lines, "inconclusive: the second record was not acknowledged")
+        make_synchronous(p, "never")
+        write(p.east, "t", ["held", "first", "second", "third"], **{"linger.ms": 1000})
+        member, got = take(p, "east", "earliest")
+        need(len(got) == 4, f"inconclusive: the member got {got}")
+        acknowledge_next(member, "first")
         p.settle()
         p.command("switchover", p.west)
-        reader = Java(p, "reader", "ShareReader", p.west, "t")
-        until(lambda: write(p.west, "t", ["after"]) or "after" in reader.lines, "the group reads on", 120)
-        need("acknowledged" not in reader.lines, "an acknowledged record was delivered again")
-        return "nothing came again"
+        member.process.kill()
+        member, got = take(p, "west")
+        need_only(got, ["held", "second", "third"])
+
+        await_zero_loss(p)
+        acknowledge_next(member, "second")
+        p.act("cut", "west", "--to", "east")
+        member.tell("next")
+        time.sleep(SILENCE_S)
+        p.act("kill", "west")
+        need(p.command("failover", p.east)["lossless"], "inconclusive: the failover was not lossless")
+        need_only(take(p, "east")[1], ["held"] if "confirmed third" in member.lines else ["held", "third"])
+        return "only what was not acknowledged came again"
 
 
-main(check, known="delivered again")
+main(check)

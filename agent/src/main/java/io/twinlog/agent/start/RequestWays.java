@@ -116,8 +116,8 @@ final class RequestWays {
                     .before("ShareFence", "CoordinatorGate")
                     .gate("CoordinatorGate")
                     .after("ShareFence"),
-            Way.of(ApiKeys.SHARE_FETCH).before("ShareFence", "ShareFetches").after("LateAnswers", "ShareFence"),
-            Way.of(ApiKeys.SHARE_ACKNOWLEDGE).before("ShareFence").after("LateAnswers", "ShareFence"),
+            Way.of(ApiKeys.SHARE_FETCH).before("ShareFence", "ShareFetches").gate("ShareAcknowledgements").after("LateAnswers", "ShareFence"),
+            Way.of(ApiKeys.SHARE_ACKNOWLEDGE).before("ShareFence").gate("ShareAcknowledgements").after("LateAnswers", "ShareFence"),
             Way.of(ApiKeys.DESCRIBE_SHARE_GROUP_OFFSETS).before("ShareChanges"),
             Way.of(ApiKeys.ALTER_SHARE_GROUP_OFFSETS, ApiKeys.DELETE_SHARE_GROUP_OFFSETS)
                     .before("ShareFence", "CoordinatorGate", "ShareChanges")

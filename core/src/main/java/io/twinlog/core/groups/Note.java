@@ -39,7 +39,9 @@ public record Note(Kind kind, String group, Slot subject) {
         /** Someone began to delete this share group, and has yet to be told that it is gone. */
         DELETING,
         /** The writer deleted offsets of this share group, of which this cluster has state from when it last wrote. */
-        OUTLIVED;
+        OUTLIVED,
+        /** The runs of a share group's {@link ShareState} in a partition. */
+        DELIVERED;
 
         private final String prefix = name().toLowerCase(Locale.ROOT) + ":";
     }

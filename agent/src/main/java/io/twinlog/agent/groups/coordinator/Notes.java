@@ -128,6 +128,8 @@ public final class Notes {
             }
         });
         if (cuts.lossy()) {
+            // The results of those records may be lost.
+            notes.keySet().removeIf(note -> note.kind() == Note.Kind.DELIVERED);
             groups.forEach((name, group) -> addMissingStarts(cuts, name, group.kept(), notes));
             notes.replaceAll((note, value) -> note.kind() == Note.Kind.START
                     ? failedOver(cuts, Start.of(value), groups.get(note.group()))
@@ -179,7 +181,7 @@ public final class Notes {
             case RETURNED, DELETING -> isYoungerThan(note, WINDOW_MS);
             case DISMISSED -> isYoungerThan(note, Memberships.pollLimitMs(group));
             case BEHIND -> group != null || get(Note.on(Note.Kind.LOST_TAIL, "")) != null;
-            case UNPROVEN -> holdsOffset(note);
+            case UNPROVEN, DELIVERED -> holdsOffset(note);
             case GUEST, OUTLIVED -> group != null;
         };
     }

@@ -1,5 +1,6 @@
 package io.twinlog.agent.groups.share;
 
+import java.util.function.Function;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.call.Access;
@@ -42,13 +43,11 @@ final class ShareBeginnings {
 
     private final Broker broker;
     private final Coordinator.Finder coordinators;
-    private final CoordinatorLogs logs;
     private final Recent<Beginner, CompletableFuture<Noted>> noting = new Recent<>(MAX_REMEMBERED);
 
-    ShareBeginnings(Broker broker, Coordinator.Finder coordinators, CoordinatorLogs logs) {
+    ShareBeginnings(Broker broker, Coordinator.Finder coordinators) {
         this.broker = broker;
         this.coordinators = coordinators;
-        this.logs = logs;
         broker.calls().serveAsync(NoteShareStart.class, Access.NODE, (call, caller) -> note(call));
     }
 
@@ -81,20 +80,26 @@ final class ShareBeginnings {
     }
 
     private CompletableFuture<Noted> note(NoteShareStart call) {
-        String group = call.beginner().group();
+        return onceCrossed(
+                broker, coordinators, call.beginner().group(), coordinator -> coordinator.submit((shard, records) -> write(shard, call, records)));
+    }
+
+    /** On the group's coordinator. Ends once the standby has what was written. */
+    static <T> CompletableFuture<T> onceCrossed(
+            Broker broker, Coordinator.Finder coordinators, String group, Function<Coordinator, CompletableFuture<T>> writing) {
+        CoordinatorLogs logs = broker.service(CoordinatorLogs.class);
         Link link = broker.view().linkOfGroup(group);
         Coordinator coordinator = link == null ? null : coordinators.of(link, group);
         if (link == null || coordinator == null) {
             throw new NoAnswer("this broker does not coordinate " + group);
         }
         int log = broker.server().groupCoordinator().partitionFor(group);
-        return coordinator
-                .submit((shard, records) -> write(shard, call, records))
+        return writing.apply(coordinator)
                 .thenCompose(noted -> logs.crossed(link, Shadow.OFFSETS, log)
                         .orTimeout(TIMEOUT_SECONDS, TimeUnit.SECONDS)
                         .thenApply(crossed -> noted))
                 .exceptionally(failure -> {
-                    throw new NoAnswer("the start of share group " + group + " has not crossed");
+                    throw new NoAnswer("the state of share group " + group + " has not crossed");
                 });
     }
 

@@ -1,5 +1,6 @@
 package io.twinlog.agent.groups.share;
 
+import io.twinlog.core.groups.ShareState;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.fence.CoordinatorLogs;
 import io.twinlog.agent.groups.coordinator.Coordinator;
@@ -44,7 +45,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * On the writer, keeps a copy of each share group's start offsets where they cross, and after a flip gives those that
- * crossed to Kafka's share coordinator. What was acknowledged beyond a start offset is delivered again.
+ * crossed to Kafka's share coordinator. What was acknowledged beyond a start offset goes with it, unless the flip was lossy.
  */
 public final class ShareGroups {
     /** A partition that Kafka has just been given is not described until it has stored that. */
@@ -70,7 +71,7 @@ public final class ShareGroups {
      * @param complete false if a leader that may know a beginning was silent
      */
     private record Described(
-            Map<Slot, Commit> starts, Map<Slot, Long> began, Map<Slot, UUID> unfetched, boolean complete) {}
+            Map<Slot, Commit> starts, Map<Slot, ShareState> states, Map<Slot, Long> began, Map<Slot, UUID> unfetched, boolean complete) {}
 
     private record Flush(LinkVersion fence, CompletableFuture<Void> done) {
         boolean serves(LinkVersion asked) {
@@ -79,14 +80,15 @@ public final class ShareGroups {
     }
 
     /** @param uncut the offsets in partitions that are still closed */
-    private record Crossed(Map<Slot, Commit> cut, Map<Slot, Commit> uncut) {}
+    private record Crossed(Map<Slot, Commit> cut, Map<Slot, Commit> uncut, Map<PartitionId, ShareState> states) {}
 
     public ShareGroups(Broker broker, Coordinator.Finder coordinators) {
         this.broker = broker;
         leaders = new ShareLeaders(broker);
         starts = new ShareStarts(broker, coordinators);
-        beginnings = new ShareBeginnings(broker, coordinators, broker.service(CoordinatorLogs.class));
+        beginnings = new ShareBeginnings(broker, coordinators);
         new ShareFetches(broker, leaders);
+        new ShareAcknowledgements(broker, coordinators);
         new ShareChanges(broker, coordinators);
     }
 
@@ -229,7 +231,7 @@ public final class ShareGroups {
     /** Returns false, and notes nothing, if the holder's offsets have changed meanwhile. */
     private boolean note(Coordinator coordinator, String name, Known group) {
         Described described =
-                group.exists() ? describe(name, group) : new Described(Map.of(), Map.of(), Map.of(), true);
+                group.exists() ? describe(name, group) : new Described(Map.of(), Map.of(), Map.of(), Map.of(), true);
         Map<Slot, Commit> now = described.starts();
         Set<Slot> gone = new HashSet<>(group.held().keySet());
         group.held().forEach((slot, held) -> {
@@ -246,10 +248,11 @@ public final class ShareGroups {
             }
             now.forEach((slot, start) -> {
                 Commit held = shard.offset(holder, slot);
-                if (shard.carries(slot) && (held == null || held.offset() != start.offset())) {
+                ShareState state = described.states().get(slot);
+                if (shard.carries(slot) && (held == null || (state != null && !ShareNotes.has(shard, name, slot, state)))) {
                     long began = Math.min(start.offset(), described.began().getOrDefault(slot, Long.MAX_VALUE));
                     ShareStarts.noteBeginning(shard, name, slot, began, start.topicId(), records);
-                    records.add(GroupRecords.offset(holder, slot, start));
+                    ShareNotes.write(shard, name, slot, start.topicId(), state == null ? new ShareState(start.offset(), List.of()) : state, records);
                 }
             });
             described.unfetched().forEach((slot, topicId) -> ShareStarts.keepOwed(shard, name, slot, topicId, records));
@@ -275,13 +278,15 @@ public final class ShareGroups {
         linked.values()
                 .removeIf(
                         slot -> !group.held().containsKey(slot) && broker.view().linkOfTopic(slot.topic()) == null);
-        Map<PartitionId, Long> stored = stored(name, linked.keySet());
+        Map<PartitionId, ShareState> stored = await(StoredStarts.readWhole(broker, name, linked.keySet()));
+        Map<Slot, ShareState> states = new HashMap<>();
         long now = System.currentTimeMillis();
         linked.forEach((id, slot) -> {
-            Long start = stored.get(id);
+            ShareState state = stored.get(id);
             Commit held = group.held().get(slot);
-            if (start != null) {
-                starts.put(slot, ShareOffsets.noted(start, id.topic(), group.generation(), now));
+            if (state != null) {
+                states.put(slot, state);
+                starts.put(slot, ShareOffsets.noted(state.start(), id.topic(), group.generation(), now));
             } else if (held != null) {
                 starts.put(slot, held);
             }
@@ -301,7 +306,7 @@ public final class ShareGroups {
                 unfetched.put(slot, id.topic());
             }
         });
-        return new Described(starts, began, unfetched, heard.fromAll());
+        return new Described(starts, states, began, unfetched, heard.fromAll());
     }
 
     private void install(Coordinator coordinator, String name, int generation) {
@@ -317,8 +322,8 @@ public final class ShareGroups {
         crossed.cut().forEach((slot, start) -> offsets.put(slot, start.offset()));
         crossed.uncut().keySet().forEach(slot -> offsets.put(slot, NO_START));
         alter(name, offsets);
+        await(StoredStarts.writeRuns(broker, name, crossed.states()).thenApply(written -> Done.DONE));
         write(coordinator, generation, (shard, records) -> {
-            long now = System.currentTimeMillis();
             crossed.uncut().forEach((slot, start) -> ShareStarts.defer(shard, name, slot, start, records));
             // Its members may have died with their region, after they had begun in another topic.
             Note returned = Note.on(Note.Kind.RETURNED, name);
@@ -328,8 +333,7 @@ public final class ShareGroups {
                 shard.notes().put(returned, records);
             }
             crossed.cut()
-                    .forEach((slot, start) -> records.add(GroupRecords.offset(
-                            holder, slot, ShareOffsets.noted(start.offset(), start.topicId(), generation, now))));
+                    .forEach((slot, start) -> ShareNotes.write(shard, name, slot, start.topicId(), ShareNotes.read(shard, name, slot, start), records));
             return Done.DONE;
         });
     }
@@ -394,11 +398,16 @@ public final class ShareGroups {
     }
 
     private static Crossed crossed(Shard shard, String holder) {
-        Crossed crossed = new Crossed(new HashMap<>(), new HashMap<>());
+        Crossed crossed = new Crossed(new HashMap<>(), new HashMap<>(), new HashMap<>());
         shard.offsets(holder).forEach((slot, stored) -> {
             Commit cut = StoredOffsets.served(shard, holder, slot);
             if (cut != null) {
                 crossed.cut().put(slot, cut);
+                ShareState state = ShareNotes.read(shard, ShareOffsets.owner(holder), slot, cut);
+                PartitionId id = shard.partition(slot, cut.topicId());
+                if (id != null && !state.runs().isEmpty()) {
+                    crossed.states().put(id, state);
+                }
             } else if (Note.start(holder, slot).fits()) {
                 crossed.uncut().put(slot, stored);
             } else {

@@ -1,0 +1,167 @@
+package io.twinlog.agent.groups.share;
+
+import org.apache.kafka.common.requests.AbstractResponse;
+import io.twinlog.agent.call.Access;
+import org.apache.kafka.common.protocol.ApiKeys;
+import io.twinlog.agent.broker.Broker;
+import io.twinlog.core.Call;
+import io.twinlog.core.groups.Commit;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
+import io.twinlog.core.call.Done;
+import java.time.Duration;
+import org.apache.kafka.common.protocol.Errors;
+import java.util.concurrent.Executor;
+import java.util.HashMap;
+import java.util.HashSet;
+import io.twinlog.core.link.Link;
+import io.twinlog.agent.broker.LinkView;
+import java.util.List;
+import java.util.Map;
+import io.twinlog.core.NoAnswer;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import io.twinlog.core.link.PartitionId;
+import io.twinlog.core.call.ProtocolVersion;
+import org.apache.kafka.network.Request;
+import java.util.Set;
+import org.apache.kafka.common.requests.ShareAcknowledgeRequest;
+import org.apache.kafka.common.requests.ShareFetchRequest;
+import org.apache.kafka.common.requests.ShareFetchResponse;
+import io.twinlog.core.groups.ShareOffsets;
+import io.twinlog.core.groups.ShareState;
+import io.twinlog.core.groups.Slot;
+import java.util.concurrent.TimeUnit;
+import org.apache.kafka.common.Uuid;
+import io.twinlog.agent.groups.coordinator.Coordinator;
+import io.twinlog.agent.groups.coordinator.Shard;
+import org.apache.kafka.common.requests.ShareAcknowledgeResponse;
+import java.util.function.Consumer;
+
+/**
+ * On a synchronous link, answers a share consumer's acknowledgements only once the standby has them. Kafka's own log of them does not
+ * cross, so the group's coordinator reads them from there and notes them.
+ */
+final class ShareAcknowledgements {
+    /** Within a consumer's default request timeout. */
+    private static final Duration LIMIT = Duration.ofSeconds(20);
+
+    private static final int PAUSE_MS = 20;
+
+    /** To the group's coordinator. */
+    record NoteAcknowledged(int generation, String group, Set<PartitionId> partitions) implements Call<Done> {}
+
+    private final Broker broker;
+    private final Coordinator.Finder coordinators;
+
+    ShareAcknowledgements(Broker broker, Coordinator.Finder coordinators) {
+        this.broker = broker;
+        this.coordinators = coordinators;
+        broker.calls().serveAsync(NoteAcknowledged.class, Access.NODE, (call, caller) -> cross(call));
+        broker.requests().gate(ApiKeys.SHARE_FETCH, this::fetched);
+        broker.requests().gate(ApiKeys.SHARE_ACKNOWLEDGE, this::acknowledged);
+    }
+
+    private CompletableFuture<AbstractResponse> fetched(Request request, AbstractResponse response) {
+        var fetch = request.body(ShareFetchRequest.class).data();
+        Set<PartitionId> acknowledging = new HashSet<>();
+        fetch.topics().forEach(topic -> topic.partitions().stream()
+                .filter(each -> !each.acknowledgementBatches().isEmpty())
+                .forEach(each -> acknowledging.add(id(topic.topicId(), each.partitionIndex()))));
+        Map<PartitionId, Consumer<Short>> taken = new HashMap<>();
+        ((ShareFetchResponse) response).data().responses().forEach(topic -> topic.partitions().stream()
+                .filter(each -> each.acknowledgeErrorCode() == Errors.NONE.code())
+                .forEach(each -> taken.put(id(topic.topicId(), each.partitionIndex()), each::setAcknowledgeErrorCode)));
+        taken.keySet().retainAll(acknowledging);
+        return pass(fetch.groupId(), taken, response);
+    }
+
+    private CompletableFuture<AbstractResponse> acknowledged(Request request, AbstractResponse response) {
+        Map<PartitionId, Consumer<Short>> taken = new HashMap<>();
+        ((ShareAcknowledgeResponse) response).data().responses().forEach(topic -> topic.partitions().stream()
+                .filter(each -> each.errorCode() == Errors.NONE.code())
+                .forEach(each -> taken.put(id(topic.topicId(), each.partitionIndex()), each::setErrorCode)));
+        return pass(request.body(ShareAcknowledgeRequest.class).data().groupId(), taken, response);
+    }
+
+    private static PartitionId id(Uuid topic, int index) {
+        return new PartitionId(LinkView.id(topic), index);
+    }
+
+    /** @param taken what gives each partition's acknowledgements an error. A timeout says that their outcome is unknown. */
+    private CompletableFuture<AbstractResponse> pass(
+            @Nullable String group, Map<PartitionId, Consumer<Short>> taken, AbstractResponse response) {
+        LinkView view = broker.view();
+        Link link = group == null ? null : view.linkOfGroup(group);
+        taken.keySet().removeIf(id -> link == null || view.topic(link, id.topic()) == null);
+        if (group == null
+                || link == null
+                || taken.isEmpty()
+                || !link.spec().synchronous()
+                || !link.phase().takesWrites()
+                || view.protocol() < ProtocolVersion.SIXTH) {
+            return CompletableFuture.completedFuture(response);
+        }
+        var call = new NoteAcknowledged(link.generation(), group, Set.copyOf(taken.keySet()));
+        return ask(call, System.nanoTime() + LIMIT.toNanos()).handle((done, failure) -> {
+            if (failure != null) {
+                taken.values().forEach(refuse -> refuse.accept(Errors.REQUEST_TIMED_OUT.code()));
+            }
+            return response;
+        });
+    }
+
+    private CompletableFuture<Done> ask(NoteAcknowledged call, long deadline) {
+        return ShareFetches.askCoordinator(broker, call.group(), call).exceptionallyCompose(failure -> {
+            Link link = broker.view().linkOfGroup(call.group());
+            if (link == null || !link.phase().takesWrites() || System.nanoTime() - deadline > 0) {
+                return CompletableFuture.failedFuture(failure);
+            }
+            Executor later = CompletableFuture.delayedExecutor(PAUSE_MS, TimeUnit.MILLISECONDS, broker.threads().workers());
+            return CompletableFuture.completedFuture(call).thenComposeAsync(again -> ask(again, deadline), later);
+        });
+    }
+
+    private CompletableFuture<Done> cross(NoteAcknowledged call) {
+        return ShareBeginnings.onceCrossed(broker, coordinators, call.group(), coordinator -> note(coordinator, call));
+    }
+
+    /** A reading is void if the offsets change meanwhile, since it could then undo a later one. */
+    private CompletableFuture<Done> note(Coordinator coordinator, NoteAcknowledged call) {
+        String holder = ShareOffsets.holder(call.group());
+        return coordinator
+                .ask(shard -> shard.offsets(holder))
+                .thenCompose(before -> StoredStarts.readWhole(broker, call.group(), call.partitions())
+                        .thenCompose(states -> coordinator.submit((shard, records) -> write(shard, call, before, states, records))))
+                .thenCompose(left -> left.isEmpty()
+                        ? CompletableFuture.completedFuture(Done.DONE)
+                        : note(coordinator, new NoteAcknowledged(call.generation(), call.group(), left)));
+    }
+
+    /** Returns the partitions that must be read again. */
+    private static Set<PartitionId> write(
+            Shard shard,
+            NoteAcknowledged call,
+            Map<Slot, Commit> before,
+            Map<PartitionId, ShareState> states,
+            List<CoordinatorRecord> records) {
+        String group = call.group();
+        if (!ShareGroups.isServed(shard, group, call.generation())) {
+            throw new NoAnswer("share group " + group + " is changing clusters");
+        }
+        Set<PartitionId> left = new HashSet<>();
+        shard.sharePartitions(group).forEach((id, slot) -> {
+            ShareState state = states.get(id);
+            if (state == null || ShareNotes.has(shard, group, slot, state)) {
+                return;
+            }
+            if (Objects.equals(before.get(slot), shard.offset(ShareOffsets.holder(group), slot))) {
+                ShareStarts.noteBeginning(shard, group, slot, state.start(), id.topic(), records);
+                ShareNotes.write(shard, group, slot, id.topic(), state, records);
+            } else {
+                left.add(id);
+            }
+        });
+        return left;
+    }
+}
