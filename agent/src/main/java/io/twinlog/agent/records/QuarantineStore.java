@@ -17,6 +17,7 @@ import io.twinlog.core.call.Quarantined.Listing;
 import io.twinlog.core.call.Quarantined.Piece;
 import io.twinlog.core.call.Quarantined.Saved;
 import io.twinlog.core.link.EpochBands;
+import io.twinlog.core.link.Internal;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.report.AbortedTransaction;
 import io.twinlog.core.report.Suffix;
@@ -249,6 +250,11 @@ final class QuarantineStore implements Quarantine {
     }
 
     @Override
+    public void noteLostCut(Link link) {
+        verdicts.noteLostCut(link);
+    }
+
+    @Override
     public boolean mayHoldLostCommit(Link link, UnifiedLog log) {
         return isOldWriters(link, log) && TransactionParts.endsInTransaction(log);
     }
@@ -312,8 +318,12 @@ final class QuarantineStore implements Quarantine {
         index.put(READS + reads.link() + "/" + reads.generation() + "/" + name, reads);
     }
 
+    /** Release 0.5.0 could save the tail of a shadow, which no client wrote. */
     private List<Saved> all(Predicate<Saved> wanted) {
-        return ranges.values().stream().filter(wanted).toList();
+        return ranges.values().stream()
+                .filter(saved -> !Internal.isTwinlogs(saved.range().topic()))
+                .filter(wanted)
+                .toList();
     }
 
     private Quarantined.PieceLeaders locate(Caller caller) {

@@ -11,6 +11,7 @@ import io.twinlog.agent.records.ShadowEnds;
 import io.twinlog.core.Futures;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.PartitionId;
+import io.twinlog.core.link.Protection;
 import io.twinlog.core.link.Shadow;
 import io.twinlog.core.link.ShrunkCopies;
 import io.twinlog.core.producers.Settled;
@@ -68,6 +69,14 @@ public final class IntactCopies {
             shrunk.add(name);
         } else if (link != null && Logs.shadowNamed(link, name.topic()) == Shadow.OFFSETS) {
             unread.add(name);
+        }
+    }
+
+    /** As this broker begins to lead a writer's log that has lost what its cut kept. Once a standby follows, that has it. */
+    public void endsBelowCut(TopicPartition name) {
+        Link link = broker.view().linkOfTopic(name.topic());
+        if (link != null && isLossless(link) && link.state().protection().equals(Protection.NONE)) {
+            shrunk.add(name);
         }
     }
 
