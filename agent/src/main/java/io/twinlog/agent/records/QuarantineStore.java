@@ -207,6 +207,23 @@ final class QuarantineStore implements Quarantine {
         return id;
     }
 
+    /** Blocks. The range itself is empty, and lies at the cut. */
+    void saveAborted(Link link, UUID topicId, Suffix cut, TransactionParts parts) {
+        String id = id(topicId, cut, "aborted/" + link.generation());
+        if (ranges.get(id).isPresent()) {
+            return;
+        }
+        int storePartition = Math.floorMod(id.hashCode(), pieces.partitions());
+        Quarantined.Transactions saved = parts.save(id, cut.suffixEnd(), pieces, storePartition);
+        // Another leader may have saved it meanwhile, and a replay have begun.
+        if (ranges.get(id).isEmpty()) {
+            long now = System.currentTimeMillis();
+            index.put(
+                    INDEX + id,
+                    new Saved(id, link.name(), link.generation(), now, topicId, cut, 0, 0, storePartition, List.of(), null, saved));
+        }
+    }
+
     private void store(HeldRanges.Held range, HeldFiles.Contents contents) {
         Suffix suffix = range.range();
         int storePartition = Math.floorMod(range.id().hashCode(), pieces.partitions());

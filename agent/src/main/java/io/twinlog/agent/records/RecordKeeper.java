@@ -62,6 +62,7 @@ public final class RecordKeeper implements Component, History {
         store = new QuarantineStore(broker, quarantine, journal, leftovers, producers, verdicts);
         broker.provide(Quarantine.class, store);
         broker.provide(QuarantineStore.class, store);
+        broker.provide(AbortedParts.class, new AbortedParts(broker, journal, store));
         broker.calls()
                 .serve(
                         Operator.ReadHistory.class,
@@ -100,6 +101,7 @@ public final class RecordKeeper implements Component, History {
         broker.threads().repeat("records", Duration.ofMillis(250), this::createTopics);
         broker.threads().repeat("journal", Duration.ofSeconds(30), journal::tidy);
         broker.threads().repeat("leftovers", Leftovers.EVERY, leftovers::sweep);
+        broker.threads().repeat("aborted", AbortedParts.EVERY, broker.service(AbortedParts.class)::tend);
         broker.threads().repeat("held", HeldRanges.EVERY, store.held::tend);
         broker.threads().repeat("history", Trimmer.EVERY, new Trimmer(broker, journal)::trim);
     }

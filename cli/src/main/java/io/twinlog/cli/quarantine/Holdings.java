@@ -1,5 +1,6 @@
 package io.twinlog.cli.quarantine;
 
+import io.twinlog.core.call.Quarantined.Producer;
 import io.twinlog.cli.Output;
 import io.twinlog.cli.Remote;
 import io.twinlog.core.call.Operator;
@@ -131,6 +132,9 @@ final class Holdings {
                         found.put(producer.id(), producer.transactionalId());
                         found.put(producer.previousId(), producer.transactionalId());
                     });
+            ranges().stream()
+                    .flatMap(saved -> Stream.ofNullable(saved.abortedHere()))
+                    .forEach(found::putAll);
             names = found;
         }
         return names;

@@ -1,5 +1,9 @@
 package io.twinlog.cli.quarantine;
 
+import io.twinlog.core.report.Event;
+import io.twinlog.core.report.FlipReport;
+import io.twinlog.core.call.Quarantined.Producer;
+import java.util.stream.Stream;
 import io.twinlog.core.call.Quarantined;
 import io.twinlog.core.call.Quarantined.Saved;
 import java.util.Collections;
@@ -221,6 +225,10 @@ final class LostTransactions {
                 .allMatch(partition -> followsDeletion(unit, partition))) {
             return Optional.of("retention or a deletion had removed records of its producer before they were saved");
         }
+        if (unit.ranges.stream().anyMatch(saved -> saved.abortedHere() != null)) {
+            return unsavedPart(
+                    unit, holder.flip(unit.key.link(), FlipReport.Kind.FAILOVER, unit.key.generation()).map(Event::report).orElse(null));
+        }
         if (unproven.contains(unit.key.sender())) {
             return Optional.of("only the failover's report, on the other cluster, shows whether the old writer had"
                     + " deleted its start; --nothing-deleted is your word that it had not");
@@ -234,6 +242,26 @@ final class LostTransactions {
                 .or(() -> unit.key.outcome().equals(LostRecord.OPEN) || needsNoList
                         ? Optional.empty()
                         : lostTail(unit, known, logs.lostTails(), deletedFrom));
+    }
+
+    /** A new writer's leaders each save their own part. The failover's report lists them all. */
+    static Optional<String> unsavedPart(Unit unit, @Nullable FlipReport failover) {
+        List<String> written = Stream.ofNullable(failover)
+                .flatMap(report -> report.abortedTransactions().stream())
+                .filter(part -> part.producerId() == unit.key.producerId())
+                .map(part -> part.topic() + "-" + part.partition())
+                .toList();
+        if (failover == null || written.isEmpty() || !failover.pending().isEmpty()) {
+            return Optional.of("the failover's report does not list all of its partitions yet");
+        }
+        if (!failover.lossless()) {
+            return Optional.of("the failover was not lossless after all, so only the old writer has all of it");
+        }
+        List<String> saved = unit.ranges.stream().map(range -> RangeReplay.target(range).toString()).toList();
+        return written.stream()
+                .filter(partition -> !saved.contains(partition))
+                .map(partition -> "it also wrote to " + partition + ", whose leader has not saved that part")
+                .findFirst();
     }
 
     /** Whether records without a marker and records with one may be of the same transaction. */

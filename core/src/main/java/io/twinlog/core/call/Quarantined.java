@@ -24,7 +24,7 @@ public interface Quarantined {
      * @param generation see {@link #generationOf}
      * @param pieces where its batches lie in the quarantine topic, in order
      * @param replay what has been replayed; null if nothing was ever tried
-     * @param transactions null unless an old writer saved it at its rejoin, in release 0.3.0 or later
+     * @param transactions null unless an old writer saved it at its rejoin, in release 0.3.0 or later, or a new writer had aborted them
      */
     record Saved(
             String id,
@@ -81,6 +81,11 @@ public interface Quarantined {
                     transactions);
         }
 
+        /** See {@link Transactions}. */
+        public @Nullable Map<Long, String> abortedHere() {
+            return transactions == null ? null : transactions.abortedHere();
+        }
+
         /** Whether a replay began that has not reported its end. */
         public boolean replayUnfinished() {
             return replay != null && replay.unfinishedFrom() != null;
@@ -96,9 +101,16 @@ public interface Quarantined {
      * @param committers those with a committed or open transaction in the range
      * @param unmarked those whose last transaction had committed, but had no marker in this partition yet
      * @param expired those of which retention had already removed records
+     * @param abortedHere null unless the new writer saved them, having aborted them at a lossless failover. Then it has the
+     *     transactional ID of each producer ID that a coordinator knew
      */
     record Transactions(
-            String key, List<Long> pieces, long records, Set<Long> committers, Set<Long> unmarked, Set<Long> expired) {
+            String key, List<Long> pieces, long records, Set<Long> committers, Set<Long> unmarked, Set<Long> expired,
+            @Nullable Map<Long, String> abortedHere) {
+        public Transactions(String key, List<Long> pieces, long records, Set<Long> committers, Set<Long> unmarked, Set<Long> expired) {
+            this(key, pieces, records, committers, unmarked, expired, null);
+        }
+
         /** Of a range that a follower of the old writer dropped. It is no suffix of the partition, and has no transactions. */
         public static final Transactions OF_A_TAIL = new Transactions("", List.of(), 0, Set.of(), Set.of(), Set.of());
     }

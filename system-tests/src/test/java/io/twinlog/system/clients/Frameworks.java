@@ -1,5 +1,6 @@
 package io.twinlog.system.clients;
 
+import java.nio.file.Files;
 import static io.twinlog.system.clients.Wire.get;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -121,19 +122,18 @@ final class Frameworks implements AutoCloseable {
     }
 
     /** Follows docs/applications.md, and gives the transactional IDs that it has replayed. */
-    Set<String> recoverFlink(String oldWriter, int generation, long failedOverMs) throws IOException {
-        long checkpoint = applications.get(Framework.FLINK).lines("restarted").stream()
-                .filter(line -> line.timeMs() > failedOverMs)
-                .mapToLong(line -> Long.parseLong(line.words().get(0)))
-                .findFirst()
-                .orElse(-1);
+    Set<String> recoverFlink(String oldWriter, int generation) throws IOException {
+        List<String> givenUp = Files.readAllLines(sandbox.dir().resolve(Framework.FLINK.application() + ".log")).stream()
+                .filter(line -> line.contains("Unable to commit transaction"))
+                .toList();
         List<String> range = List.of("--topic", Framework.FLINK.application(), "--generation", "" + generation);
         Set<String> ids = new TreeSet<>();
         ObjectMapper json = new ObjectMapper();
         for (String line : quarantine(oldWriter, "export", range).lines().toList()) {
-            String id = json.readTree(line).path("transactional_id").asText();
-            if (Long.parseLong(id.substring(id.lastIndexOf('-') + 1)) <= checkpoint) {
-                ids.add(id);
+            var record = json.readTree(line);
+            String producer = "producerId=%s, epoch=%s,".formatted(record.path("producer_id").asText(), record.path("producer_epoch").asText());
+            if (record.path("transaction").asText().equals("committed") || givenUp.stream().anyMatch(each -> each.contains(producer))) {
+                ids.add(record.path("transactional_id").asText());
             }
         }
         if (!ids.isEmpty()) {

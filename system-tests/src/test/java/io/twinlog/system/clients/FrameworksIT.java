@@ -44,7 +44,6 @@ class FrameworksIT {
                 sandbox.twinlog(WEST, "status").path("protection").asText().equals("zero-loss"));
         sandbox.awaitPromotable(WEST);
 
-        long killedMs = System.currentTimeMillis();
         sandbox.kill(EAST);
         failover = sandbox.twinlog(WEST, "failover");
         frameworks.awaitWork(WEST);
@@ -53,7 +52,7 @@ class FrameworksIT {
         sandbox.twinlog(EAST, "rejoin");
         // A failover aborts open transactions, also the one that Flink's last checkpoint has yet to commit.
         System.out.println("Replayed "
-                + frameworks.recoverFlink(EAST, failover.path("generation").asInt(), killedMs));
+                + frameworks.recoverFlink(EAST, failover.path("generation").asInt()));
         sandbox.awaitPromotable(EAST);
         sandbox.twinlog(EAST, "switchover");
         frameworks.awaitWork(EAST);

@@ -1,5 +1,6 @@
 package io.twinlog.agent.mirror.replicas;
 
+import io.twinlog.agent.records.AbortedParts;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Coverage;
 import io.twinlog.agent.broker.Health;
@@ -82,7 +83,7 @@ public final class Cleaning {
             return link.phase() == Phase.FOLLOWING ? Math.min(kept(link, log), aged) : 0;
         }
         if (link != null) {
-            return link.phase() == Phase.DEPOSED ? 0 : writerLimit(link, LinkView.id(log), holdMs(log));
+            return link.phase() == Phase.DEPOSED || hasUnsavedAborts(link, log) ? 0 : writerLimit(link, LinkView.id(log), holdMs(log));
         }
         long limit = Long.MAX_VALUE;
         for (Shadow shadow : Shadow.values()) {
@@ -242,7 +243,11 @@ public final class Cleaning {
     public boolean mayExpire(UnifiedLog log) {
         String topic = log.topicPartition().topic();
         Link link = Logs.linkOf(broker.view(), topic);
-        return !Logs.isCopy(broker.view(), topic) && (link == null || isSurelyWriter(link));
+        return !Logs.isCopy(broker.view(), topic) && (link == null || (isSurelyWriter(link) && !hasUnsavedAborts(link, log)));
+    }
+
+    private boolean hasUnsavedAborts(Link link, UnifiedLog log) {
+        return broker.service(AbortedParts.class).areUnsaved(link, log);
     }
 
     /** Of the segments that retention would delete, those whose records are deleted already. */

@@ -1,0 +1,121 @@
+package io.twinlog.agent.records;
+
+import io.twinlog.agent.broker.Broker;
+import java.util.concurrent.ConcurrentHashMap;
+import io.twinlog.core.link.Cuts;
+import java.time.Duration;
+import io.twinlog.agent.log.Internals;
+import io.twinlog.core.link.Link;
+import io.twinlog.agent.broker.LinkView;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import java.util.Map;
+import io.twinlog.core.NoAnswer;
+import java.util.Optional;
+import kafka.cluster.Partition;
+import io.twinlog.core.link.PartitionId;
+import io.twinlog.core.link.Position;
+import io.twinlog.agent.producers.ProducerNames;
+import io.twinlog.core.call.ProtocolVersion;
+import io.twinlog.core.Refusal;
+import io.twinlog.core.report.Suffix;
+import org.apache.kafka.common.TopicPartition;
+import java.util.UUID;
+import org.apache.kafka.storage.internals.log.UnifiedLog;
+import io.twinlog.agent.log.Logs;
+import org.apache.kafka.common.KafkaException;
+
+/**
+ * Puts the records of the transactions that a lossless failover has aborted in the new writer's own quarantine, since the old
+ * writer may never return. Each leader does so once they have ended in its log, which until then is not compacted and does not expire.
+ */
+public final class AbortedParts {
+    static final Duration EVERY = Duration.ofSeconds(1);
+    private static final Logger LOG = LoggerFactory.getLogger(AbortedParts.class);
+    private static final String KEY = "aborted/";
+
+    private final Broker broker;
+    private final Journal journal;
+    private final QuarantineStore store;
+
+    /** By partition, the last failover whose transactions were saved. It outlasts their purge. */
+    private final JournalSection<Failover> saved;
+
+    /** The same for this broker's replicas, also where there was nothing to save. */
+    private final Map<PartitionId, Failover> settled = new ConcurrentHashMap<>();
+
+    record Failover(UUID link, int generation) {
+        static Failover of(Link link) {
+            return new Failover(link.spec().id(), link.generation());
+        }
+    }
+
+    AbortedParts(Broker broker, Journal journal, QuarantineStore store) {
+        this.broker = broker;
+        this.journal = journal;
+        this.store = store;
+        saved = journal.section(KEY, Failover.class);
+    }
+
+    /** Whether a local replica may have aborted records that are not in quarantine yet. */
+    public boolean areUnsaved(Link link, UnifiedLog log) {
+        return unsettledCut(broker.view(), link, LinkView.id(log)) > 0;
+    }
+
+    /** 0 if there is none. */
+    private long unsettledCut(LinkView view, Link link, PartitionId id) {
+        return cuts(view, link)
+                .filter(cuts -> !Failover.of(link).equals(settled.get(id)))
+                .map(cuts -> cuts.positions().get(id))
+                .map(Position::offset)
+                .orElse(0L);
+    }
+
+    /** An earlier release would take such a range for an old writer's. */
+    private static Optional<Cuts> cuts(LinkView view, Link link) {
+        return view.protocol() >= ProtocolVersion.SIXTH && link.state().inOffice()
+                ? view.cuts(link).filter(Cuts::keepsAll)
+                : Optional.empty();
+    }
+
+    /** Blocks. */
+    void tend() {
+        LinkView view = broker.view();
+        for (Link link : view.links()) {
+            if (broker.isCurrent(view) && cuts(view, link).isPresent()) {
+                view.topics(link).forEach(topic -> topic.partitions().keySet().forEach(index ->
+                        Logs.partition(broker, new TopicPartition(topic.name(), index)).ifPresent(replica -> tend(view, link, replica))));
+            }
+        }
+    }
+
+    private void tend(LinkView view, Link link, Partition replica) {
+        try {
+            UnifiedLog log = replica.localLogOrException();
+            PartitionId id = LinkView.id(log);
+            long cut = unsettledCut(view, link, id);
+            if (cut > 0 && log.lastStableOffset() >= cut && save(link, replica, log, cut)) {
+                settled.put(id, Failover.of(link));
+            }
+        } catch (NoAnswer | Refusal | KafkaException e) {
+            LOG.debug("Could not save the aborted records of {} yet: {}", replica.topicPartition(), e.getMessage());
+        }
+    }
+
+    /** False on a follower whose leader has yet to do it. */
+    private boolean save(Link link, Partition replica, UnifiedLog log, long cut) {
+        PartitionId id = LinkView.id(log);
+        String key = KEY + id.topic() + "/" + id.index();
+        Map<Long, Long> aborted = Internals.abortedAcross(log, cut);
+        if (aborted.isEmpty() || saved.get(key.substring(KEY.length())).equals(Optional.of(Failover.of(link)))) {
+            return true;
+        }
+        if (!replica.isLeader()) {
+            return false;
+        }
+        var parts = new TransactionParts(log, cut, aborted, ProducerNames.find(broker, aborted.keySet()));
+        store.saveAborted(link, id.topic(), new Suffix(replica.topic(), id.index(), cut, cut), parts);
+        journal.put(key, Failover.of(link));
+        return true;
+    }
+}

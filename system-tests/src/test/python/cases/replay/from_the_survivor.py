@@ -1,0 +1,59 @@
+"""A lossless failover aborts a sink's open transaction, in a plain topic and a compacted one. The new writer alone must be able
+to replay it, whole and once, also after its ID has started again. The old writer's later replay must then write nothing."""
+
+from books import answer, come_back, lost
+from coordinators import instance
+from confluent_kafka import Producer
+from confluent_kafka.admin import NewTopic
+
+from lib import QUIET, admin, attempt, create_topic, main, need, pair, read, until
+from synchronous import await_zero_loss
+
+TOPICS = ("payments", "balances")
+
+
+def replay(p, holder, *more):
+    return answer(
+        *("quarantine", "replay", "--bootstrap-server", holder, "--writer", p.west),
+        *("--transactional-id", "sink", "--transactions", "open", *more),
+    )
+
+
+def is_saved(p):
+    exported = attempt("quarantine", "export", "--bootstrap-server", p.west).stdout
+    return exported.count('"sink"') == len(TOPICS)
+
+
+def check():
+    with pair("--combined", "--mode", "sync") as p:
+        create_topic(admin(p.east), NewTopic("balances", 1, p.brokers, config={"cleanup.policy": "compact"}))
+        p.topics(payments=1)
+        await_zero_loss(p)
+        sinks = [instance(p, name) for name in ("sink", "other")]
+        for sink, value in zip(sinks, ("checkpointed", "given up")):
+            sink.init_transactions(60)
+            sink.begin_transaction()
+            for topic in TOPICS:
+                sink.produce(topic, value, key=value, partition=0)
+            need(sink.flush(60) == 0, "inconclusive: the sink cannot write")
+        p.settle()
+        report, _ = p.fail_over()
+        need(report["lossless"], f"inconclusive: {report['doubt']}")
+        Producer({"bootstrap.servers": p.west, "transactional.id": "sink", **QUIET}).init_transactions(60)
+
+        until(lambda: is_saved(p), "the new writer has the aborted records in its quarantine")
+        need(replay(p, p.west, "--topic", "payments")[0] != 0, "half of the transaction was replayed")
+        until(lambda: replay(p, p.west)[0] == 0, "a replay from the new writer")
+        need(all(read(p.west, topic) == ["checkpointed"] for topic in TOPICS), "the replay is not whole")
+
+        come_back(p, "east")
+        for holder in (p.east, p.west):
+            code, done = replay(p, holder)
+            need(code == 0, f"a second replay failed: {done}")
+        logs = [read(p.west, topic) for topic in TOPICS]
+        need(logs == [["checkpointed"]] * 2, f"after the rejoin the logs have {logs}")
+        need(lost(p, "west")[1]["records"] == 0, "records count as lost")
+        return "the transaction is there once"
+
+
+main(check)
