@@ -2,12 +2,10 @@ package io.twinlog.agent.migration;
 
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
-import io.twinlog.agent.controller.AccessCodec;
 import io.twinlog.agent.controller.MigrationStore;
 import io.twinlog.agent.sync.Intake;
-import io.twinlog.core.link.Internal;
+import io.twinlog.core.migration.MigratedAccess;
 import io.twinlog.core.migration.Migration;
-import io.twinlog.core.sync.AccessEntry;
 import io.twinlog.core.sync.Catalog;
 import io.twinlog.core.sync.Names;
 import io.twinlog.core.sync.TopicSettings;
@@ -25,7 +23,6 @@ import java.util.stream.Collectors;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.metadata.authorizer.StandardAcl;
 import org.jspecify.annotations.Nullable;
 
 /** On the driver: makes this cluster's topics, settings and ACLs follow the source's. Its methods block. */
@@ -33,6 +30,7 @@ final class CopiedMetadata {
     private final Broker broker;
     private final Intake intake;
     private final SourceCluster source;
+    private final CopiedAcls acls;
 
     /**
      * @param problems sentences about what cannot be copied until somebody acts
@@ -40,7 +38,8 @@ final class CopiedMetadata {
      */
     record Result(Migration migration, List<String> problems, boolean settled) {}
 
-    CopiedMetadata(Broker broker, Intake intake, SourceCluster source) {
+    CopiedMetadata(Broker broker, Intake intake, SourceCluster source, CopiedAcls acls) {
+        this.acls = acls;
         this.broker = broker;
         this.intake = intake;
         this.source = source;
@@ -54,21 +53,18 @@ final class CopiedMetadata {
                 SourceSettings.read(source, layout.topics().keySet());
         Map<String, Migration.Topic> topics = members(before, layout, settings, problems);
         Migration now = topics.equals(before.topics()) ? before : before.withTopics(topics);
+        MigratedAccess.Plan access = acls.plan(now);
         if (now != before) {
             intake.change(new MigrationStore.CommitMigration(before.at(), now));
         }
+        // Before the copies, which could be read by anyone meanwhile.
+        problems.addAll(acls.apply(now, access));
         List<TopicSpec> differing = differing(now, layout, settings, problems);
         if (!differing.isEmpty()) {
             intake.change(new MigrationStore.MakeCopies(now.at(), differing))
                     .forEach((topic, why) -> problems.add("This cluster refuses the copy of " + topic + ": " + why));
         }
-        Set<AccessEntry> acls = crossingAcls(now.spec().choice(), now.topics().keySet());
-        boolean hadAcls = hasAcls(now, acls);
-        if (!hadAcls) {
-            intake.change(new MigrationStore.TakeAcls(now.at(), List.copyOf(acls)))
-                    .forEach((acl, why) -> problems.add("This cluster refuses " + acl + ": " + why));
-        }
-        return new Result(now, problems, differing.isEmpty() && hadAcls);
+        return new Result(now, problems, differing.isEmpty());
     }
 
     private Map<String, Migration.Topic> members(
@@ -171,24 +167,6 @@ final class CopiedMetadata {
         return copy.partitions() >= wanted.partitions() && settings.equals(wanted.settings());
     }
 
-    Set<AccessEntry> crossingAcls(Migration.Choice choice, Set<String> copies) {
-        List<String> own = broker.view().image().topics().topicsByName().keySet().stream()
-                .filter(name -> !copies.contains(name) && !Internal.isInternal(name))
-                .toList();
-        return SourceAcls.read(source)
-                .map(acls -> acls.crossing(choice, copies, own))
-                .orElse(Set.of());
-    }
-
-    private boolean hasAcls(Migration migration, Set<AccessEntry> entries) {
-        Set<StandardAcl> wanted = entries.stream().map(AccessCodec::acl).collect(Collectors.toSet());
-        Map<Uuid, StandardAcl> present = broker.view().image().acls().acls();
-        return Set.copyOf(present.values()).containsAll(wanted)
-                && present.entrySet().stream()
-                        .filter(acl -> MigrationStore.isAddedBy(migration.spec().id(), acl.getKey()))
-                        .allMatch(acl -> wanted.contains(acl.getValue()));
-    }
-
     Set<String> compacted(Migration migration) {
         Catalog local = intake.catalog(migration::copies);
         String key = TopicConfig.CLEANUP_POLICY_CONFIG;
@@ -198,12 +176,5 @@ final class CopiedMetadata {
                         .contains(TopicConfig.CLEANUP_POLICY_COMPACT))
                 .map(TopicSpec::name)
                 .collect(Collectors.toSet());
-    }
-
-    /** For an abort. */
-    void dropAcls(Migration migration) {
-        while (!hasAcls(migration, Set.of())) {
-            intake.change(new MigrationStore.TakeAcls(migration.at(), List.of()));
-        }
     }
 }
