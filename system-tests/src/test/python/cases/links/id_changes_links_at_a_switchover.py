@@ -7,6 +7,7 @@ from confluent_kafka import Consumer, KafkaException, Producer, TopicPartition
 from lib import QUIET, Short, main, need, pair, read, until, write
 from linking import await_ready, create_topics, link
 from misspelling import before_west
+from settling import Payer
 from wire import Wire
 
 
@@ -56,6 +57,9 @@ def check():
             need(producer.start() == 0, f"inconclusive: {producer.name} cannot start")
             commit(producer, "a", 0)
         until(lambda: len(read(p.east, "a")) == 2, "both commits' markers")
+        # Under version 2 each commit raises the epoch.
+        paid, paying = (Payer(p.east, name, 2, "a").pay() for name in ("paid", "paying"))
+        until(lambda: len(read(p.east, "a")) == 4, "their markers")
         zombie = Wire(p.east, restarted.producer_id, restarted.epoch, restarted.name)
 
         line.hidden, line.only_beside = {b"moves-last"}, b"DescribeSources"
@@ -65,6 +69,12 @@ def check():
         need(restarted.start() == 0 and restarted.producer_id == zombie.producer_id, "inconclusive: no new epoch")
         commit(restarted, "b", 0)
         until(lambda: read(p.west, "b"), "the commit's marker")
+        for payer in (paid, paying):
+            payer.move(p.west)
+            payer.topic, payer.epoch = "b", payer.epoch + 1
+        paid.pay()
+        until(lambda: len(read(p.west, "b")) == 2, "the second commit's marker")
+        paying.begin()
         begin(undecided, "b", 0)
 
         p.act("kill", "west")
@@ -73,11 +83,13 @@ def check():
         for producer in (undecided, restarted):
             producer.move(p.east)
         need(undecided.end(True) != 0, "the commit of an aborted transaction succeeded")
+        answers = [payer.repeat(p.east) for payer in (paid, paying)]
+        need(answers == ["confirmed", "abortable"], f"under version 2, a commit and an open transaction are {answers}")
         need(zombie.add("b") != 0, "a fenced instance is back")
         commit(restarted, "b", 1)
         write(p.east, "b", ["end"])
         until(lambda: "end" in read(p.east, "b"), "the end of every transaction")
-        need(read(p.east, "b") == ["r0", "r1", "end"], f"{read(p.east, 'b')} are committed")
+        need(read(p.east, "b") == ["r0", "r0", "r1", "end"], f"{read(p.east, 'b')} are committed")
 
         try:
             [stored] = readers(p.east).committed([TopicPartition("a", 0)], 60)

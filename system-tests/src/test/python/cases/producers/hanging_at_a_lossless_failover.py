@@ -1,21 +1,37 @@
 """Transactions hang in a partition that their coordinators do not list. A lossless failover aborts them, and no later
-commit of their producers takes them in."""
+commit of their producers takes them in. Offsets that hang are ended too: with a commit where version 2 shows one."""
 
 import json
+import struct
 
 from lib import main, need, pair, read, twinlog, until
+from coordinators import ONE_LOG
+from pipelines import stable_offset
+from wire import text
 from settling import Payer
 from synchronous import make_synchronous
 
 
+def hang_offset(payer):
+    """Commits offset 1 for the group of its name, which it has not added to its transaction."""
+    payer.error(10, 1, text(payer.name) + b"\0", 4)
+    topics = struct.pack(">i", 1) + text("hung") + struct.pack(">iiq", 1, 0, 1) + text("")
+    need(payer.coordinate(28, 1, text(payer.name) + payer.identity() + topics, 22) == 0, "inconclusive: no offset")
+
+
 def check():
-    with pair("--combined", "--set", "transaction.partition.verification.enable=false") as p:
+    with pair("--combined", "--set", "transaction.partition.verification.enable=false", *ONE_LOG) as p:
         p.topics(hung=1, added=1)
         make_synchronous(p, "never")
         gone, idle, busy = (Payer(p.east, name, 1, "added") for name in ("gone", "idle", "busy"))
         busy.begin()
         for payer in (idle, busy, gone):
             until(lambda payer=payer: payer.produce("hung", 0) == 0, "a write outside the transaction")
+        paid = Payer(p.east, "paid", 2, "added")
+        for payer in (idle, paid):
+            hang_offset(payer)
+        # Its next start is answered only once the commit is complete, and has crossed.
+        need(paid.pay().start() == 0, "inconclusive: the commit was not completed")
         report, _ = p.fail_over()
         need(report["lossless"], f"inconclusive: {report['doubt']}")
 
@@ -32,8 +48,12 @@ def check():
             events = json.loads(twinlog("history", "--bootstrap-server", p.west))["events"]
             return sum(event["kind"] == "hanging" for event in events)
 
-        until(lambda: named() == 3, "the history names all three")
-        return "all three were aborted"
+        for group, is_committed in (("paid", True), ("idle", False)):
+            offset = stable_offset(p.west, group, "hung", 120)
+            need(offset is not None, f"the offset of {group} stays open")
+            need((offset == 1) == is_committed, f"{group} is at {offset}")
+        until(lambda: named() == 4, "the history names all three, and the offset")
+        return "all were ended"
 
 
 main(check)

@@ -1,5 +1,8 @@
 """Exactly-once pipelines in librdkafka and Java, which take the same orders. A pipeline's group and transactional ID have its name."""
 
+import time
+from contextlib import suppress
+
 from confluent_kafka import Consumer, KafkaException, Producer, TopicPartition
 from confluent_kafka.admin import NewTopic
 
@@ -9,7 +12,7 @@ from synchronous import await_zero_loss
 from txns import Txns
 
 TIMEOUT_MS = 600_000
-PATIENCE_S = 30
+PATIENCE_S = 60
 
 
 def link_some_topics(p, *more):
@@ -20,6 +23,18 @@ def link_some_topics(p, *more):
         for name in ("input", "output"):
             create_topic(cluster, NewTopic(name, 1, p.brokers))
     await_zero_loss(p)
+
+
+def stable_offset(servers, group, topic, seconds=PATIENCE_S):
+    """None if a transaction holds it for that long."""
+    consumer, end = Consumer({"bootstrap.servers": servers, "group.id": group, **QUIET}), time.monotonic() + seconds
+    while time.monotonic() < end:
+        with suppress(KafkaException):
+            [stored] = consumer.committed([TopicPartition(topic, 0)], seconds)
+            if not stored.error:
+                return stored.offset
+        time.sleep(0.3)
+    return None
 
 
 class Librdkafka:
@@ -89,13 +104,7 @@ class Pipeline:
         need(stable == self.offset, f"{self.name} committed offset {self.offset}, and its group has {stable}")
 
     def stable_offset(self):
-        """None while a transaction holds it."""
-        consumer = Consumer({"bootstrap.servers": self.servers, "group.id": self.name, **QUIET})
-        try:
-            [stored] = consumer.committed([TopicPartition(self.source, 0)], PATIENCE_S)
-            return None if stored.error else stored.offset
-        except KafkaException:
-            return None
+        return stable_offset(self.servers, self.name, self.source)
 
     def run(self):
         """One batch without a result, and one with."""

@@ -1,5 +1,7 @@
 package io.twinlog.agent.producers;
 
+import io.twinlog.core.link.Internal;
+import io.twinlog.core.NoAnswer;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Leases;
 import io.twinlog.agent.broker.LinkView;
@@ -61,7 +63,7 @@ public final class HangingTransactions {
     /**
      * @param settled the coordinators that this answer speaks for
      * @param known the producer IDs that they have
-     * @param ending those whose markers they have yet to send
+     * @param ending those whose markers they have yet to send. Offsets may have joined an open transaction
      */
     record Claims(Set<Integer> settled, Set<Long> known, Set<AbortedTransaction> ending) {
         /** A producer that nobody knows may be a silent coordinator's, and its transaction decided. */
@@ -209,6 +211,28 @@ public final class HangingTransactions {
                         .collect(Collectors.toSet()));
     }
 
+    /** Blocks. Of these offsets from before the failover, those that nobody is going to end, and whether each is known to have committed. */
+    public Map<AbortedTransaction, Boolean> hangingOffsets(Link link, List<AbortedTransaction> open) {
+        int coordinators = Shard.partitions(broker).size();
+        List<Claims> claims = Futures.await(claims(link, open));
+        List<AbortedTransaction> hanging =
+                open.stream().filter(one -> Claims.leaveHanging(claims, coordinators, one)).toList();
+        if (hanging.isEmpty()) {
+            return Map.of();
+        }
+        var question = new Outcomes.AskOutcomes(
+                link.at(), hanging.stream().map(Outcomes.Epoch::of).collect(Collectors.toSet()), Set.of());
+        List<Outcomes.Judged> answers = Futures.await(Futures.all(broker.liveBrokers().stream()
+                .map(id -> broker.network().call(new Address.Broker(id), question, TIMEOUT.multipliedBy(5)))
+                .toList()));
+        if (answers.stream().flatMap(one -> one.coordinators().done().stream()).distinct().count() < coordinators) {
+            throw new NoAnswer("a transaction coordinator is silent");
+        }
+        return hanging.stream()
+                .collect(Collectors.toMap(one -> one, one -> answers.stream()
+                        .anyMatch(answer -> answer.committed().contains(Outcomes.Epoch.of(one)))));
+    }
+
     private CompletableFuture<List<Claims>> claims(Link link, Collection<AbortedTransaction> open) {
         var call = new ClaimTransactions(link.at(), List.copyOf(open));
         return Futures.all(broker.liveBrokers().stream()
@@ -287,7 +311,7 @@ public final class HangingTransactions {
             for (Entry entry : Shard.loaded(broker, partition).entries()) {
                 for (AbortedTransaction one : asked.getOrDefault(entry.id().producerId(), List.of())) {
                     claims.known().add(one.producerId());
-                    if (entry.id().state() == State.ENDING && entry.lists(one)) {
+                    if (entry.lists(one) && (entry.id().state() == State.ENDING || Internal.isInternal(one.topic()))) {
                         claims.ending().add(one);
                     }
                 }

@@ -138,16 +138,16 @@ public final class Coordinator {
                 broker, log(), producerId, producerEpoch, loaded -> apply(loaded, operation));
     }
 
-    /** Writes an abort marker under the epochs that the log already has for the producer. */
-    CompletableFuture<Void> abort(ProducerState producer) {
+    /** Writes a marker under the epochs that the log already has for the producer. */
+    CompletableFuture<Void> end(ProducerState producer, TransactionResult result) {
         return CoordinatorInternals.runtime(broker)
                 .scheduleTransactionCompletion(
-                        "twinlog-abort",
+                        "twinlog-marker",
                         partition,
                         producer.producerId(),
                         (short) producer.producerEpoch(),
                         producer.coordinatorEpoch(),
-                        TransactionResult.ABORT,
+                        result,
                         TransactionVersion.TV_1.featureLevel());
     }
 

@@ -1,5 +1,8 @@
 package io.twinlog.agent.groups.coordinator;
 
+import java.util.function.Predicate;
+import org.apache.kafka.common.message.DescribeProducersResponseData.ProducerState;
+import org.apache.kafka.common.requests.TransactionResult;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.call.Access;
 import io.twinlog.agent.producers.OrphanedOffsets;
@@ -29,13 +32,16 @@ public final class OpenOffsets {
      */
     public static void abortAll(Coordinator coordinator, Coordinator.Operation<Set<Long>> producers) {
         Set<Long> open = coordinator.run(producers);
-        if (open.isEmpty()) {
-            return;
+        if (!open.isEmpty()) {
+            end(coordinator, producer -> open.contains(producer.producerId()), TransactionResult.ABORT);
         }
+    }
+
+    public static void end(Coordinator coordinator, Predicate<ProducerState> chosen, TransactionResult result) {
         try {
             Futures.await(Futures.all(coordinator.log().activeProducers().stream()
-                    .filter(producer -> open.contains(producer.producerId()))
-                    .map(coordinator::abort)
+                    .filter(chosen)
+                    .map(producer -> coordinator.end(producer, result))
                     .toList()));
         } catch (InvalidProducerEpochException | TransactionCoordinatorFencedException e) {
             throw new NoAnswer("a transaction's coordinator wrote its own marker meanwhile");

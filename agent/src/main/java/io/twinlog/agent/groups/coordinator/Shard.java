@@ -1,5 +1,6 @@
 package io.twinlog.agent.groups.coordinator;
 
+import io.twinlog.core.groups.GroupMark.Failover;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.core.groups.Commit;
 import io.twinlog.core.groups.GroupAccess;
@@ -286,8 +287,12 @@ public final class Shard {
 
     boolean precedesMark(String group, Slot slot) {
         OffsetAndMetadata stored = CoordinatorInternals.offset(offsets, group, slot);
+        return stored != null && precedesMark(stored.recordOffset);
+    }
+
+    public boolean precedesMark(long logOffset) {
         OffsetAndMetadata mark = CoordinatorInternals.offset(offsets, marks, GroupMark.SLOT);
-        return stored != null && mark != null && stored.recordOffset < mark.recordOffset;
+        return mark != null && logOffset < mark.recordOffset;
     }
 
     /** Null if this cluster has no such topic, or has another than the one with that ID. */

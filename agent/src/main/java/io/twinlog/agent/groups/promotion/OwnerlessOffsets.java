@@ -1,5 +1,9 @@
 package io.twinlog.agent.groups.promotion;
 
+import io.twinlog.agent.log.Losses;
+import io.twinlog.core.call.ProtocolVersion;
+import io.twinlog.core.report.Suffix;
+import org.apache.kafka.common.requests.TransactionResult;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.groups.coordinator.Coordinator;
 import io.twinlog.agent.groups.coordinator.OpenOffsets;
@@ -19,18 +23,21 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Aborts the open offsets that crossed a lossless failover without their transaction. One that began before a link of some
- * topics is not stored as the link's, so no coordinator here would ever end them, and their group could not start. For one thread.
+ * Ends the open offsets that crossed a lossless failover without their transaction. One that began before a link of some
+ * topics is not stored as the link's, so no coordinator here would ever end them, and their group could not start.
+ * Nor would any end those that were hanging on the old writer already. For one thread.
  */
 public final class OwnerlessOffsets {
     private static final Logger LOG = LoggerFactory.getLogger(OwnerlessOffsets.class);
 
     private final Broker broker;
+    private final EndingOffsets ending;
 
     /** Only what stays open from one sweep to the next is worth asking every broker about. */
     private Set<AbortedTransaction> seen = Set.of();
 
-    public OwnerlessOffsets(Broker broker) {
+    public OwnerlessOffsets(Broker broker, EndingOffsets ending) {
+        this.ending = ending;
         this.broker = broker;
     }
 
@@ -40,15 +47,16 @@ public final class OwnerlessOffsets {
         seen = new HashSet<>();
         for (Coordinator coordinator : coordinators) {
             Link link = coordinator.link(broker.view());
-            if (link == null || link.spec().coversAll() || !coordinator.abortsOpen(link)) {
+            if (link == null || !coordinator.abortsOpen(link)) {
                 continue;
             }
             try {
                 List<AbortedTransaction> open = open(coordinator);
                 seen.addAll(open);
+                endHanging(coordinator, link, open, before);
                 List<AbortedTransaction> old =
                         open.stream().filter(before::contains).toList();
-                if (!old.isEmpty()) {
+                if (!old.isEmpty() && !link.spec().coversAll()) {
                     abort(
                             coordinator,
                             Futures.await(
@@ -58,6 +66,30 @@ public final class OwnerlessOffsets {
                 LOG.debug("Could not look for offsets without a transaction: {}", e.getMessage());
             }
         }
+    }
+
+    /** Their producers can add no offsets from the first sweep on, so a later sweep's marker ends no others. */
+    private void endHanging(Coordinator coordinator, Link link, List<AbortedTransaction> open, Set<AbortedTransaction> before) {
+        List<AbortedTransaction> crossed = coordinator.read(
+                shard -> open.stream().filter(one -> shard.precedesMark(one.firstOffset())).toList());
+        crossed.forEach(one -> ending.kept(one.partition(), one.producerId(), (short) one.producerEpoch()));
+        List<AbortedTransaction> old = crossed.stream().filter(before::contains).toList();
+        if (old.isEmpty() || coordinator.protocol() < ProtocolVersion.SIXTH) {
+            return;
+        }
+        broker.service(HangingTransactions.class).hangingOffsets(link, old).forEach((one, committed) -> {
+            OpenOffsets.end(
+                    coordinator,
+                    producer -> producer.producerId() == one.producerId()
+                            && producer.producerEpoch() == one.producerEpoch()
+                            && producer.currentTxnStartOffset() == one.firstOffset(),
+                    TransactionResult.forId(committed));
+            LOG.warn("{} {}, which no coordinator would have ended", committed ? "Committed" : "Aborted", one);
+            if (!committed) {
+                Suffix first = new Suffix(one.topic(), one.partition(), one.firstOffset(), one.firstOffset() + 1);
+                Losses.record(broker, link, Losses.Kind.HANGING, List.of(first), List.of(one));
+            }
+        });
     }
 
     private static List<AbortedTransaction> open(Coordinator coordinator) {
