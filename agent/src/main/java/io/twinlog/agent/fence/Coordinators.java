@@ -13,6 +13,7 @@ public final class Coordinators implements Component {
         broker.provide(OffsetLinks.class, statements.offsets);
         broker.provide(UnlinkedGroups.class, statements.unlinked);
         new AddedWrites(broker, logs).register();
+        new EmptyAborts(broker).register();
         new CoordinatorGate(
                         broker.requests(),
                         statements,

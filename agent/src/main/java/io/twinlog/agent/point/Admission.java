@@ -1,5 +1,8 @@
 package io.twinlog.agent.point;
 
+import java.util.stream.Collectors;
+import io.twinlog.agent.broker.TransactionOwners;
+import io.twinlog.agent.broker.OffsetSource;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.call.Access;
@@ -98,6 +101,10 @@ final class Admission {
         return owner(link) + (link != null && link.spec().isJoining(topic) ? JOINING : "");
     }
 
+    static Set<String> owners(LinkView view, Set<OffsetSource> sources) {
+        return sources.stream().map(source -> owner(source.link(view), source.topic())).collect(Collectors.toSet());
+    }
+
     /** Before Kafka has looked at an adding. */
     Errors check(String transactionalId, Set<TopicPartition> added) {
         LinkView view = broker.view();
@@ -166,7 +173,7 @@ final class Admission {
         }
         // They were admitted by another coordinator. Their retry asks this one.
         boolean unadmitted = sources.isEmpty()
-                && Owners.areStored(view)
+                && TransactionOwners.areStored(view)
                 && next.clientTransactionVersion().supportsEpochBump()
                 && next.topicPartitions().stream()
                         .anyMatch(log -> Coordinator.isOffsets(log)
@@ -283,7 +290,7 @@ final class Admission {
             throw new NoAnswer("the transaction's link is changing clusters");
         }
         offsets.put(call.transactionalId(), new Offsets(transaction, sources));
-        if (!Owners.areStored(view) || partitions.stream().noneMatch(Coordinator::isOffsets)) {
+        if (!TransactionOwners.areStored(view) || partitions.stream().noneMatch(Coordinator::isOffsets)) {
             // Their adding is yet to come, and stores the owner.
             return () -> answer(true);
         }
@@ -321,7 +328,7 @@ final class Admission {
 
     private static boolean isWhole(
             LinkView view, String transactionalId, Collection<TopicPartition> partitions, Set<OffsetSource> sources) {
-        Set<String> owners = new TreeSet<>(OffsetSource.owners(view, sources));
+        Set<String> owners = new TreeSet<>(owners(view, sources));
         partitions.stream()
                 .filter(partition -> !Coordinator.isOffsets(partition))
                 .forEach(partition -> owners.add(owner(view.linkOfTopic(partition.topic()), partition.topic())));

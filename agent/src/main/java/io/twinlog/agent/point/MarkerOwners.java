@@ -1,5 +1,6 @@
 package io.twinlog.agent.point;
 
+import io.twinlog.agent.broker.TransactionOwners;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Clients;
 import io.twinlog.agent.broker.LinkView;
@@ -53,7 +54,7 @@ final class MarkerOwners {
     boolean asksFirst(Request request) {
         Matcher sender = SENDER.matcher(Clients.id(request.context()));
         LinkView view = broker.view();
-        if (!Owners.areStored(view) || view.protocol() < ProtocolVersion.SIXTH || !sender.matches()) {
+        if (!TransactionOwners.areStored(view) || view.protocol() < ProtocolVersion.SIXTH || !sender.matches()) {
             return false;
         }
         List<Marker> unknown = request.body(WriteTxnMarkersRequest.class).markers().stream()

@@ -1,5 +1,6 @@
 package io.twinlog.agent.point;
 
+import io.twinlog.agent.broker.OffsetSource;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.core.Futures;
 import io.twinlog.core.call.Address;
@@ -31,7 +32,7 @@ public final class OpenOffsetLinks {
                                         CALL_LIMIT))
                         .toList())
                 .thenApply(answers ->
-                        OffsetSource.owners(broker.view(), CommitAdmission.OffsetOwners.all(answers)).stream()
+                        Admission.owners(broker.view(), CommitAdmission.OffsetOwners.all(answers)).stream()
                                 .map(Admission.owner(link)::equals)
                                 .collect(Collectors.toSet()));
     }

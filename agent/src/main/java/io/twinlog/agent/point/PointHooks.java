@@ -86,20 +86,6 @@ public final class PointHooks {
         return error != Errors.NONE;
     }
 
-    /** A transaction's next state with its owner; null if it has been refused. */
-    public static @Nullable TxnTransitMetadata toStore(
-            String transactionalId, TxnTransitMetadata next, Function1<Errors, BoxedUnit> respond) {
-        Parts now = parts;
-        try {
-            return now == null || Broker.running() == null
-                    ? next
-                    : now.admission().toStore(transactionalId, next);
-        } catch (ApiException refusal) {
-            respond.apply(Errors.forException(refusal));
-            return null;
-        }
-    }
-
     public static void markerAppended(ProducerStateManager producers, CompletedTxn transaction) {
         Parts now = parts;
         if (now != null) {

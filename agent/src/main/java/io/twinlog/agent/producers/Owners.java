@@ -1,5 +1,9 @@
 package io.twinlog.agent.producers;
 
+import org.apache.kafka.common.errors.ApiException;
+import scala.runtime.BoxedUnit;
+import org.apache.kafka.common.protocol.Errors;
+import scala.Function1;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.broker.TransactionOwners;
@@ -50,6 +54,11 @@ public final class Owners implements TransactionOwners {
     /** By transactional ID, for the entries that have no room for a mark: those of a start, and those that a flip has marked. */
     private final Recent<String, Last> last = new Recent<>(MAX_REMEMBERED);
 
+    /** Judges a state that Kafka shows as pending, and gives it its owner. It throws to refuse. */
+    public interface Admitter {
+        TxnTransitMetadata toStore(String transactionalId, TxnTransitMetadata next);
+    }
+
     /** Offsets that are yet to come, and can only be this link's. */
     private record Announced(TransactionRequest request, Link link) {}
 
@@ -71,7 +80,7 @@ public final class Owners implements TransactionOwners {
         }
         boolean disowned = updatedMs == OUTSIDE || updatedMs == UNDECIDED;
         for (Link link : view.links()) {
-            if (link.spec().coversAll() || (hasAllTopics(link) && !disowned) || updatedMs == mark(link)) {
+            if (link.spec().coversAll() || (TransactionOwners.hasAllTopics(link) && !disowned) || updatedMs == mark(link)) {
                 return link;
             }
         }
@@ -96,8 +105,16 @@ public final class Owners implements TransactionOwners {
         return state == TransactionState.PREPARE_COMMIT || state == TransactionState.PREPARE_ABORT;
     }
 
-    public static boolean areStored(LinkView view) {
-        return view.links().stream().anyMatch(link -> !link.spec().coversAll());
+    /** A transaction's next state with its owner; null if it has been refused. */
+    public static @Nullable TxnTransitMetadata admit(
+            String transactionalId, TxnTransitMetadata next, Function1<Errors, BoxedUnit> respond) {
+        Broker broker = Broker.running();
+        try {
+            return broker == null ? next : broker.service(Admitter.class).toStore(transactionalId, next);
+        } catch (ApiException refusal) {
+            respond.apply(Errors.forException(refusal));
+            return null;
+        }
     }
 
     @Override
@@ -150,7 +167,7 @@ public final class Owners implements TransactionOwners {
         Announced coming = announced.get();
         announced.remove();
         long time = next.txnLastUpdateTimestamp();
-        if (!areStored(view)) {
+        if (!TransactionOwners.areStored(view)) {
             return time;
         }
         if (!next.topicPartitions().stream().map(TopicPartition::topic).allMatch(Internal::isInternal)) {
@@ -212,7 +229,7 @@ public final class Owners implements TransactionOwners {
         TransactionRequest asked = TransactionRequest.of(request);
         if (asked != null && request.body().data() instanceof AddOffsetsToTxnRequestData add) {
             Link link = broker.view().linkOfGroup(add.groupId());
-            if (link != null && (hasAllTopics(link) || listeners.followed(request) != null)) {
+            if (link != null && (TransactionOwners.hasAllTopics(link) || listeners.followed(request) != null)) {
                 announced.set(new Announced(asked, link));
             }
         }
@@ -221,9 +238,5 @@ public final class Owners implements TransactionOwners {
 
     private Optional<TransactionMetadata> entry(String transactionalId) {
         return Shard.coordinator(broker).transactionManager().getTransactionMetadata(transactionalId);
-    }
-
-    public static boolean hasAllTopics(Link link) {
-        return link.spec().topics().equals(NameFilter.ALL);
     }
 }

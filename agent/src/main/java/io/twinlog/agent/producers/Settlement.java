@@ -1,5 +1,6 @@
 package io.twinlog.agent.producers;
 
+import io.twinlog.agent.broker.TransactionOwners;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Coverage;
 import io.twinlog.agent.broker.LinkView;
@@ -96,7 +97,7 @@ final class Settlement {
         boolean shared = broker.view().links().stream()
                 .anyMatch(other -> isOther(other) && other.state().inOffice());
         Succession succession = new Succession(
-                judge(link, terms), judges, exact && !besideFailover, shared, !Owners.hasAllTopics(link));
+                judge(link, terms), judges, exact && !besideFailover, shared, !TransactionOwners.hasAllTopics(link));
         Map<String, Logged> latest = new HashMap<>(theirs.ids());
         others.forEach(other -> merge(other, latest));
         Set<String> names = new HashSet<>(latest.keySet());

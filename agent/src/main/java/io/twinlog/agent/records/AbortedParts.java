@@ -1,5 +1,6 @@
 package io.twinlog.agent.records;
 
+import io.twinlog.agent.broker.ProducerNames;
 import io.twinlog.agent.broker.Broker;
 import java.util.concurrent.ConcurrentHashMap;
 import io.twinlog.core.link.Cuts;
@@ -15,7 +16,6 @@ import java.util.Optional;
 import kafka.cluster.Partition;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Position;
-import io.twinlog.agent.producers.ProducerNames;
 import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.report.Suffix;
@@ -113,7 +113,7 @@ public final class AbortedParts {
         if (!replica.isLeader()) {
             return false;
         }
-        var parts = new TransactionParts(log, cut, aborted, ProducerNames.find(broker, aborted.keySet()));
+        var parts = new TransactionParts(log, cut, aborted, broker.service(ProducerNames.class).find(aborted.keySet()));
         store.saveAborted(link, id.topic(), new Suffix(replica.topic(), id.index(), cut, cut), parts);
         journal.put(key, Failover.of(link));
         return true;

@@ -1,5 +1,6 @@
 package io.twinlog.agent.producers;
 
+import io.twinlog.agent.broker.ProducerNames;
 import io.twinlog.agent.call.Access;
 import io.twinlog.core.call.Address;
 import io.twinlog.agent.broker.Broker;
@@ -14,7 +15,7 @@ import java.util.Set;
 import io.twinlog.core.producers.Settled;
 
 /** Asks this cluster's coordinators which transactional ID has, or had, a producer ID. */
-public final class ProducerNames {
+final class NamedProducers {
     private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
     /** To each broker. */
@@ -23,14 +24,14 @@ public final class ProducerNames {
     /** @param coordinators those that this answer speaks for */
     record Named(Set<Integer> coordinators, Map<Long, String> names) {}
 
-    private ProducerNames() {}
+    private NamedProducers() {}
 
     static void serve(Broker broker) {
         broker.calls().serve(NameProducers.class, Access.NODE, (call, caller) -> name(broker, call.producerIds()));
+        broker.provide(ProducerNames.class, producerIds -> find(broker, producerIds));
     }
 
-    /** Blocks. Fails if a producer that nobody knows may be a silent coordinator's. */
-    public static Map<Long, String> find(Broker broker, Set<Long> producerIds) {
+    private static Map<Long, String> find(Broker broker, Set<Long> producerIds) {
         var call = new NameProducers(Set.copyOf(producerIds));
         Named all = new Named(new HashSet<>(), new HashMap<>());
         for (Named one : Futures.await(Futures.all(broker.liveBrokers().stream()

@@ -1,6 +1,5 @@
-package io.twinlog.agent.point;
+package io.twinlog.agent.broker;
 
-import io.twinlog.agent.broker.LinkView;
 import io.twinlog.core.link.Link;
 import java.util.Collection;
 import java.util.List;
@@ -30,13 +29,13 @@ public record OffsetSource(String group, String topic) {
     }
 
     /** The link that has both the topic and the group. */
-    private @Nullable Link link(LinkView view) {
+    public @Nullable Link link(LinkView view) {
         Link link = view.linkOfTopic(topic);
         return link != null && view.hasGroup(link.spec(), group) ? link : null;
     }
 
     /** Null if none of them is a link's. */
-    static @Nullable Link link(LinkView view, Set<OffsetSource> sources) {
+    public static @Nullable Link link(LinkView view, Set<OffsetSource> sources) {
         return sources.stream()
                 .flatMap(source -> Stream.ofNullable(source.link(view)))
                 .findAny()
@@ -50,11 +49,5 @@ public record OffsetSource(String group, String topic) {
                 .flatMap(source -> Stream.ofNullable(view.linkOfGroup(source.group)))
                 .distinct()
                 .toList();
-    }
-
-    static Set<String> owners(LinkView view, Set<OffsetSource> sources) {
-        return sources.stream()
-                .map(source -> Admission.owner(source.link(view), source.topic))
-                .collect(Collectors.toSet());
     }
 }
