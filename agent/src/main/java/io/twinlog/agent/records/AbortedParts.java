@@ -58,8 +58,10 @@ public final class AbortedParts {
     }
 
     /** Whether a local replica may have aborted records that are not in quarantine yet. */
-    public boolean areUnsaved(Link link, UnifiedLog log) {
-        return unsettledCut(broker.view(), link, LinkView.id(log)) > 0;
+    public static boolean areUnsaved(Broker broker, Link link, UnifiedLog log) {
+        LinkView view = broker.view();
+        return cuts(view, link).isPresent()
+                && broker.service(AbortedParts.class).unsettledCut(view, link, LinkView.id(log)) > 0;
     }
 
     /** 0 if there is none. */

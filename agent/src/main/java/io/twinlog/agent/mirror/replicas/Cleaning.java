@@ -83,7 +83,7 @@ public final class Cleaning {
             return link.phase() == Phase.FOLLOWING ? Math.min(kept(link, log), aged) : 0;
         }
         if (link != null) {
-            return link.phase() == Phase.DEPOSED || hasUnsavedAborts(link, log) ? 0 : writerLimit(link, LinkView.id(log), holdMs(log));
+            return link.phase() == Phase.DEPOSED || AbortedParts.areUnsaved(broker, link, log) ? 0 : writerLimit(link, LinkView.id(log), holdMs(log));
         }
         long limit = Long.MAX_VALUE;
         for (Shadow shadow : Shadow.values()) {
@@ -243,12 +243,9 @@ public final class Cleaning {
     public boolean mayExpire(UnifiedLog log) {
         String topic = log.topicPartition().topic();
         Link link = Logs.linkOf(broker.view(), topic);
-        return !Logs.isCopy(broker.view(), topic) && (link == null || (isSurelyWriter(link) && !hasUnsavedAborts(link, log)));
+        return !Logs.isCopy(broker.view(), topic) && (link == null || (isSurelyWriter(link) && !AbortedParts.areUnsaved(broker, link, log)));
     }
 
-    private boolean hasUnsavedAborts(Link link, UnifiedLog log) {
-        return broker.service(AbortedParts.class).areUnsaved(link, log);
-    }
 
     /** Of the segments that retention would delete, those whose records are deleted already. */
     public static List<LogSegment> belowStart(UnifiedLog log, List<LogSegment> expired) {
