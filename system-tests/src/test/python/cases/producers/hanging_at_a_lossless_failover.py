@@ -4,12 +4,12 @@ commit of their producers takes them in. Offsets that hang are ended too: with a
 import json
 import struct
 
-from lib import main, need, pair, read, twinlog, until
 from coordinators import ONE_LOG
+from lib import main, need, pair, read, twinlog, until
 from pipelines import stable_offset
-from wire import text
 from settling import Payer
 from synchronous import make_synchronous
+from wire import text
 
 
 def hang_offset(payer):

@@ -1,11 +1,11 @@
 """A lossless failover aborts a sink's open transaction, in a plain topic and a compacted one. The new writer alone must be able
 to replay it, whole and once, also after its ID has started again. The old writer's later replay must then write nothing."""
 
-from books import answer, come_back, lost
-from coordinators import instance
 from confluent_kafka import Producer
 from confluent_kafka.admin import NewTopic
 
+from books import answer, come_back, lost
+from coordinators import instance
 from lib import QUIET, admin, attempt, create_topic, main, need, pair, read, until
 from synchronous import await_zero_loss
 

@@ -1,7 +1,7 @@
 package io.twinlog.agent.broker;
 
-import io.twinlog.core.link.NameFilter;
 import io.twinlog.core.link.Link;
+import io.twinlog.core.link.NameFilter;
 import java.util.Optional;
 
 /** Whose a transaction is. Kafka knows neither whose offsets it holds, nor what it wrote once it has ended. */

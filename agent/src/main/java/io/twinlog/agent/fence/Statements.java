@@ -2,8 +2,8 @@ package io.twinlog.agent.fence;
 
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
-import io.twinlog.agent.broker.TransactionOwners;
 import io.twinlog.agent.broker.OffsetSource;
+import io.twinlog.agent.broker.TransactionOwners;
 import io.twinlog.core.link.Internal;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkSpec;

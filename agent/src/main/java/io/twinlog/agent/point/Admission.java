@@ -1,10 +1,9 @@
 package io.twinlog.agent.point;
 
-import java.util.stream.Collectors;
-import io.twinlog.agent.broker.TransactionOwners;
-import io.twinlog.agent.broker.OffsetSource;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
+import io.twinlog.agent.broker.OffsetSource;
+import io.twinlog.agent.broker.TransactionOwners;
 import io.twinlog.agent.call.Access;
 import io.twinlog.agent.fence.CoordinatorLogs;
 import io.twinlog.agent.fence.LeavingTopics;
@@ -30,6 +29,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.protocol.Errors;
@@ -102,7 +102,9 @@ final class Admission {
     }
 
     static Set<String> owners(LinkView view, Set<OffsetSource> sources) {
-        return sources.stream().map(source -> owner(source.link(view), source.topic())).collect(Collectors.toSet());
+        return sources.stream()
+                .map(source -> owner(source.link(view), source.topic()))
+                .collect(Collectors.toSet());
     }
 
     /** Before Kafka has looked at an adding. */

@@ -1,11 +1,10 @@
 package io.twinlog.agent.point;
 
-import io.twinlog.agent.broker.TransactionOwners;
-import io.twinlog.agent.broker.OffsetSource;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
+import io.twinlog.agent.broker.OffsetSource;
+import io.twinlog.agent.broker.TransactionOwners;
 import io.twinlog.agent.call.Access;
-import io.twinlog.agent.producers.Owners;
 import io.twinlog.core.Call;
 import io.twinlog.core.Futures;
 import io.twinlog.core.NoAnswer;

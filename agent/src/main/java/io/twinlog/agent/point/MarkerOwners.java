@@ -1,12 +1,11 @@
 package io.twinlog.agent.point;
 
-import io.twinlog.agent.broker.TransactionOwners;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Clients;
 import io.twinlog.agent.broker.LinkView;
+import io.twinlog.agent.broker.TransactionOwners;
 import io.twinlog.agent.call.Access;
 import io.twinlog.agent.fence.OffsetLinks;
-import io.twinlog.agent.producers.Owners;
 import io.twinlog.core.Call;
 import io.twinlog.core.call.Address;
 import io.twinlog.core.call.ProtocolVersion;

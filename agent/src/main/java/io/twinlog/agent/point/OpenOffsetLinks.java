@@ -1,6 +1,5 @@
 package io.twinlog.agent.point;
 
-import io.twinlog.agent.broker.OffsetSource;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.core.Futures;
 import io.twinlog.core.call.Address;
@@ -31,8 +30,8 @@ public final class OpenOffsetLinks {
                                         new CommitAdmission.ListOffsetOwners(log.partition(), producerId),
                                         CALL_LIMIT))
                         .toList())
-                .thenApply(answers ->
-                        Admission.owners(broker.view(), CommitAdmission.OffsetOwners.all(answers)).stream()
+                .thenApply(
+                        answers -> Admission.owners(broker.view(), CommitAdmission.OffsetOwners.all(answers)).stream()
                                 .map(Admission.owner(link)::equals)
                                 .collect(Collectors.toSet()));
     }

@@ -1,6 +1,5 @@
 package io.twinlog.agent.point;
 
-import io.twinlog.agent.broker.Broker;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.Optional;
@@ -10,7 +9,6 @@ import kafka.coordinator.transaction.TransactionMarkerChannelManager;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.TransactionResult;
 import org.apache.kafka.coordinator.transaction.TransactionMetadata;

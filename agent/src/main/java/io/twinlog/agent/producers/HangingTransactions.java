@@ -1,7 +1,5 @@
 package io.twinlog.agent.producers;
 
-import io.twinlog.core.link.Internal;
-import io.twinlog.core.NoAnswer;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Leases;
 import io.twinlog.agent.broker.LinkView;
@@ -12,8 +10,10 @@ import io.twinlog.agent.log.Leader;
 import io.twinlog.agent.log.Losses;
 import io.twinlog.core.Call;
 import io.twinlog.core.Futures;
+import io.twinlog.core.NoAnswer;
 import io.twinlog.core.call.Address;
 import io.twinlog.core.link.Cuts;
+import io.twinlog.core.link.Internal;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkVersion;
 import io.twinlog.core.link.Position;
@@ -215,8 +215,9 @@ public final class HangingTransactions {
     public Map<AbortedTransaction, Boolean> hangingOffsets(Link link, List<AbortedTransaction> open) {
         int coordinators = Shard.partitions(broker).size();
         List<Claims> claims = Futures.await(claims(link, open));
-        List<AbortedTransaction> hanging =
-                open.stream().filter(one -> Claims.leaveHanging(claims, coordinators, one)).toList();
+        List<AbortedTransaction> hanging = open.stream()
+                .filter(one -> Claims.leaveHanging(claims, coordinators, one))
+                .toList();
         if (hanging.isEmpty()) {
             return Map.of();
         }
@@ -225,12 +226,18 @@ public final class HangingTransactions {
         List<Outcomes.Judged> answers = Futures.await(Futures.all(broker.liveBrokers().stream()
                 .map(id -> broker.network().call(new Address.Broker(id), question, TIMEOUT.multipliedBy(5)))
                 .toList()));
-        if (answers.stream().flatMap(one -> one.coordinators().done().stream()).distinct().count() < coordinators) {
+        if (answers.stream()
+                        .flatMap(one -> one.coordinators().done().stream())
+                        .distinct()
+                        .count()
+                < coordinators) {
             throw new NoAnswer("a transaction coordinator is silent");
         }
         return hanging.stream()
-                .collect(Collectors.toMap(one -> one, one -> answers.stream()
-                        .anyMatch(answer -> answer.committed().contains(Outcomes.Epoch.of(one)))));
+                .collect(Collectors.toMap(
+                        one -> one,
+                        one -> answers.stream()
+                                .anyMatch(answer -> answer.committed().contains(Outcomes.Epoch.of(one)))));
     }
 
     private CompletableFuture<List<Claims>> claims(Link link, Collection<AbortedTransaction> open) {

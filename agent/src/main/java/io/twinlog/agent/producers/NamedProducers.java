@@ -1,18 +1,18 @@
 package io.twinlog.agent.producers;
 
+import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.ProducerNames;
 import io.twinlog.agent.call.Access;
-import io.twinlog.core.call.Address;
-import io.twinlog.agent.broker.Broker;
 import io.twinlog.core.Call;
-import java.time.Duration;
 import io.twinlog.core.Futures;
+import io.twinlog.core.NoAnswer;
+import io.twinlog.core.call.Address;
+import io.twinlog.core.producers.Settled;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
-import io.twinlog.core.NoAnswer;
 import java.util.Set;
-import io.twinlog.core.producers.Settled;
 
 /** Asks this cluster's coordinators which transactional ID has, or had, a producer ID. */
 final class NamedProducers {
@@ -42,7 +42,8 @@ final class NamedProducers {
             all.coordinators().addAll(one.coordinators());
             all.names().putAll(one.names());
         }
-        if (all.names().size() < producerIds.size() && all.coordinators().size() < Shard.partitions(broker).size()) {
+        if (all.names().size() < producerIds.size()
+                && all.coordinators().size() < Shard.partitions(broker).size()) {
             throw new NoAnswer("a transaction coordinator is silent");
         }
         return all.names();

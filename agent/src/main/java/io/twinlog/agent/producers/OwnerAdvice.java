@@ -17,9 +17,8 @@ final class OwnerAdvice {
             @Advice.Argument(0) String transactionalId,
             @Advice.Argument(value = 2, readOnly = false) TxnTransitMetadata next,
             @Advice.Argument(3) Function1<Errors, BoxedUnit> respond) {
-        TxnTransitMetadata admitted = FenceHooks.decide(transactionalId, next, respond)
-                ? null
-                : Owners.admit(transactionalId, next, respond);
+        TxnTransitMetadata admitted =
+                FenceHooks.decide(transactionalId, next, respond) ? null : Owners.admit(transactionalId, next, respond);
         if (admitted == null) {
             return true;
         }

@@ -1,9 +1,5 @@
 package io.twinlog.agent.producers;
 
-import org.apache.kafka.common.errors.ApiException;
-import scala.runtime.BoxedUnit;
-import org.apache.kafka.common.protocol.Errors;
-import scala.Function1;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.broker.TransactionOwners;
@@ -11,7 +7,6 @@ import io.twinlog.agent.fence.Listeners;
 import io.twinlog.agent.fence.TransactionRequest;
 import io.twinlog.core.link.Internal;
 import io.twinlog.core.link.Link;
-import io.twinlog.core.link.NameFilter;
 import io.twinlog.core.producers.Marking;
 import io.twinlog.core.producers.Recent;
 import java.util.Collection;
@@ -19,13 +14,17 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.message.AddOffsetsToTxnRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.coordinator.transaction.TransactionMetadata;
 import org.apache.kafka.coordinator.transaction.TransactionState;
 import org.apache.kafka.coordinator.transaction.TxnTransitMetadata;
 import org.apache.kafka.network.Request;
 import org.jspecify.annotations.Nullable;
+import scala.Function1;
+import scala.runtime.BoxedUnit;
 
 /**
  * Says which link a transaction belongs to. Every part of both clusters must agree, or it would go on in both or in neither.
@@ -80,7 +79,9 @@ public final class Owners implements TransactionOwners {
         }
         boolean disowned = updatedMs == OUTSIDE || updatedMs == UNDECIDED;
         for (Link link : view.links()) {
-            if (link.spec().coversAll() || (TransactionOwners.hasAllTopics(link) && !disowned) || updatedMs == mark(link)) {
+            if (link.spec().coversAll()
+                    || (TransactionOwners.hasAllTopics(link) && !disowned)
+                    || updatedMs == mark(link)) {
                 return link;
             }
         }

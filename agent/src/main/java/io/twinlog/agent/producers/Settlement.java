@@ -1,9 +1,9 @@
 package io.twinlog.agent.producers;
 
-import io.twinlog.agent.broker.TransactionOwners;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Coverage;
 import io.twinlog.agent.broker.LinkView;
+import io.twinlog.agent.broker.TransactionOwners;
 import io.twinlog.agent.log.ShortShadows;
 import io.twinlog.agent.producers.ShadowedIds.Logged;
 import io.twinlog.agent.records.ShadowEnds;

@@ -1,29 +1,29 @@
 package io.twinlog.agent.records;
 
-import io.twinlog.agent.broker.ProducerNames;
 import io.twinlog.agent.broker.Broker;
-import java.util.concurrent.ConcurrentHashMap;
-import io.twinlog.core.link.Cuts;
-import java.time.Duration;
-import io.twinlog.agent.log.Internals;
-import io.twinlog.core.link.Link;
 import io.twinlog.agent.broker.LinkView;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import java.util.Map;
+import io.twinlog.agent.broker.ProducerNames;
+import io.twinlog.agent.log.Internals;
+import io.twinlog.agent.log.Logs;
 import io.twinlog.core.NoAnswer;
-import java.util.Optional;
-import kafka.cluster.Partition;
+import io.twinlog.core.Refusal;
+import io.twinlog.core.call.ProtocolVersion;
+import io.twinlog.core.link.Cuts;
+import io.twinlog.core.link.Link;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Position;
-import io.twinlog.core.call.ProtocolVersion;
-import io.twinlog.core.Refusal;
 import io.twinlog.core.report.Suffix;
-import org.apache.kafka.common.TopicPartition;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
-import org.apache.kafka.storage.internals.log.UnifiedLog;
-import io.twinlog.agent.log.Logs;
+import java.util.concurrent.ConcurrentHashMap;
+import kafka.cluster.Partition;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.storage.internals.log.UnifiedLog;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Puts the records of the transactions that a lossless failover has aborted in the new writer's own quarantine, since the old
@@ -85,8 +85,11 @@ public final class AbortedParts {
         LinkView view = broker.view();
         for (Link link : view.links()) {
             if (broker.isCurrent(view) && cuts(view, link).isPresent()) {
-                view.topics(link).forEach(topic -> topic.partitions().keySet().forEach(index ->
-                        Logs.partition(broker, new TopicPartition(topic.name(), index)).ifPresent(replica -> tend(view, link, replica))));
+                view.topics(link)
+                        .forEach(topic -> topic.partitions()
+                                .keySet()
+                                .forEach(index -> Logs.partition(broker, new TopicPartition(topic.name(), index))
+                                        .ifPresent(replica -> tend(view, link, replica))));
             }
         }
     }
@@ -115,7 +118,8 @@ public final class AbortedParts {
         if (!replica.isLeader()) {
             return false;
         }
-        var parts = new TransactionParts(log, cut, aborted, broker.service(ProducerNames.class).find(aborted.keySet()));
+        var parts = new TransactionParts(
+                log, cut, aborted, broker.service(ProducerNames.class).find(aborted.keySet()));
         store.saveAborted(link, id.topic(), new Suffix(replica.topic(), id.index(), cut, cut), parts);
         journal.put(key, Failover.of(link));
         return true;

@@ -220,7 +220,19 @@ final class QuarantineStore implements Quarantine {
             long now = System.currentTimeMillis();
             index.put(
                     INDEX + id,
-                    new Saved(id, link.name(), link.generation(), now, topicId, cut, 0, 0, storePartition, List.of(), null, saved));
+                    new Saved(
+                            id,
+                            link.name(),
+                            link.generation(),
+                            now,
+                            topicId,
+                            cut,
+                            0,
+                            0,
+                            storePartition,
+                            List.of(),
+                            null,
+                            saved));
         }
     }
 

@@ -118,8 +118,14 @@ final class RequestWays {
                     .before("ShareFence", "CoordinatorGate")
                     .gate("CoordinatorGate")
                     .after("ShareFence"),
-            Way.of(ApiKeys.SHARE_FETCH).before("ShareFence", "ShareFetches").gate("ShareAcknowledgements").after("LateAnswers", "ShareFence"),
-            Way.of(ApiKeys.SHARE_ACKNOWLEDGE).before("ShareFence").gate("ShareAcknowledgements").after("LateAnswers", "ShareFence"),
+            Way.of(ApiKeys.SHARE_FETCH)
+                    .before("ShareFence", "ShareFetches")
+                    .gate("ShareAcknowledgements")
+                    .after("LateAnswers", "ShareFence"),
+            Way.of(ApiKeys.SHARE_ACKNOWLEDGE)
+                    .before("ShareFence")
+                    .gate("ShareAcknowledgements")
+                    .after("LateAnswers", "ShareFence"),
             Way.of(ApiKeys.DESCRIBE_SHARE_GROUP_OFFSETS)
                     .before("CoordinatorGate", "ShareChanges")
                     .gate("CoordinatorGate"),

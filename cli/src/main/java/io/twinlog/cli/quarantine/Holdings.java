@@ -1,6 +1,5 @@
 package io.twinlog.cli.quarantine;
 
-import io.twinlog.core.call.Quarantined.Producer;
 import io.twinlog.cli.Output;
 import io.twinlog.cli.Remote;
 import io.twinlog.core.call.Operator;

@@ -1,11 +1,9 @@
 package io.twinlog.cli.quarantine;
 
-import io.twinlog.core.report.Event;
-import io.twinlog.core.report.FlipReport;
-import io.twinlog.core.call.Quarantined.Producer;
-import java.util.stream.Stream;
 import io.twinlog.core.call.Quarantined;
 import io.twinlog.core.call.Quarantined.Saved;
+import io.twinlog.core.report.Event;
+import io.twinlog.core.report.FlipReport;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -18,6 +16,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.apache.kafka.common.record.internal.CompressionType;
 import org.jspecify.annotations.Nullable;
 
@@ -227,7 +226,10 @@ final class LostTransactions {
         }
         if (unit.ranges.stream().anyMatch(saved -> saved.abortedHere() != null)) {
             return unsavedPart(
-                    unit, holder.flip(unit.key.link(), FlipReport.Kind.FAILOVER, unit.key.generation()).map(Event::report).orElse(null));
+                    unit,
+                    holder.flip(unit.key.link(), FlipReport.Kind.FAILOVER, unit.key.generation())
+                            .map(Event::report)
+                            .orElse(null));
         }
         if (unproven.contains(unit.key.sender())) {
             return Optional.of("only the failover's report, on the other cluster, shows whether the old writer had"
@@ -257,7 +259,9 @@ final class LostTransactions {
         if (!failover.lossless()) {
             return Optional.of("the failover was not lossless after all, so only the old writer has all of it");
         }
-        List<String> saved = unit.ranges.stream().map(range -> RangeReplay.target(range).toString()).toList();
+        List<String> saved = unit.ranges.stream()
+                .map(range -> RangeReplay.target(range).toString())
+                .toList();
         return written.stream()
                 .filter(partition -> !saved.contains(partition))
                 .map(partition -> "it also wrote to " + partition + ", whose leader has not saved that part")

@@ -105,9 +105,20 @@ public interface Quarantined {
      *     transactional ID of each producer ID that a coordinator knew
      */
     record Transactions(
-            String key, List<Long> pieces, long records, Set<Long> committers, Set<Long> unmarked, Set<Long> expired,
+            String key,
+            List<Long> pieces,
+            long records,
+            Set<Long> committers,
+            Set<Long> unmarked,
+            Set<Long> expired,
             @Nullable Map<Long, String> abortedHere) {
-        public Transactions(String key, List<Long> pieces, long records, Set<Long> committers, Set<Long> unmarked, Set<Long> expired) {
+        public Transactions(
+                String key,
+                List<Long> pieces,
+                long records,
+                Set<Long> committers,
+                Set<Long> unmarked,
+                Set<Long> expired) {
             this(key, pieces, records, committers, unmarked, expired, null);
         }
 

@@ -1,10 +1,10 @@
 package io.twinlog.core.groups;
 
+import io.twinlog.core.link.Position;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
-import io.twinlog.core.link.Position;
 import java.util.StringTokenizer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Where a share group stands in one partition.
@@ -24,7 +24,8 @@ public record ShareState(long start, List<Run> runs) {
         long next = start;
         for (Run run : runs) {
             long first = Math.max(run.first(), next);
-            String word = (first - next) + "," + (run.last() - first) + "," + run.state() + "," + run.deliveries() + " ";
+            String word =
+                    (first - next) + "," + (run.last() - first) + "," + run.state() + "," + run.deliveries() + " ";
             if (run.last() >= first && text.length() + word.length() <= MAX_LENGTH) {
                 text.append(word);
                 next = run.last() + 1;

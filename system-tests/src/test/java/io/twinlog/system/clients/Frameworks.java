@@ -1,6 +1,5 @@
 package io.twinlog.system.clients;
 
-import java.nio.file.Files;
 import static io.twinlog.system.clients.Wire.get;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -8,6 +7,7 @@ import io.twinlog.Brokers;
 import io.twinlog.lab.sandbox.Await;
 import io.twinlog.lab.sandbox.Sandbox;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.time.Duration;
 import java.util.EnumMap;
 import java.util.HashSet;
@@ -123,16 +123,21 @@ final class Frameworks implements AutoCloseable {
 
     /** Follows docs/applications.md, and gives the transactional IDs that it has replayed. */
     Set<String> recoverFlink(String oldWriter, int generation) throws IOException {
-        List<String> givenUp = Files.readAllLines(sandbox.dir().resolve(Framework.FLINK.application() + ".log")).stream()
-                .filter(line -> line.contains("Unable to commit transaction"))
-                .toList();
+        List<String> givenUp =
+                Files.readAllLines(sandbox.dir().resolve(Framework.FLINK.application() + ".log")).stream()
+                        .filter(line -> line.contains("Unable to commit transaction"))
+                        .toList();
         List<String> range = List.of("--topic", Framework.FLINK.application(), "--generation", "" + generation);
         Set<String> ids = new TreeSet<>();
         ObjectMapper json = new ObjectMapper();
         for (String line : quarantine(oldWriter, "export", range).lines().toList()) {
             var record = json.readTree(line);
-            String producer = "producerId=%s, epoch=%s,".formatted(record.path("producer_id").asText(), record.path("producer_epoch").asText());
-            if (record.path("transaction").asText().equals("committed") || givenUp.stream().anyMatch(each -> each.contains(producer))) {
+            String producer = "producerId=%s, epoch=%s,"
+                    .formatted(
+                            record.path("producer_id").asText(),
+                            record.path("producer_epoch").asText());
+            if (record.path("transaction").asText().equals("committed")
+                    || givenUp.stream().anyMatch(each -> each.contains(producer))) {
                 ids.add(record.path("transactional_id").asText());
             }
         }

@@ -1,8 +1,5 @@
 package io.twinlog.agent.groups.coordinator;
 
-import java.util.function.Predicate;
-import org.apache.kafka.common.message.DescribeProducersResponseData.ProducerState;
-import org.apache.kafka.common.requests.TransactionResult;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.call.Access;
 import io.twinlog.agent.producers.OrphanedOffsets;
@@ -14,10 +11,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.InvalidProducerEpochException;
 import org.apache.kafka.common.errors.TransactionCoordinatorFencedException;
+import org.apache.kafka.common.message.DescribeProducersResponseData.ProducerState;
+import org.apache.kafka.common.requests.TransactionResult;
 
 /** Moves the offsets of open transactions from one cluster's coordinator to the other's. */
 public final class OpenOffsets {

@@ -1,6 +1,5 @@
 package io.twinlog.agent.groups.coordinator;
 
-import io.twinlog.core.groups.GroupMark.Failover;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.core.groups.Commit;
 import io.twinlog.core.groups.GroupAccess;

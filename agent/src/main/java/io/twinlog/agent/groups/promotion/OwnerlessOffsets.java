@@ -1,24 +1,24 @@
 package io.twinlog.agent.groups.promotion;
 
-import io.twinlog.agent.log.Losses;
-import io.twinlog.core.call.ProtocolVersion;
-import io.twinlog.core.report.Suffix;
-import org.apache.kafka.common.requests.TransactionResult;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.groups.coordinator.Coordinator;
 import io.twinlog.agent.groups.coordinator.OpenOffsets;
 import io.twinlog.agent.groups.coordinator.Shard;
+import io.twinlog.agent.log.Losses;
 import io.twinlog.agent.producers.HangingTransactions;
 import io.twinlog.core.Futures;
 import io.twinlog.core.NoAnswer;
+import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.core.groups.GroupAccess;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.report.AbortedTransaction;
+import io.twinlog.core.report.Suffix;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.ApiException;
+import org.apache.kafka.common.requests.TransactionResult;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -69,9 +69,11 @@ public final class OwnerlessOffsets {
     }
 
     /** Their producers can add no offsets from the first sweep on, so a later sweep's marker ends no others. */
-    private void endHanging(Coordinator coordinator, Link link, List<AbortedTransaction> open, Set<AbortedTransaction> before) {
-        List<AbortedTransaction> crossed = coordinator.read(
-                shard -> open.stream().filter(one -> shard.precedesMark(one.firstOffset())).toList());
+    private void endHanging(
+            Coordinator coordinator, Link link, List<AbortedTransaction> open, Set<AbortedTransaction> before) {
+        List<AbortedTransaction> crossed = coordinator.read(shard -> open.stream()
+                .filter(one -> shard.precedesMark(one.firstOffset()))
+                .toList());
         crossed.forEach(one -> ending.kept(one.partition(), one.producerId(), (short) one.producerEpoch()));
         List<AbortedTransaction> old = crossed.stream().filter(before::contains).toList();
         if (old.isEmpty() || coordinator.protocol() < ProtocolVersion.SIXTH) {

@@ -1,42 +1,42 @@
 package io.twinlog.agent.groups.share;
 
-import org.apache.kafka.common.requests.AbstractResponse;
-import io.twinlog.agent.call.Access;
-import org.apache.kafka.common.protocol.ApiKeys;
 import io.twinlog.agent.broker.Broker;
-import io.twinlog.core.Call;
-import io.twinlog.core.groups.Commit;
-import java.util.concurrent.CompletableFuture;
-import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
-import io.twinlog.core.call.Done;
-import java.time.Duration;
-import org.apache.kafka.common.protocol.Errors;
-import java.util.concurrent.Executor;
-import java.util.HashMap;
-import java.util.HashSet;
-import io.twinlog.core.link.Link;
 import io.twinlog.agent.broker.LinkView;
-import java.util.List;
-import java.util.Map;
+import io.twinlog.agent.call.Access;
+import io.twinlog.agent.groups.coordinator.Coordinator;
+import io.twinlog.agent.groups.coordinator.Shard;
+import io.twinlog.core.Call;
 import io.twinlog.core.NoAnswer;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import io.twinlog.core.link.PartitionId;
+import io.twinlog.core.call.Done;
 import io.twinlog.core.call.ProtocolVersion;
-import org.apache.kafka.network.Request;
-import java.util.Set;
-import org.apache.kafka.common.requests.ShareAcknowledgeRequest;
-import org.apache.kafka.common.requests.ShareFetchRequest;
-import org.apache.kafka.common.requests.ShareFetchResponse;
+import io.twinlog.core.groups.Commit;
 import io.twinlog.core.groups.ShareOffsets;
 import io.twinlog.core.groups.ShareState;
 import io.twinlog.core.groups.Slot;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.link.PartitionId;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
-import org.apache.kafka.common.Uuid;
-import io.twinlog.agent.groups.coordinator.Coordinator;
-import io.twinlog.agent.groups.coordinator.Shard;
-import org.apache.kafka.common.requests.ShareAcknowledgeResponse;
 import java.util.function.Consumer;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.ShareAcknowledgeRequest;
+import org.apache.kafka.common.requests.ShareAcknowledgeResponse;
+import org.apache.kafka.common.requests.ShareFetchRequest;
+import org.apache.kafka.common.requests.ShareFetchResponse;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
+import org.apache.kafka.network.Request;
+import org.jspecify.annotations.Nullable;
 
 /**
  * On a synchronous link, answers a share consumer's acknowledgements only once the standby has them. Kafka's own log of them does not
@@ -65,22 +65,30 @@ final class ShareAcknowledgements {
     private CompletableFuture<AbstractResponse> fetched(Request request, AbstractResponse response) {
         var fetch = request.body(ShareFetchRequest.class).data();
         Set<PartitionId> acknowledging = new HashSet<>();
-        fetch.topics().forEach(topic -> topic.partitions().stream()
-                .filter(each -> !each.acknowledgementBatches().isEmpty())
-                .forEach(each -> acknowledging.add(id(topic.topicId(), each.partitionIndex()))));
+        fetch.topics()
+                .forEach(topic -> topic.partitions().stream()
+                        .filter(each -> !each.acknowledgementBatches().isEmpty())
+                        .forEach(each -> acknowledging.add(id(topic.topicId(), each.partitionIndex()))));
         Map<PartitionId, Consumer<Short>> taken = new HashMap<>();
-        ((ShareFetchResponse) response).data().responses().forEach(topic -> topic.partitions().stream()
-                .filter(each -> each.acknowledgeErrorCode() == Errors.NONE.code())
-                .forEach(each -> taken.put(id(topic.topicId(), each.partitionIndex()), each::setAcknowledgeErrorCode)));
+        ((ShareFetchResponse) response)
+                .data()
+                .responses()
+                .forEach(topic -> topic.partitions().stream()
+                        .filter(each -> each.acknowledgeErrorCode() == Errors.NONE.code())
+                        .forEach(each ->
+                                taken.put(id(topic.topicId(), each.partitionIndex()), each::setAcknowledgeErrorCode)));
         taken.keySet().retainAll(acknowledging);
         return pass(fetch.groupId(), taken, response);
     }
 
     private CompletableFuture<AbstractResponse> acknowledged(Request request, AbstractResponse response) {
         Map<PartitionId, Consumer<Short>> taken = new HashMap<>();
-        ((ShareAcknowledgeResponse) response).data().responses().forEach(topic -> topic.partitions().stream()
-                .filter(each -> each.errorCode() == Errors.NONE.code())
-                .forEach(each -> taken.put(id(topic.topicId(), each.partitionIndex()), each::setErrorCode)));
+        ((ShareAcknowledgeResponse) response)
+                .data()
+                .responses()
+                .forEach(topic -> topic.partitions().stream()
+                        .filter(each -> each.errorCode() == Errors.NONE.code())
+                        .forEach(each -> taken.put(id(topic.topicId(), each.partitionIndex()), each::setErrorCode)));
         return pass(request.body(ShareAcknowledgeRequest.class).data().groupId(), taken, response);
     }
 
@@ -117,7 +125,8 @@ final class ShareAcknowledgements {
             if (link == null || !link.phase().takesWrites() || System.nanoTime() - deadline > 0) {
                 return CompletableFuture.failedFuture(failure);
             }
-            Executor later = CompletableFuture.delayedExecutor(PAUSE_MS, TimeUnit.MILLISECONDS, broker.threads().workers());
+            Executor later = CompletableFuture.delayedExecutor(
+                    PAUSE_MS, TimeUnit.MILLISECONDS, broker.threads().workers());
             return CompletableFuture.completedFuture(call).thenComposeAsync(again -> ask(again, deadline), later);
         });
     }
@@ -132,7 +141,8 @@ final class ShareAcknowledgements {
         return coordinator
                 .ask(shard -> shard.offsets(holder))
                 .thenCompose(before -> StoredStarts.readWhole(broker, call.group(), call.partitions())
-                        .thenCompose(states -> coordinator.submit((shard, records) -> write(shard, call, before, states, records))))
+                        .thenCompose(states ->
+                                coordinator.submit((shard, records) -> write(shard, call, before, states, records))))
                 .thenCompose(left -> left.isEmpty()
                         ? CompletableFuture.completedFuture(Done.DONE)
                         : note(coordinator, new NoteAcknowledged(call.generation(), call.group(), left)));

@@ -1,6 +1,5 @@
 package io.twinlog.agent.groups.share;
 
-import java.util.function.Function;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.call.Access;
@@ -21,6 +20,7 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.apache.kafka.common.TopicIdPartition;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
@@ -81,12 +81,18 @@ final class ShareBeginnings {
 
     private CompletableFuture<Noted> note(NoteShareStart call) {
         return onceCrossed(
-                broker, coordinators, call.beginner().group(), coordinator -> coordinator.submit((shard, records) -> write(shard, call, records)));
+                broker,
+                coordinators,
+                call.beginner().group(),
+                coordinator -> coordinator.submit((shard, records) -> write(shard, call, records)));
     }
 
     /** On the group's coordinator. Ends once the standby has what was written. */
     static <T> CompletableFuture<T> onceCrossed(
-            Broker broker, Coordinator.Finder coordinators, String group, Function<Coordinator, CompletableFuture<T>> writing) {
+            Broker broker,
+            Coordinator.Finder coordinators,
+            String group,
+            Function<Coordinator, CompletableFuture<T>> writing) {
         CoordinatorLogs logs = broker.service(CoordinatorLogs.class);
         Link link = broker.view().linkOfGroup(group);
         Coordinator coordinator = link == null ? null : coordinators.of(link, group);

@@ -1,8 +1,6 @@
 package io.twinlog.agent.groups.share;
 
-import io.twinlog.core.groups.ShareState;
 import io.twinlog.agent.broker.Broker;
-import io.twinlog.agent.fence.CoordinatorLogs;
 import io.twinlog.agent.groups.coordinator.Coordinator;
 import io.twinlog.agent.groups.coordinator.CoordinatorInternals;
 import io.twinlog.agent.groups.coordinator.GroupRecords;
@@ -15,6 +13,7 @@ import io.twinlog.core.groups.Commit;
 import io.twinlog.core.groups.GroupAccess;
 import io.twinlog.core.groups.Note;
 import io.twinlog.core.groups.ShareOffsets;
+import io.twinlog.core.groups.ShareState;
 import io.twinlog.core.groups.Slot;
 import io.twinlog.core.link.LinkVersion;
 import io.twinlog.core.link.PartitionId;
@@ -71,7 +70,11 @@ public final class ShareGroups {
      * @param complete false if a leader that may know a beginning was silent
      */
     private record Described(
-            Map<Slot, Commit> starts, Map<Slot, ShareState> states, Map<Slot, Long> began, Map<Slot, UUID> unfetched, boolean complete) {}
+            Map<Slot, Commit> starts,
+            Map<Slot, ShareState> states,
+            Map<Slot, Long> began,
+            Map<Slot, UUID> unfetched,
+            boolean complete) {}
 
     private record Flush(LinkVersion fence, CompletableFuture<Void> done) {
         boolean serves(LinkVersion asked) {
@@ -249,10 +252,17 @@ public final class ShareGroups {
             now.forEach((slot, start) -> {
                 Commit held = shard.offset(holder, slot);
                 ShareState state = described.states().get(slot);
-                if (shard.carries(slot) && (held == null || (state != null && !ShareNotes.has(shard, name, slot, state)))) {
+                if (shard.carries(slot)
+                        && (held == null || (state != null && !ShareNotes.has(shard, name, slot, state)))) {
                     long began = Math.min(start.offset(), described.began().getOrDefault(slot, Long.MAX_VALUE));
                     ShareStarts.noteBeginning(shard, name, slot, began, start.topicId(), records);
-                    ShareNotes.write(shard, name, slot, start.topicId(), state == null ? new ShareState(start.offset(), List.of()) : state, records);
+                    ShareNotes.write(
+                            shard,
+                            name,
+                            slot,
+                            start.topicId(),
+                            state == null ? new ShareState(start.offset(), List.of()) : state,
+                            records);
                 }
             });
             described.unfetched().forEach((slot, topicId) -> ShareStarts.keepOwed(shard, name, slot, topicId, records));
@@ -333,7 +343,8 @@ public final class ShareGroups {
                 shard.notes().put(returned, records);
             }
             crossed.cut()
-                    .forEach((slot, start) -> ShareNotes.write(shard, name, slot, start.topicId(), ShareNotes.read(shard, name, slot, start), records));
+                    .forEach((slot, start) -> ShareNotes.write(
+                            shard, name, slot, start.topicId(), ShareNotes.read(shard, name, slot, start), records));
             return Done.DONE;
         });
     }

@@ -1,15 +1,15 @@
 package io.twinlog.agent.groups.share;
 
-import io.twinlog.core.groups.Commit;
-import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 import io.twinlog.agent.groups.coordinator.GroupRecords;
-import java.util.List;
+import io.twinlog.agent.groups.coordinator.Shard;
+import io.twinlog.core.groups.Commit;
 import io.twinlog.core.groups.Note;
 import io.twinlog.core.groups.ShareOffsets;
 import io.twinlog.core.groups.ShareState;
 import io.twinlog.core.groups.Slot;
+import java.util.List;
 import java.util.UUID;
-import io.twinlog.agent.groups.coordinator.Shard;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 
 /** Keeps a share group's state in a partition as its holder's offset, with a note beside it. Valid only inside a coordinator's operation. */
 final class ShareNotes {
@@ -24,11 +24,13 @@ final class ShareNotes {
         Commit held = shard.offset(ShareOffsets.holder(group), slot);
         return held != null
                 && held.offset() == state.start()
-                && (!shard.covers(slot) || read(shard, group, slot, held).equals(ShareState.of(held, state.noteBeside(held))));
+                && (!shard.covers(slot)
+                        || read(shard, group, slot, held).equals(ShareState.of(held, state.noteBeside(held))));
     }
 
     /** The offset differs from the last in its time at least, so that it shows any change to those who compare it. */
-    static void write(Shard shard, String group, Slot slot, UUID topicId, ShareState state, List<CoordinatorRecord> records) {
+    static void write(
+            Shard shard, String group, Slot slot, UUID topicId, ShareState state, List<CoordinatorRecord> records) {
         String holder = ShareOffsets.holder(group);
         Commit last = shard.offset(holder, slot);
         long time = Math.max(System.currentTimeMillis(), last == null ? 0 : last.timestampMs() + 1);

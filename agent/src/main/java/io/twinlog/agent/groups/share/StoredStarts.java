@@ -1,34 +1,34 @@
 package io.twinlog.agent.groups.share;
 
-import java.util.function.BiFunction;
 import io.twinlog.agent.broker.Broker;
-import java.util.concurrent.ConcurrentHashMap;
+import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.groups.coordinator.CoordinatorInternals;
 import io.twinlog.core.Futures;
-import java.util.List;
-import java.util.Objects;
 import io.twinlog.core.groups.ShareState;
-import io.twinlog.agent.broker.LinkView;
 import io.twinlog.core.link.PartitionId;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiFunction;
+import java.util.stream.Collectors;
 import org.apache.kafka.common.errors.FencedLeaderEpochException;
 import org.apache.kafka.common.message.ReadShareGroupStateRequestData;
-import org.apache.kafka.common.message.WriteShareGroupStateRequestData;
-import org.apache.kafka.server.share.fetch.RecordState;
-import org.apache.kafka.server.share.persister.PartitionStateSummaryData;
-import org.apache.kafka.server.share.persister.ReadShareGroupStateParameters;
-import org.apache.kafka.server.share.persister.WriteShareGroupStateParameters;
-import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
 import org.apache.kafka.common.message.ReadShareGroupStateSummaryRequestData;
 import org.apache.kafka.common.message.ReadShareGroupStateSummaryRequestData.PartitionData;
 import org.apache.kafka.common.message.ReadShareGroupStateSummaryRequestData.ReadStateSummaryData;
+import org.apache.kafka.common.message.WriteShareGroupStateRequestData;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.server.share.fetch.RecordState;
+import org.apache.kafka.server.share.persister.PartitionStateSummaryData;
 import org.apache.kafka.server.share.persister.Persister;
+import org.apache.kafka.server.share.persister.ReadShareGroupStateParameters;
 import org.apache.kafka.server.share.persister.ReadShareGroupStateSummaryParameters;
 import org.apache.kafka.server.share.persister.ReadShareGroupStateSummaryResult;
+import org.apache.kafka.server.share.persister.WriteShareGroupStateParameters;
 
 /**
  * Reads and writes start offsets, and what lies beyond them, in Kafka's share coordinators. Kafka's own description of a group shows a failure to read them as
@@ -40,19 +40,28 @@ final class StoredStarts {
     /** Leaves out the partitions that have none. */
     static CompletableFuture<Map<PartitionId, Long>> read(
             Persister persister, String group, Collection<PartitionId> partitions) {
-        return summarize(persister, group, partitions).thenApply(all -> all.entrySet().stream()
-                .collect(Collectors.toMap(Map.Entry::getKey, each -> each.getValue().startOffset())));
+        return summarize(persister, group, partitions)
+                .thenApply(all -> all.entrySet().stream()
+                        .collect(Collectors.toMap(
+                                Map.Entry::getKey, each -> each.getValue().startOffset())));
     }
 
     /** The same, with what lies beyond each. */
-    static CompletableFuture<Map<PartitionId, ShareState>> readWhole(Broker broker, String group, Collection<PartitionId> partitions) {
+    static CompletableFuture<Map<PartitionId, ShareState>> readWhole(
+            Broker broker, String group, Collection<PartitionId> partitions) {
         Map<PartitionId, ShareState> states = new ConcurrentHashMap<>();
-        // A reading under a later epoch than the leader's fences it. The summary's is refused only if no leader has read since a reset.
-        return forEach(broker, group, partitions, (id, summary) -> readOne(broker, group, id, Math.max(0, summary.leaderEpoch()))
-                        .exceptionallyCompose(failure -> Futures.cause(failure) instanceof FencedLeaderEpochException
-                                ? readOne(broker, group, id, leaderEpoch(broker, id))
-                                : CompletableFuture.failedFuture(failure))
-                        .thenAccept(state -> states.put(id, state)))
+        // A reading under a later epoch than the leader's fences it. The summary's is refused only if no leader has
+        // read since a reset.
+        return forEach(
+                        broker,
+                        group,
+                        partitions,
+                        (id, summary) -> readOne(broker, group, id, Math.max(0, summary.leaderEpoch()))
+                                .exceptionallyCompose(
+                                        failure -> Futures.cause(failure) instanceof FencedLeaderEpochException
+                                                ? readOne(broker, group, id, leaderEpoch(broker, id))
+                                                : CompletableFuture.failedFuture(failure))
+                                .thenAccept(state -> states.put(id, state)))
                 .thenApply(all -> {
                     states.values().removeIf(state -> state.start() < 0);
                     return states;
@@ -61,8 +70,12 @@ final class StoredStarts {
 
     /** For partitions whose start offsets have just been set. */
     static CompletableFuture<?> writeRuns(Broker broker, String group, Map<PartitionId, ShareState> states) {
-        return forEach(broker, group, states.keySet(), (id, summary) ->
-                writeOne(broker, group, id, summary.stateEpoch(), Objects.requireNonNull(states.get(id))));
+        return forEach(
+                broker,
+                group,
+                states.keySet(),
+                (id, summary) ->
+                        writeOne(broker, group, id, summary.stateEpoch(), Objects.requireNonNull(states.get(id))));
     }
 
     private static CompletableFuture<?> forEach(
@@ -77,31 +90,41 @@ final class StoredStarts {
     }
 
     private static CompletableFuture<ShareState> readOne(Broker broker, String group, PartitionId id, int leaderEpoch) {
-        var partition = new ReadShareGroupStateRequestData.PartitionData().setPartition(id.index()).setLeaderEpoch(leaderEpoch);
+        var partition = new ReadShareGroupStateRequestData.PartitionData()
+                .setPartition(id.index())
+                .setLeaderEpoch(leaderEpoch);
         var topic = new ReadShareGroupStateRequestData.ReadStateData()
                 .setTopicId(LinkView.kafkaId(id.topic()))
                 .setPartitions(List.of(partition));
         var request = new ReadShareGroupStateRequestData().setGroupId(group).setTopics(List.of(topic));
-        return CoordinatorInternals.persister(broker).readState(ReadShareGroupStateParameters.from(request)).thenApply(answer -> {
-            var state = answer.topicsData().get(0).partitions().get(0);
-            Errors.forCode(state.errorCode()).maybeThrow();
-            return new ShareState(
-                    state.startOffset(),
-                    state.stateBatches().stream()
-                            .sorted()
-                            .map(run -> new ShareState.Run(run.firstOffset(), run.lastOffset(), run.deliveryState(), run.deliveryCount()))
-                            .toList());
-        });
+        return CoordinatorInternals.persister(broker)
+                .readState(ReadShareGroupStateParameters.from(request))
+                .thenApply(answer -> {
+                    var state = answer.topicsData().get(0).partitions().get(0);
+                    Errors.forCode(state.errorCode()).maybeThrow();
+                    return new ShareState(
+                            state.startOffset(),
+                            state.stateBatches().stream()
+                                    .sorted()
+                                    .map(run -> new ShareState.Run(
+                                            run.firstOffset(),
+                                            run.lastOffset(),
+                                            run.deliveryState(),
+                                            run.deliveryCount()))
+                                    .toList());
+                });
     }
 
-    private static CompletableFuture<Void> writeOne(Broker broker, String group, PartitionId id, int stateEpoch, ShareState state) {
+    private static CompletableFuture<Void> writeOne(
+            Broker broker, String group, PartitionId id, int stateEpoch, ShareState state) {
         var partition = new WriteShareGroupStateRequestData.PartitionData()
                 .setPartition(id.index())
                 .setStateEpoch(stateEpoch)
                 .setLeaderEpoch(leaderEpoch(broker, id))
                 .setStartOffset(state.start())
                 .setDeliveryCompleteCount((int) state.runs().stream()
-                        .filter(run -> run.state() == RecordState.ACKNOWLEDGED.id() || run.state() == RecordState.ARCHIVED.id())
+                        .filter(run -> run.state() == RecordState.ACKNOWLEDGED.id()
+                                || run.state() == RecordState.ARCHIVED.id())
                         .mapToLong(run -> run.last() - run.first() + 1)
                         .sum())
                 .setStateBatches(state.runs().stream()
@@ -117,7 +140,9 @@ final class StoredStarts {
         var request = new WriteShareGroupStateRequestData().setGroupId(group).setTopics(List.of(topic));
         return CoordinatorInternals.persister(broker)
                 .writeState(WriteShareGroupStateParameters.from(request))
-                .thenAccept(answer -> Errors.forCode(answer.topicsData().get(0).partitions().get(0).errorCode()).maybeThrow());
+                .thenAccept(answer -> Errors.forCode(
+                                answer.topicsData().get(0).partitions().get(0).errorCode())
+                        .maybeThrow());
     }
 
     private static int leaderEpoch(Broker broker, PartitionId id) {
@@ -150,9 +175,7 @@ final class StoredStarts {
             for (var partition : topic.partitions()) {
                 Errors.forCode(partition.errorCode()).maybeThrow();
                 if (partition.startOffset() >= 0) {
-                    starts.put(
-                            new PartitionId(LinkView.id(topic.topicId()), partition.partition()),
-                            partition);
+                    starts.put(new PartitionId(LinkView.id(topic.topicId()), partition.partition()), partition);
                 }
             }
         }

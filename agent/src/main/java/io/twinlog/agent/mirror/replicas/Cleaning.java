@@ -1,6 +1,5 @@
 package io.twinlog.agent.mirror.replicas;
 
-import io.twinlog.agent.records.AbortedParts;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Coverage;
 import io.twinlog.agent.broker.Health;
@@ -12,6 +11,7 @@ import io.twinlog.agent.log.Logs;
 import io.twinlog.agent.mirror.copy.Copy;
 import io.twinlog.agent.mirror.copy.Sources;
 import io.twinlog.agent.mirror.copy.Tap;
+import io.twinlog.agent.records.AbortedParts;
 import io.twinlog.client.Endpoint;
 import io.twinlog.core.Call;
 import io.twinlog.core.call.Done;
@@ -83,7 +83,9 @@ public final class Cleaning {
             return link.phase() == Phase.FOLLOWING ? Math.min(kept(link, log), aged) : 0;
         }
         if (link != null) {
-            return link.phase() == Phase.DEPOSED || AbortedParts.areUnsaved(broker, link, log) ? 0 : writerLimit(link, LinkView.id(log), holdMs(log));
+            return link.phase() == Phase.DEPOSED || AbortedParts.areUnsaved(broker, link, log)
+                    ? 0
+                    : writerLimit(link, LinkView.id(log), holdMs(log));
         }
         long limit = Long.MAX_VALUE;
         for (Shadow shadow : Shadow.values()) {
@@ -243,9 +245,9 @@ public final class Cleaning {
     public boolean mayExpire(UnifiedLog log) {
         String topic = log.topicPartition().topic();
         Link link = Logs.linkOf(broker.view(), topic);
-        return !Logs.isCopy(broker.view(), topic) && (link == null || (isSurelyWriter(link) && !AbortedParts.areUnsaved(broker, link, log)));
+        return !Logs.isCopy(broker.view(), topic)
+                && (link == null || (isSurelyWriter(link) && !AbortedParts.areUnsaved(broker, link, log)));
     }
-
 
     /** Of the segments that retention would delete, those whose records are deleted already. */
     public static List<LogSegment> belowStart(UnifiedLog log, List<LogSegment> expired) {
