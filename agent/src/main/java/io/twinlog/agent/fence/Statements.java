@@ -2,9 +2,8 @@ package io.twinlog.agent.fence;
 
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
+import io.twinlog.agent.broker.OffsetSource;
 import io.twinlog.agent.broker.TransactionOwners;
-import io.twinlog.agent.point.OffsetSource;
-import io.twinlog.agent.producers.Owners;
 import io.twinlog.core.link.Internal;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkSpec;
@@ -153,7 +152,7 @@ final class Statements {
                     .map(topic -> OffsetSource.of(view, asked.groupId(), topic.name(), topic.topicId()))
                     .collect(Collectors.toSet());
         }
-        if (request.body().data() instanceof OffsetCommitRequestData commit && Owners.areStored(view)) {
+        if (request.body().data() instanceof OffsetCommitRequestData commit && TransactionOwners.areStored(view)) {
             return commit.topics().stream()
                     .map(topic -> OffsetSource.of(view, commit.groupId(), topic.name(), topic.topicId()))
                     .collect(Collectors.toSet());
@@ -378,7 +377,7 @@ final class Statements {
                 .map(known -> written.stream()
                         .filter(link -> admitted.belongs(id, link).orElse(true))
                         .toList())
-                .or(() -> Optional.of(written).filter(all -> Owners.hasAllTopics(all.get(0))));
+                .or(() -> Optional.of(written).filter(all -> TransactionOwners.hasAllTopics(all.get(0))));
     }
 
     private List<Link> linksOfGroup(String group) {

@@ -3,9 +3,9 @@ package io.twinlog.agent.point;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Clients;
 import io.twinlog.agent.broker.LinkView;
+import io.twinlog.agent.broker.TransactionOwners;
 import io.twinlog.agent.call.Access;
 import io.twinlog.agent.fence.OffsetLinks;
-import io.twinlog.agent.producers.Owners;
 import io.twinlog.core.Call;
 import io.twinlog.core.call.Address;
 import io.twinlog.core.call.ProtocolVersion;
@@ -53,7 +53,7 @@ final class MarkerOwners {
     boolean asksFirst(Request request) {
         Matcher sender = SENDER.matcher(Clients.id(request.context()));
         LinkView view = broker.view();
-        if (!Owners.areStored(view) || view.protocol() < ProtocolVersion.SIXTH || !sender.matches()) {
+        if (!TransactionOwners.areStored(view) || view.protocol() < ProtocolVersion.SIXTH || !sender.matches()) {
             return false;
         }
         List<Marker> unknown = request.body(WriteTxnMarkersRequest.class).markers().stream()

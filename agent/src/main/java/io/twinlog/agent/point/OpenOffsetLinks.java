@@ -30,8 +30,8 @@ public final class OpenOffsetLinks {
                                         new CommitAdmission.ListOffsetOwners(log.partition(), producerId),
                                         CALL_LIMIT))
                         .toList())
-                .thenApply(answers ->
-                        OffsetSource.owners(broker.view(), CommitAdmission.OffsetOwners.all(answers)).stream()
+                .thenApply(
+                        answers -> Admission.owners(broker.view(), CommitAdmission.OffsetOwners.all(answers)).stream()
                                 .map(Admission.owner(link)::equals)
                                 .collect(Collectors.toSet()));
     }

@@ -1,6 +1,5 @@
 package io.twinlog.agent.point;
 
-import io.twinlog.agent.broker.Broker;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.Optional;
@@ -10,7 +9,6 @@ import kafka.coordinator.transaction.TransactionMarkerChannelManager;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.TransactionResult;
 import org.apache.kafka.coordinator.transaction.TransactionMetadata;
@@ -84,20 +82,6 @@ public final class PointHooks {
             respond.apply(error);
         }
         return error != Errors.NONE;
-    }
-
-    /** A transaction's next state with its owner; null if it has been refused. */
-    public static @Nullable TxnTransitMetadata toStore(
-            String transactionalId, TxnTransitMetadata next, Function1<Errors, BoxedUnit> respond) {
-        Parts now = parts;
-        try {
-            return now == null || Broker.running() == null
-                    ? next
-                    : now.admission().toStore(transactionalId, next);
-        } catch (ApiException refusal) {
-            respond.apply(Errors.forException(refusal));
-            return null;
-        }
     }
 
     public static void markerAppended(ProducerStateManager producers, CompletedTxn transaction) {

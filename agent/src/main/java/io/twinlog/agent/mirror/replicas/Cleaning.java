@@ -11,6 +11,7 @@ import io.twinlog.agent.log.Logs;
 import io.twinlog.agent.mirror.copy.Copy;
 import io.twinlog.agent.mirror.copy.Sources;
 import io.twinlog.agent.mirror.copy.Tap;
+import io.twinlog.agent.records.AbortedParts;
 import io.twinlog.client.Endpoint;
 import io.twinlog.core.Call;
 import io.twinlog.core.call.Done;
@@ -91,7 +92,7 @@ public final class Cleaning {
             return link.phase() == Phase.FOLLOWING ? Math.min(kept(link, log), aged) : 0;
         }
         if (link != null) {
-            return link.phase() == Phase.DEPOSED || hasUncrossedSettings.test(topic)
+            return link.phase() == Phase.DEPOSED || keepsAll(link, log)
                     ? 0
                     : writerLimit(link, LinkView.id(log), holdMs(log));
         }
@@ -254,7 +255,11 @@ public final class Cleaning {
         String topic = log.topicPartition().topic();
         Link link = Logs.linkOf(broker.view(), topic);
         return !Logs.isCopy(broker.view(), topic)
-                && (link == null || (isSurelyWriter(link) && !hasUncrossedSettings.test(topic)));
+                && (link == null || (isSurelyWriter(link) && !keepsAll(link, log)));
+    }
+
+    private boolean keepsAll(Link link, UnifiedLog log) {
+        return hasUncrossedSettings.test(log.topicPartition().topic()) || AbortedParts.areUnsaved(broker, link, log);
     }
 
     /** Of the segments that retention would delete, those whose records are deleted already. */
