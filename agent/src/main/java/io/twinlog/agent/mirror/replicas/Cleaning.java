@@ -254,8 +254,7 @@ public final class Cleaning {
     public boolean mayExpire(UnifiedLog log) {
         String topic = log.topicPartition().topic();
         Link link = Logs.linkOf(broker.view(), topic);
-        return !Logs.isCopy(broker.view(), topic)
-                && (link == null || (isSurelyWriter(link) && !keepsAll(link, log)));
+        return !Logs.isCopy(broker.view(), topic) && (link == null || (isSurelyWriter(link) && !keepsAll(link, log)));
     }
 
     private boolean keepsAll(Link link, UnifiedLog log) {
