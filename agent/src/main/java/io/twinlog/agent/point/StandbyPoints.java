@@ -148,7 +148,7 @@ final class StandbyPoints {
         if (now != null) {
             effects.keptUntil(now.last, now.beats.keptUntilNanos());
         }
-        return effects.keptUntil(link);
+        return effects.keptUntil(link).withStarts(now == null ? Long.MAX_VALUE : now.beats.startsAgeMs());
     }
 
     List<PartitionLag> lags(Link link) {

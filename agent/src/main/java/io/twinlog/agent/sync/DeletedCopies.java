@@ -84,8 +84,7 @@ final class DeletedCopies {
                                 copy.settings(),
                                 held,
                                 null,
-                                marks(link, copy),
-                                false)));
+                                marks(link, copy), false, false)));
             }
         }
         if (!empty.isEmpty()) {
@@ -121,7 +120,7 @@ final class DeletedCopies {
                     .reduce((one, later) -> later)
                     .orElseThrow(() -> new Refusal("it has been set aside too often"));
             kept.add(
-                    new Kept(id, link.name(), topic.name(), topic.id(), now, topic.settings(), held, null, ends, true));
+                    new Kept(id, link.name(), topic.name(), topic.id(), now, topic.settings(), held, null, ends, true, false));
         }
         Map<String, String> refused = kept.isEmpty() ? Map.of() : keep(link, kept, now);
         if (!refused.isEmpty()) {

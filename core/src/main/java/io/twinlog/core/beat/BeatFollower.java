@@ -160,7 +160,12 @@ public final class BeatFollower {
         return until < 0 ? null : startNanos + until;
     }
 
-    /** Whether some copy lacks records that {@link #keptUntilNanos} has counted. */
+    /** See {@link KeptUntil#startsAgeMs}. */
+public long startsAgeMs() {
+return millisSince(causes.owed.takenUntil().orElse(Track.LEVEL), now());
+}
+
+/** Whether some copy lacks records that {@link #keptUntilNanos} has counted. */
     public boolean hasShrunk() {
         return causes.tracks.all().values().stream().anyMatch(Track::hasShrunk);
     }

@@ -1,5 +1,6 @@
 package io.twinlog.core.beat;
 
+import java.util.stream.Stream;
 import io.twinlog.core.link.EpochBands;
 import io.twinlog.core.link.Mark;
 import io.twinlog.core.link.PartitionId;
@@ -25,6 +26,7 @@ final class Causes {
     final Tracks tracks = new Tracks();
     final WaitingOffsets offsets = new WaitingOffsets();
     final WaitingStarts starts = new WaitingStarts(tracks);
+final OwedStarts owed = new OwedStarts(tracks);
 
     private final Predicate<PartitionId> isProtected;
 
@@ -43,15 +45,16 @@ final class Causes {
                 offsetEnds.put(partition, extent.mark());
             }
         });
-        offsets.add(offsetEnds, tracks.latestNanos(), answeredNanos);
+        long previousNanos = tracks.latestNanos();
+offsets.add(offsetEnds, previousNanos, answeredNanos);
         tracks.written(changed, gone, askedNanos);
-        changed.keySet().forEach(partition -> starts.consider(partition, answeredNanos));
-        gone.forEach(partition -> starts.consider(partition, answeredNanos));
+        Stream.concat(changed.keySet().stream(), gone.stream()).forEach(partition -> { starts.consider(partition, answeredNanos); owed.consider(partition, previousNanos); });
     }
 
     void copied(PartitionId partition, Extent copy, long nowNanos) {
         tracks.copied(partition, copy);
         starts.consider(partition, nowNanos);
+owed.consider(partition, Track.UNDATED);
     }
 
     /**

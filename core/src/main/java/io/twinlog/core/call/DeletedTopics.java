@@ -23,6 +23,7 @@ public interface DeletedTopics {
      * @param offsets its groups' last offsets; null for the few seconds until they are collected
      * @param marks where the recovery point lay, by partition; null before release 0.3.1
      * @param own whether the writer kept it, since its standby lacked a part
+     * @param provisional whether the offsets are from a shadow that had yet to reach the deletion
      */
     record Kept(
             UUID id,
@@ -34,9 +35,8 @@ public interface DeletedTopics {
             List<Suffix> ranges,
             @Nullable List<GroupOffset> offsets,
             @Nullable Map<Integer, Mark> marks,
-            boolean own) {
-        public Kept with(List<GroupOffset> collected) {
-            return new Kept(id, link, topic, topicId, deletedMs, settings, ranges, collected, marks, own);
+            boolean own, boolean provisional) { public Kept with(List<GroupOffset> collected, boolean early) {
+            return new Kept(id, link, topic, topicId, deletedMs, settings, ranges, collected, marks, own, early);
         }
     }
 

@@ -65,9 +65,9 @@ final class Levelling {
         return job.retry(this::writerStillHolds)
                 .thenCompose(holds -> job.retry(
                         () -> job.call(Address.DRIVER, new Steps.ReconcileTopics(link.at(), false), Site.LONG)))
-                .thenCompose(changes -> keepAllUntilNow())
+                .thenCompose(changes -> keepAllUntilNow(false))
                 // An offset or a log's start takes effect only once the beat after its own is kept.
-                .thenCompose(records -> keepAllUntilNow())
+                .thenCompose(records -> keepAllUntilNow(true))
                 .thenCompose(kept -> job.retry(this::copiesAreIntact))
                 .thenCompose(intact -> job.commit(Transitions.level(link)));
     }
@@ -105,15 +105,15 @@ final class Levelling {
     }
 
     /** The driver's clock may be 2% slower than this one. */
-    private CompletableFuture<Void> keepAllUntilNow() {
+    private CompletableFuture<Void> keepAllUntilNow(boolean withStarts) {
         long beganNanos = job.site.loop.nanos();
         return job.retry(() -> {
             double sinceMs = (job.site.loop.nanos() - beganNanos) / 1e6;
             return job.call(Address.DRIVER, new KeptUntil.AskKeptUntil(link.name()), Site.QUICK)
                     .thenAccept(kept -> {
                         if (kept.ageMs() == null || kept.ageMs() * 1.02 >= sinceMs) {
-                            throw new NoAnswer("its recovery point is behind");
-                        }
+                            throw new NoAnswer("its recovery point is behind"); }
+if (withStarts && kept.startsAgeMs() * 1.02 >= sinceMs) { throw new NoAnswer("its copies still have records that the writer has deleted"); }
                     });
         });
     }

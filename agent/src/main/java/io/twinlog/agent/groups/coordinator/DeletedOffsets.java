@@ -1,5 +1,6 @@
 package io.twinlog.agent.groups.coordinator;
 
+import io.twinlog.core.groups.GroupMark;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.call.Access;
 import io.twinlog.agent.log.Batches;
@@ -92,13 +93,19 @@ public final class DeletedOffsets {
         found.forEach((id, last) -> offsets.put(
                 id,
                 last.offsets(arrived.contains(id)).stream()
-                        .filter(offset -> Coordinator.owns(broker.view(), link.spec(), offset.group()))
+                        .filter(offset -> isKept(link, call.topics(), offset.group()))
                         .toList()));
         return new Collected(offsets);
     }
 
-    /** The copies whose deletion, with the removals that follow it, is in the shadow by now. */
-    private Set<UUID> arrived(Link link, List<Kept> topics) {
+    /** The writer keeps every group's offsets. A standby keeps those of the groups that cross by any link of the pair. */
+private boolean isKept(Link link, List<Kept> topics, String group) {
+Link owner = broker.view().linkOfGroup(group);
+return !GroupMark.isReserved(group) && (topics.stream().anyMatch(Kept::own) || (owner != null && owner.spec().peerClusterId().equals(link.spec().peerClusterId())));
+}
+
+/** The copies whose deletion, with the removals that follow it, is in the shadow by now. Blocks. */
+public Set<UUID> arrived(Link link, List<Kept> topics) {
         var question = new RecallKeptUntil(new Source(link.name(), link.spec().id(), link.generation()));
         Long keptUntilMs = topics.stream().anyMatch(Kept::own)
                 ? Long.valueOf(System.currentTimeMillis())
