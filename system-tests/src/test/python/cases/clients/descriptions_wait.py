@@ -26,7 +26,7 @@ def is_described(wire, group):
 
 def check():
     with pair("--combined", "--mode", "sync") as p:
-        p.command("link alter", p.east, "--groups", "first,second")
+        p.command("link alter", p.east, "--groups", "first|second")
         p.topics(t=1)
         await_zero_loss(p)
         wire = Wire(p.east, 77)
