@@ -100,6 +100,7 @@ final class GroupGate {
         Shard shard = shard(coordinator, group);
         if (shard != null && !own.heard(shard, client, group, request)) {
             judge.run();
+            unheard.awaitHolder(shard, group, request);
         }
     }
 

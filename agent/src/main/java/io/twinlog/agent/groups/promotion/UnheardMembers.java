@@ -1,5 +1,13 @@
 package io.twinlog.agent.groups.promotion;
 
+import org.apache.kafka.coordinator.group.modern.consumer.ConsumerGroup;
+import org.apache.kafka.coordinator.group.classic.ClassicGroup;
+import org.apache.kafka.common.message.SyncGroupRequestData;
+import org.apache.kafka.common.message.JoinGroupRequestData;
+import org.apache.kafka.common.message.HeartbeatRequestData;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
+import org.apache.kafka.common.errors.CoordinatorLoadInProgressException;
+import org.jspecify.annotations.Nullable;
 import io.twinlog.agent.broker.Requests;
 import io.twinlog.agent.groups.coordinator.Memberships;
 import io.twinlog.agent.groups.coordinator.Shard;
@@ -25,6 +33,19 @@ public final class UnheardMembers {
     private static final int MAX_REMEMBERED = 200_000;
 
     private record Member(int generation, String group, String id) {}
+
+    private record Claim(String memberId, @Nullable String instanceId) {
+        static @Nullable Claim of(Object request) {
+            if (request instanceof ConsumerGroupHeartbeatRequestData beat) {
+                return new Claim(beat.memberId(), beat.instanceId());
+            } else if (request instanceof HeartbeatRequestData beat) {
+                return new Claim(beat.memberId(), beat.groupInstanceId());
+            } else if (request instanceof JoinGroupRequestData join) {
+                return new Claim(join.memberId(), join.groupInstanceId());
+            }
+            return request instanceof SyncGroupRequestData sync ? new Claim(sync.memberId(), sync.groupInstanceId()) : null;
+        }
+    }
 
     private final Recent<Member, Boolean> heard = new Recent<>(MAX_REMEMBERED);
 
@@ -65,6 +86,33 @@ public final class UnheardMembers {
                                     other -> heard.get(new Member(generation, name, other)) == null,
                                     sessions.leftMs(name, sinceMs)));
         }
+    }
+
+    /**
+     * Has a static member wait while its instance ID belongs to one that is unheard. That one may have left during the flip,
+     * or been replaced only in the old coordinator's memory, and Kafka's refusal would end the newcomer.
+     */
+    public void awaitHolder(Shard shard, String name, Object request) {
+        Claim claim = Claim.of(request);
+        if (claim == null || claim.instanceId() == null || claim.memberId().isEmpty()) {
+            return;
+        }
+        String holder = holder(shard.group(name), claim.instanceId());
+        if (holder != null
+                && !holder.equals(claim.memberId())
+                && sincePromotionMs(shard).isPresent()
+                && heard.get(new Member(shard.link().generation(), name, holder)) == null) {
+            joining(shard, name, claim.memberId());
+            throw new CoordinatorLoadInProgressException("The last holder of this instance ID has yet to be heard.");
+        }
+    }
+
+    private static @Nullable String holder(@Nullable Group group, String instanceId) {
+        if (group instanceof ClassicGroup classic) {
+            return classic.staticMemberId(instanceId);
+        }
+        var member = group instanceof ConsumerGroup consumers ? consumers.staticMember(instanceId) : null;
+        return member == null || member.memberEpoch() < 0 ? null : member.memberId();
     }
 
     /** Empty unless the members that it kept are in their first session. */
