@@ -2,6 +2,8 @@ package io.twinlog.agent.point;
 
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
+import io.twinlog.agent.broker.OffsetSource;
+import io.twinlog.agent.broker.TransactionOwners;
 import io.twinlog.agent.call.Access;
 import io.twinlog.agent.fence.CoordinatorLogs;
 import io.twinlog.agent.fence.LeavingTopics;
@@ -27,6 +29,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.protocol.Errors;
@@ -98,6 +101,12 @@ final class Admission {
         return owner(link) + (link != null && link.spec().isJoining(topic) ? JOINING : "");
     }
 
+    static Set<String> owners(LinkView view, Set<OffsetSource> sources) {
+        return sources.stream()
+                .map(source -> owner(source.link(view), source.topic()))
+                .collect(Collectors.toSet());
+    }
+
     /** Before Kafka has looked at an adding. */
     Errors check(String transactionalId, Set<TopicPartition> added) {
         LinkView view = broker.view();
@@ -166,7 +175,7 @@ final class Admission {
         }
         // They were admitted by another coordinator. Their retry asks this one.
         boolean unadmitted = sources.isEmpty()
-                && Owners.areStored(view)
+                && TransactionOwners.areStored(view)
                 && next.clientTransactionVersion().supportsEpochBump()
                 && next.topicPartitions().stream()
                         .anyMatch(log -> Coordinator.isOffsets(log)
@@ -283,7 +292,7 @@ final class Admission {
             throw new NoAnswer("the transaction's link is changing clusters");
         }
         offsets.put(call.transactionalId(), new Offsets(transaction, sources));
-        if (!Owners.areStored(view) || partitions.stream().noneMatch(Coordinator::isOffsets)) {
+        if (!TransactionOwners.areStored(view) || partitions.stream().noneMatch(Coordinator::isOffsets)) {
             // Their adding is yet to come, and stores the owner.
             return () -> answer(true);
         }
@@ -321,7 +330,7 @@ final class Admission {
 
     private static boolean isWhole(
             LinkView view, String transactionalId, Collection<TopicPartition> partitions, Set<OffsetSource> sources) {
-        Set<String> owners = new TreeSet<>(OffsetSource.owners(view, sources));
+        Set<String> owners = new TreeSet<>(owners(view, sources));
         partitions.stream()
                 .filter(partition -> !Coordinator.isOffsets(partition))
                 .forEach(partition -> owners.add(owner(view.linkOfTopic(partition.topic()), partition.topic())));

@@ -3,6 +3,7 @@ package io.twinlog.agent.producers;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Coverage;
 import io.twinlog.agent.broker.LinkView;
+import io.twinlog.agent.broker.TransactionOwners;
 import io.twinlog.agent.log.ShortShadows;
 import io.twinlog.agent.producers.ShadowedIds.Logged;
 import io.twinlog.agent.records.ShadowEnds;
@@ -96,7 +97,7 @@ final class Settlement {
         boolean shared = broker.view().links().stream()
                 .anyMatch(other -> isOther(other) && other.state().inOffice());
         Succession succession = new Succession(
-                judge(link, terms), judges, exact && !besideFailover, shared, !Owners.hasAllTopics(link));
+                judge(link, terms), judges, exact && !besideFailover, shared, !TransactionOwners.hasAllTopics(link));
         Map<String, Logged> latest = new HashMap<>(theirs.ids());
         others.forEach(other -> merge(other, latest));
         Set<String> names = new HashSet<>(latest.keySet());
