@@ -41,4 +41,4 @@ def check():
         return "nothing skipped"
 
 
-main(check)
+main(check, mode="async")

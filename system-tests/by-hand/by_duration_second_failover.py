@@ -55,4 +55,4 @@ def check():
         return "nothing skipped"
 
 
-main(check)
+main(check, mode="async")

@@ -52,4 +52,4 @@ def check():
         return f"{exported} records were exported"
 
 
-main(check)
+main(check, mode="async")

@@ -57,4 +57,4 @@ def check():
         )
 
 
-main(check)
+main(check, mode="async")

@@ -52,4 +52,4 @@ def check():
         return "the late deletion waits for its group"
 
 
-main(check)
+main(check, mode="async")

@@ -77,4 +77,4 @@ def check():
         return "the late piece did no harm"
 
 
-main(check)
+main(check, mode="async")

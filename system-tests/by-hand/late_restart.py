@@ -35,4 +35,4 @@ def check():
         return "nothing skipped"
 
 
-main(check, known="50 of 50 skipped")
+main(check, known="50 of 50 skipped", mode="async")

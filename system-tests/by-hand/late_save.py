@@ -64,4 +64,4 @@ def check():
         return "the first save stands"
 
 
-main(check)
+main(check, mode="async")

@@ -44,4 +44,4 @@ def check():
         return "nothing skipped"
 
 
-main(check)
+main(check, mode="async")

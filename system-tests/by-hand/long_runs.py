@@ -66,4 +66,4 @@ def check():
         return "each was led back far enough, and no further"
 
 
-main(check)
+main(check, mode="async")

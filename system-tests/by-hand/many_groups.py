@@ -136,4 +136,4 @@ def check():
             attempt("sandbox", "down", "--dir", folder)
 
 
-main(check)
+main(check, mode="async")

@@ -34,4 +34,4 @@ def check():
         return "nothing skipped"
 
 
-main(check)
+main(check, mode="async")

@@ -13,4 +13,4 @@ def check():
         return "no poll threw"
 
 
-main(check, known=r"^thrown \{consumer: Cannot set a new position[^,]*$", race=True)
+main(check, known=r"^thrown \{consumer: Cannot set a new position[^,]*$", race=True, mode="async")

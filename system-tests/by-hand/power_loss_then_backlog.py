@@ -48,4 +48,4 @@ def check():
         return "the half is left out"
 
 
-main(check)
+main(check, mode="async")

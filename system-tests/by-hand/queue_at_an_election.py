@@ -34,4 +34,4 @@ def check():
         return "nothing skipped"
 
 
-main(check, known="^surviving records")
+main(check, known="^surviving records", mode="async")

@@ -34,4 +34,4 @@ def check():
         return "the listener never followed two links"
 
 
-main(check)
+main(check, mode="async")

@@ -39,4 +39,4 @@ def check():
         return "all read on"
 
 
-main(check)
+main(check, mode="async")

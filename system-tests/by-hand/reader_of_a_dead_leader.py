@@ -54,4 +54,4 @@ def check():
         return "all read on"
 
 
-main(check, known=r"^\d+ of \d+ consumers read no more$", race=True)
+main(check, known=r"^\d+ of \d+ consumers read no more$", race=True, mode="async")

@@ -36,4 +36,4 @@ def check():
         return "all is in quarantine"
 
 
-main(check)
+main(check, mode="async")

@@ -36,4 +36,4 @@ def check():
         return f"they followed after {refused} refusals"
 
 
-main(check)
+main(check, mode="async")

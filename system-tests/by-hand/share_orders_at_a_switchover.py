@@ -72,4 +72,4 @@ def check():
         return "every order stands"
 
 
-main(check)
+main(check, mode="async")

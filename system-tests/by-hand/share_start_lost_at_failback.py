@@ -35,4 +35,4 @@ def check():
         return "nothing skipped"
 
 
-main(check)
+main(check, mode="async")

@@ -51,4 +51,4 @@ def check():
         return "nobody read a record twice"
 
 
-main(check)
+main(check, mode="async")

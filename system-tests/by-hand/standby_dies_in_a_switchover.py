@@ -48,4 +48,4 @@ def check():
         return "the writer reopened, and took the link back"
 
 
-main(check)
+main(check, mode="async")

@@ -33,4 +33,4 @@ def check():
         return "the time stands"
 
 
-main(check)
+main(check, mode="async")

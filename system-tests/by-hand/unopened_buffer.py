@@ -45,4 +45,4 @@ def check():
         return "nothing skipped"
 
 
-main(check, known=LATE and "600 of 1000 skipped")
+main(check, known=LATE and "600 of 1000 skipped", mode="async")

@@ -409,4 +409,4 @@ def check():
 
 
 if __name__ == "__main__":
-    main(check)
+    main(check, mode="async")

@@ -57,4 +57,4 @@ def check():
 
 
 if __name__ == "__main__":
-    main(check)
+    main(check, mode="async")

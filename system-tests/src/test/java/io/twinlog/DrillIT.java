@@ -13,8 +13,12 @@ class DrillIT {
     @ParameterizedTest
     @CsvSource({"smoke, failover_s", "chaos-short, failover_isolated_s"})
     void everyPromiseHolds(String profile, String failoverFigure) {
+        run(profile, "async", failoverFigure);
+    }
+
+    static void run(String profile, String mode, String failoverFigure) {
         CommandRun run =
-                CommandRun.of(Installation.find(), List.of("drill", "--profile", profile, "--seed", "1", "--json"));
+                CommandRun.of(Installation.find(), List.of("drill", "--profile", profile, "--mode", mode, "--seed", "1", "--json"));
 
         assertThat(run.exitCode()).as(run.stderr() + run.stdout()).isZero();
         assertThat(run.json().required("violations")).isEmpty();

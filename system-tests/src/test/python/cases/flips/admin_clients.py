@@ -98,4 +98,4 @@ def check():
         return "each list was whole, and each client followed"
 
 
-main(check)
+main(check, mode="async")

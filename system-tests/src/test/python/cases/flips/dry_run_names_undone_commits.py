@@ -35,4 +35,4 @@ def check():
         return "the dry run named it"
 
 
-main(check)
+main(check, mode="async")

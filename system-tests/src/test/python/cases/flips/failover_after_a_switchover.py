@@ -109,4 +109,4 @@ def check():
         return "each failover was lossless"
 
 
-main(check)
+main(check, mode="async")

@@ -80,4 +80,4 @@ def check():
         return "groups and transactions work on east, and west has rejoined"
 
 
-main(check)
+main(check, mode="async")

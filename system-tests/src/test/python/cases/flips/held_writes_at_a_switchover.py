@@ -59,4 +59,4 @@ def check():
         return "the held write was acknowledged before the handover"
 
 
-main(check)
+main(check, mode="async")

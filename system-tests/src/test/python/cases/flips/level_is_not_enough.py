@@ -34,4 +34,4 @@ def check():
         return "both failovers were refused"
 
 
-main(check)
+main(check, mode="async")

@@ -43,4 +43,4 @@ def check():
         return "nothing was taken back"
 
 
-main(check, known=", ".join(LIMITS))
+main(check, known=", ".join(LIMITS), mode="async")

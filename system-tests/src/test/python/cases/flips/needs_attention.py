@@ -43,4 +43,4 @@ def check():
         return "each is named"
 
 
-main(check)
+main(check, mode="async")

@@ -62,4 +62,4 @@ def check():
         return "the old writer kept its coordinators until the operator chose"
 
 
-main(check)
+main(check, mode="async")

@@ -62,4 +62,4 @@ def check():
         return "all opened without their suffixes"
 
 
-main(check)
+main(check, mode="async")

@@ -35,4 +35,4 @@ def check():
         return "only the lossless failover went ahead, and the pair is protected again"
 
 
-main(check)
+main(check, mode="async")

@@ -67,4 +67,4 @@ def check():
         return "it slowed the producer, and lost nothing"
 
 
-main(check)
+main(check, mode="async")

@@ -43,4 +43,4 @@ def check():
         return "the promotion did not wait for the other link"
 
 
-main(check)
+main(check, mode="async")

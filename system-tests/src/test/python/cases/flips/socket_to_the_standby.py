@@ -44,4 +44,4 @@ def check():
         return "the client kept its socket through the failover"
 
 
-main(check)
+main(check, mode="async")

@@ -54,4 +54,4 @@ def check():
         return "the advice keeps them"
 
 
-main(check)
+main(check, mode="async")

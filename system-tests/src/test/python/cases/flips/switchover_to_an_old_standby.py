@@ -45,4 +45,4 @@ def check():
         return "the log was short, and was copied again at no risk"
 
 
-main(check)
+main(check, mode="async")

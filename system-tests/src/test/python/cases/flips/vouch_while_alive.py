@@ -22,4 +22,4 @@ def check():
         return "the word counted only once the writer was dead"
 
 
-main(check)
+main(check, mode="async")

@@ -28,4 +28,4 @@ def check():
         return "west failed over with all records, and the copy that differs is closed"
 
 
-main(check)
+main(check, mode="async")

@@ -116,4 +116,4 @@ def check():
         return "each application is right"
 
 
-main(check)
+main(check, mode="async")

@@ -114,5 +114,4 @@ def check():
 main(
     check,
     known="^(paused, and threw No current assignment|after its seek librdkafka|with the default client ID)",
-    race=True,
-)
+    race=True, mode="async")

@@ -113,4 +113,4 @@ def check():
         return "every order has a result"
 
 
-main(check)
+main(check, mode="async")

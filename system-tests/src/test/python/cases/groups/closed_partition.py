@@ -94,4 +94,4 @@ def check():
         return "the closed partition held up no other"
 
 
-main(check)
+main(check, mode="async")

@@ -56,4 +56,4 @@ def check():
         return "both members got the same generation"
 
 
-main(check)
+main(check, mode="async")

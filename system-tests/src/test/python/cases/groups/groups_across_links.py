@@ -116,4 +116,4 @@ def check():
         return "every offset is at the cut, and the commits stand"
 
 
-main(check)
+main(check, mode="async")

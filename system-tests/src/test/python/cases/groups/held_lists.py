@@ -35,4 +35,4 @@ def check():
         return "the lists waited"
 
 
-main(check)
+main(check, mode="async")

@@ -54,4 +54,4 @@ def check():
         return f"the successors began at {first}"
 
 
-main(check)
+main(check, mode="async")

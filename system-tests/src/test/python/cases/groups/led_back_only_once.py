@@ -40,4 +40,4 @@ def check():
         return "nothing skipped"
 
 
-main(check)
+main(check, mode="async")

@@ -21,4 +21,4 @@ def check():
         return "every member reads"
 
 
-main(check)
+main(check, mode="async")

@@ -60,4 +60,4 @@ def check():
         return "no member skipped a record"
 
 
-main(check)
+main(check, mode="async")

@@ -117,4 +117,4 @@ def all_end(p, places, readers):
     return all("end" in seen for seen in readers)
 
 
-main(check)
+main(check, mode="async")

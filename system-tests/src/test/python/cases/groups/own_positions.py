@@ -51,4 +51,4 @@ def check():
         return "nothing skipped"
 
 
-main(check, known="records are skipped")
+main(check, known="records are skipped", mode="async")

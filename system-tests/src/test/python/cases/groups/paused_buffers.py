@@ -94,4 +94,4 @@ def check():
         return "nothing skipped"
 
 
-main(check)
+main(check, mode="async")

@@ -61,4 +61,4 @@ def check():
         return "every order has a result"
 
 
-main(check, known="^results: .* skipped", race=True)
+main(check, known="^results: .* skipped", race=True, mode="async")

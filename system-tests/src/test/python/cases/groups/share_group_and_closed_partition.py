@@ -86,4 +86,4 @@ def check():
         return f"it went on after {waited:.0f} s"
 
 
-main(check)
+main(check, mode="async")

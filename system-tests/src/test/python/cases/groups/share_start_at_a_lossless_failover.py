@@ -39,4 +39,4 @@ def check():
         return "it skipped nothing"
 
 
-main(check)
+main(check, mode="async")

@@ -104,4 +104,4 @@ def check():
         return "nothing skipped"
 
 
-main(check)
+main(check, mode="async")

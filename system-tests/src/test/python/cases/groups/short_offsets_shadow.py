@@ -87,4 +87,4 @@ def check():
         return "each input keeps its one result"
 
 
-main(check)
+main(check, mode="async")

@@ -97,4 +97,4 @@ def check():
         return "each got all that came after it began"
 
 
-main(check, known=FORGET and "50 of 50 skipped")
+main(check, known=FORGET and "50 of 50 skipped", mode="async")

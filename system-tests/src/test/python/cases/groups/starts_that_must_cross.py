@@ -82,4 +82,4 @@ def check():
         return "no member skipped a record"
 
 
-main(check)
+main(check, mode="async")

@@ -66,4 +66,4 @@ def check():
         return "each is right"
 
 
-main(check, known="these kept what the failover lost")
+main(check, known="these kept what the failover lost", mode="async")

@@ -44,4 +44,4 @@ def check():
         return "each is right"
 
 
-main(check)
+main(check, mode="async")

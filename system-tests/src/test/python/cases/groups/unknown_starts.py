@@ -46,4 +46,4 @@ def check():
         return "nothing skipped"
 
 
-main(check, known="'behind': '50 of 50 skipped.*'lost': '50 of 50 skipped")
+main(check, known="'behind': '50 of 50 skipped.*'lost': '50 of 50 skipped", mode="async")

@@ -74,4 +74,4 @@ def check():
         return "the added topics stayed closed until they were opened by hand"
 
 
-main(check)
+main(check, mode="async")

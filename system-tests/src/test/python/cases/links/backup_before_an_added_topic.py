@@ -37,4 +37,4 @@ def check():
         return "one writer, and the backup's records are kept"
 
 
-main(check)
+main(check, mode="async")

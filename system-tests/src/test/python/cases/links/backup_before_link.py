@@ -26,4 +26,4 @@ def check():
         return "one writer"
 
 
-main(check, known="both clusters acknowledged")
+main(check, known="both clusters acknowledged", mode="async")

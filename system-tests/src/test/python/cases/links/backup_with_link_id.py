@@ -32,4 +32,4 @@ def check():
         return "one writer"
 
 
-main(check)
+main(check, mode="async")

@@ -72,4 +72,4 @@ def check():
         return "it crossed whole"
 
 
-main(check)
+main(check, mode="async")

@@ -8,7 +8,6 @@ from lib import attempt, main, named, need, pair, read, twinlog, write
 from nodes import link
 from synchronous import await_zero_loss, protection
 
-lib.with_mode = lambda args: args
 
 
 def create(p):

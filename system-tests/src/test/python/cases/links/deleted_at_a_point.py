@@ -62,4 +62,4 @@ def check():
         return f"{len(committed)} commits, all whole"
 
 
-main(check)
+main(check, mode="async")

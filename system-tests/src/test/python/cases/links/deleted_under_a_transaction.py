@@ -54,4 +54,4 @@ def check():
         return "the open transaction was named, and the offset kept"
 
 
-main(check)
+main(check, mode="async")

@@ -53,4 +53,4 @@ def check():
         return "the rest stayed protected"
 
 
-main(check)
+main(check, mode="async")

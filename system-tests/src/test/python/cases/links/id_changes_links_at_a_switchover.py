@@ -99,4 +99,4 @@ def check():
         return "the failover took over both"
 
 
-main(check)
+main(check, mode="async")

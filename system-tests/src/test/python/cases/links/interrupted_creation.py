@@ -12,7 +12,6 @@ from lib import QUIET, admin, attempt, create_topic, main, need, pair, until
 from nodes import begin, nodes
 from synchronous import await_zero_loss, protection
 
-lib.with_mode = lambda args: args
 ROUND_TRIP_MS = 150
 
 

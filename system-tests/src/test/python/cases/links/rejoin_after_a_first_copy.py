@@ -45,4 +45,4 @@ def check():
         return "the rest has a standby again, and the added topic is whole"
 
 
-main(check)
+main(check, mode="async")

@@ -41,4 +41,4 @@ def check():
         return "the restarted writer wrote, and the restored one waited"
 
 
-main(check)
+main(check, mode="async")

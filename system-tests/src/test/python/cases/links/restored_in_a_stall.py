@@ -6,4 +6,4 @@ The standby must keep its copy.
 from lib import main
 from restores import restore_without_controller
 
-main(lambda: restore_without_controller("west"))
+main(lambda: restore_without_controller("west"), mode="async")

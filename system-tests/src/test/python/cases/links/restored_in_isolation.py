@@ -54,4 +54,4 @@ def check():
         return "the restarted writer opened by itself, and the restored one served nothing"
 
 
-main(check)
+main(check, mode="async")

@@ -90,4 +90,4 @@ def check():
         return "the standby's copy stands whole"
 
 
-main(check)
+main(check, mode="async")

@@ -113,4 +113,4 @@ def check():
         return f"{len(seen)} transactions, {len(torn)} partial, {len(listed)} listed"
 
 
-main(check)
+main(check, mode="async")

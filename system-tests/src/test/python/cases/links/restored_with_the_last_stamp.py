@@ -6,4 +6,4 @@ Its controller is killed to stretch the second in which that is so. The standby 
 from lib import main
 from restores import restore_without_controller
 
-main(lambda: restore_without_controller("east"))
+main(lambda: restore_without_controller("east"), mode="async")

@@ -40,4 +40,4 @@ def check():
         return "the pipeline stays closed as a whole"
 
 
-main(check)
+main(check, mode="async")

@@ -85,4 +85,4 @@ def check():
         return f"none of the {len(producers)} is half there"
 
 
-main(check)
+main(check, mode="async")

@@ -46,4 +46,4 @@ def check():
         return "the restarted standby opened by itself, and the restored one only by a failover"
 
 
-main(check)
+main(check, mode="async")

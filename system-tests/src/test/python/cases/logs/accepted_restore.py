@@ -56,4 +56,4 @@ def check():
         return "the standby followed the restored writer, and the switchover lost nothing"
 
 
-main(check)
+main(check, mode="async")

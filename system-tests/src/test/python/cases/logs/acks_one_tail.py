@@ -50,4 +50,4 @@ def check():
         return "the loss was counted, and the standby held back"
 
 
-main(check)
+main(check, mode="async")

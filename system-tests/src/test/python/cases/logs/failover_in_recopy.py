@@ -38,4 +38,4 @@ def check():
         return "the earlier copy was put back"
 
 
-main(check)
+main(check, mode="async")

@@ -61,4 +61,4 @@ def check():
         return "the follower joined the ISR only at the local mark"
 
 
-main(check)
+main(check, mode="async")

@@ -30,4 +30,4 @@ def check():
         return "writes went on while the follower caught up"
 
 
-main(check)
+main(check, mode="async")

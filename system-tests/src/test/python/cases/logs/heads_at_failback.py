@@ -47,4 +47,4 @@ def check():
         return "the switchover lost nothing"
 
 
-main(check)
+main(check, mode="async")

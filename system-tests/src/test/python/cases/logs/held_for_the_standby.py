@@ -34,4 +34,4 @@ def check():
         return "writes and reads waited for the standby, and went on once the link had degraded"
 
 
-main(check)
+main(check, mode="async")

@@ -29,4 +29,4 @@ def check():
         return "the lag was shown"
 
 
-main(check)
+main(check, mode="async")

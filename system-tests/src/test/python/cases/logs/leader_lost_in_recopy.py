@@ -39,4 +39,4 @@ def check():
         return "the follower's earlier copy was put back"
 
 
-main(check)
+main(check, mode="async")

@@ -60,4 +60,4 @@ def check():
         return f"the write was acknowledged after {answered} of {CLIENTS} queued requests"
 
 
-main(check)
+main(check, mode="async")

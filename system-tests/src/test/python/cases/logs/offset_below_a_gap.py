@@ -131,4 +131,4 @@ def check():
         return f"the group got all {len(log)} records"
 
 
-main(check)
+main(check, mode="async")

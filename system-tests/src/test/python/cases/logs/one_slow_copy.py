@@ -53,4 +53,4 @@ def check():
         return "it waited for the slow copy, and not for the lost broker"
 
 
-main(check)
+main(check, mode="async")

@@ -49,4 +49,4 @@ def check():
         return "both resume at their last commit"
 
 
-main(check)
+main(check, mode="async")

@@ -48,4 +48,4 @@ def check():
         return "the link stayed synchronous"
 
 
-main(check)
+main(check, mode="async")

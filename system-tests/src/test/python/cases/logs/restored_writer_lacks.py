@@ -59,4 +59,4 @@ def check():
         return "all that the backup lacks is in quarantine"
 
 
-main(check)
+main(check, mode="async")

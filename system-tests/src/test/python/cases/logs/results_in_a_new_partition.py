@@ -95,4 +95,4 @@ def check():
         return "every input has a result"
 
 
-main(check)
+main(check, mode="async")

@@ -6,4 +6,4 @@ seconds old, so that its start may be lost too.
 from lib import main
 from power import lose_results_with_power
 
-main(lose_results_with_power)
+main(lose_results_with_power, mode="async")

@@ -100,4 +100,4 @@ def check():
         return "every input has its result"
 
 
-main(check)
+main(check, mode="async")

@@ -71,4 +71,4 @@ def check():
         raise Short(f"the group resumes at {at}, and the results are {read(p.west, 't', results)}")
 
 
-main(check)
+main(check, mode="async")

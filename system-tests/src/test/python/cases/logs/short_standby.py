@@ -67,4 +67,4 @@ def check():
         return "short logs opened only at the operator's order"
 
 
-main(check)
+main(check, mode="async")

@@ -66,4 +66,4 @@ def check():
         return "each was fenced long before its session ended"
 
 
-main(check)
+main(check, mode="async")

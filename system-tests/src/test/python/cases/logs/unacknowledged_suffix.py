@@ -47,4 +47,4 @@ def check():
         return "the held write was refused, and never read"
 
 
-main(check)
+main(check, mode="async")

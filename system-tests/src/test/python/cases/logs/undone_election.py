@@ -36,4 +36,4 @@ def check():
         return "nothing was quarantined"
 
 
-main(check)
+main(check, mode="async")

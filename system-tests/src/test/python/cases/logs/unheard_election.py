@@ -41,4 +41,4 @@ def check():
         return "no offset had two records"
 
 
-main(check)
+main(check, mode="async")

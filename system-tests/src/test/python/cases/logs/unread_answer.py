@@ -62,4 +62,4 @@ def check():
         return "the answer stayed as it was sent"
 
 
-main(check)
+main(check, mode="async")

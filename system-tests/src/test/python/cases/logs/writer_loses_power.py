@@ -62,4 +62,4 @@ def check():
         return "the standby was the last replica"
 
 
-main(check)
+main(check, mode="async")

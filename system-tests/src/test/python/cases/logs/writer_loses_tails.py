@@ -69,4 +69,4 @@ def check():
         return "the standby followed, and the switchover lost nothing"
 
 
-main(check)
+main(check, mode="async")

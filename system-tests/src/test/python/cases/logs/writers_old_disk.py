@@ -42,4 +42,4 @@ def check():
         return "the standby kept its log until the operator chose"
 
 
-main(check)
+main(check, mode="async")

@@ -49,4 +49,4 @@ def check():
         return "the others log in"
 
 
-main(check)
+main(check, mode="async")

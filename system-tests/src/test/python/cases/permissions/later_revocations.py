@@ -47,4 +47,4 @@ def check():
         return "the revocations stand"
 
 
-main(check)
+main(check, mode="async")

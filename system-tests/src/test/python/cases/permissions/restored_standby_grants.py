@@ -33,4 +33,4 @@ def check():
         return "the revocation held"
 
 
-main(check)
+main(check, mode="async")

@@ -48,4 +48,4 @@ def check():
         return "it hung up until it was confirmed"
 
 
-main(check)
+main(check, mode="async")

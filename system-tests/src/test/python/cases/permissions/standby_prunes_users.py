@@ -59,4 +59,4 @@ def check():
         return "the writer keeps its user, and an urgent revocation still counts"
 
 
-main(check)
+main(check, mode="async")

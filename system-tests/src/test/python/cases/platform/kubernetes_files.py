@@ -90,4 +90,4 @@ def check():
         return "linked and failed over with PEM files"
 
 
-main(check)
+main(check, mode="async")

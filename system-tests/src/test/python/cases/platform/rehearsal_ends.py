@@ -92,4 +92,4 @@ def check():
         return "each ended the clone"
 
 
-main(check)
+main(check, mode="async")

@@ -50,4 +50,4 @@ def check():
         return f"the share group got {queue.lines}"
 
 
-main(check)
+main(check, mode="async")

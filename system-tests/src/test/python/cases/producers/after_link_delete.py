@@ -47,4 +47,4 @@ def check():
         return "each aborted and went on"
 
 
-main(check)
+main(check, mode="async")

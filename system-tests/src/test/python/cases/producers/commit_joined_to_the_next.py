@@ -37,4 +37,4 @@ def check():
         return "the commit is whole"
 
 
-main(check, known=r"the commit is torn: \['end'\]")
+main(check, known=r"the commit is torn: \['end'\]", mode="async")

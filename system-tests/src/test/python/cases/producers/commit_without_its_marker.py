@@ -49,4 +49,4 @@ def check():
         return "the commits are whole"
 
 
-main(check)
+main(check, mode="async")

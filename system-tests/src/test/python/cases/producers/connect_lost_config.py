@@ -31,4 +31,4 @@ def check():
         return "the later worker serves"
 
 
-main(check, known="joins its group again and again", race=True)
+main(check, known="joins its group again and again", race=True, mode="async")

@@ -38,4 +38,4 @@ def check():
         return "it went on, and wrote each number once"
 
 
-main(check, known="the renamed worker's task|kept finding its hidden coordinator", race=True)
+main(check, known="the renamed worker's task|kept finding its hidden coordinator", race=True, mode="async")

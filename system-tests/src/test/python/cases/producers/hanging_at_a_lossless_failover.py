@@ -56,4 +56,4 @@ def check():
         return "all were ended"
 
 
-main(check)
+main(check, mode="async")

@@ -88,4 +88,4 @@ def check():
         return "the late marker ended nothing"
 
 
-main(check)
+main(check, mode="async")

@@ -45,4 +45,4 @@ def check():
         return "every answer was true"
 
 
-main(check)
+main(check, mode="async")

@@ -120,4 +120,4 @@ def check():
         return "decided ones finished, open ones aborted, and all went on"
 
 
-main(check)
+main(check, mode="async")

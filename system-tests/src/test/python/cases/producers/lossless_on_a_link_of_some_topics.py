@@ -78,4 +78,4 @@ def check():
         return "the offsets were aborted, and the latest instances went on"
 
 
-main(check)
+main(check, mode="async")

@@ -47,4 +47,4 @@ def check():
         return "each coordinator ended its own"
 
 
-main(check)
+main(check, mode="async")

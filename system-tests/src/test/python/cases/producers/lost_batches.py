@@ -65,4 +65,4 @@ def check():
         return "it went on"
 
 
-main(check)
+main(check, mode="async")

@@ -66,4 +66,4 @@ def check():
         return "neither showed"
 
 
-main(check, known="^(kafkajs stored|aiokafka's transaction stood)", race=True)
+main(check, known="^(kafkajs stored|aiokafka's transaction stood)", race=True, mode="async")

@@ -19,4 +19,4 @@ def check():
         return "it stayed fenced"
 
 
-main(check, known="the fenced instance can go on")
+main(check, known="the fenced instance can go on", mode="async")

@@ -80,4 +80,4 @@ def check():
         return "no commit was confirmed in half"
 
 
-main(check)
+main(check, mode="async")

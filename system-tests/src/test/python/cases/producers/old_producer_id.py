@@ -56,4 +56,4 @@ def check():
         return "only the live instance goes on"
 
 
-main(check)
+main(check, mode="async")

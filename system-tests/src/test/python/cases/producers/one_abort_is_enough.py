@@ -48,4 +48,4 @@ def check():
         return "each aborted once"
 
 
-main(check)
+main(check, mode="async")

@@ -93,4 +93,4 @@ def check():
         return "every batch is stored in order"
 
 
-main(check)
+main(check, mode="async")

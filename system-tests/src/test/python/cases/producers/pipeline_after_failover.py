@@ -75,4 +75,4 @@ def check():
         return f"the pipelines got through the new input in {took:.0f} s"
 
 
-main(check)
+main(check, mode="async")

@@ -62,4 +62,4 @@ def check():
         return "the link needed the word once"
 
 
-main(check)
+main(check, mode="async")

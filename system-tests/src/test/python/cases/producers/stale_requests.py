@@ -142,4 +142,4 @@ def check():
         return "none took effect, and each client can go on"
 
 
-main(check, known="^a lost group's deletion passes")
+main(check, known="^a lost group's deletion passes", mode="async")

@@ -50,4 +50,4 @@ def check():
         return "the writer's entries counted"
 
 
-main(check)
+main(check, mode="async")

@@ -33,4 +33,4 @@ def check():
         return "every answer was true"
 
 
-main(check)
+main(check, mode="async")

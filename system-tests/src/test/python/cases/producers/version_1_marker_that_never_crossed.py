@@ -26,4 +26,4 @@ def check():
         return "the commit is whole"
 
 
-main(check, known="the commit of unsent is torn")
+main(check, known="the commit of unsent is torn", mode="async")

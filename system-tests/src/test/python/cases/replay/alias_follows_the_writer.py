@@ -30,4 +30,4 @@ def check():
         return "lost, verify and the replay work"
 
 
-main(check)
+main(check, mode="async")

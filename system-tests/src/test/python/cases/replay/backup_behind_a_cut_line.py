@@ -36,4 +36,4 @@ def check():
         return "lost is incomplete only after the restore"
 
 
-main(check)
+main(check, mode="async")

@@ -27,4 +27,4 @@ def check():
         return "lost is incomplete both times"
 
 
-main(check)
+main(check, mode="async")

@@ -47,4 +47,4 @@ def check():
         return "check fails on both clusters"
 
 
-main(check)
+main(check, mode="async")

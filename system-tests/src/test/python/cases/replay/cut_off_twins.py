@@ -56,4 +56,4 @@ def check():
         return "no payment is there twice, and every key has its newest value"
 
 
-main(check)
+main(check, mode="async")

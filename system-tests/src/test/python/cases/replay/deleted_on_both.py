@@ -25,4 +25,4 @@ def check():
         return "the transaction is left out"
 
 
-main(check)
+main(check, mode="async")

@@ -43,4 +43,4 @@ def check():
         return "only the open transactions were exported"
 
 
-main(check)
+main(check, mode="async")

@@ -24,4 +24,4 @@ def check():
         return "the acknowledged records are listed and put back"
 
 
-main(check)
+main(check, mode="async")

@@ -39,4 +39,4 @@ def check():
         return "complete, and replayed"
 
 
-main(check)
+main(check, mode="async")

@@ -167,4 +167,4 @@ def check():
         return "each record has its true fate"
 
 
-main(check)
+main(check, mode="async")

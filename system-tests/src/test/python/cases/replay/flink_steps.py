@@ -62,4 +62,4 @@ def check():
         return "each record is there once"
 
 
-main(check)
+main(check, mode="async")

@@ -112,4 +112,4 @@ def check():
         return "each transaction keeps its name and its order, and none is torn"
 
 
-main(check)
+main(check, mode="async")

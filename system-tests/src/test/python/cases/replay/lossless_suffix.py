@@ -62,4 +62,4 @@ def check():
         return "only the sink's records are written again"
 
 
-main(check)
+main(check, mode="async")

@@ -48,4 +48,4 @@ def check():
         return "both records are counted and written again"
 
 
-main(check)
+main(check, mode="async")

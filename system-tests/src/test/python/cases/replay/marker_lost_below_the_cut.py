@@ -32,4 +32,4 @@ def check():
         return "the aborted part is counted"
 
 
-main(check)
+main(check, mode="async")

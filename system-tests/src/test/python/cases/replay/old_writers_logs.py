@@ -121,4 +121,4 @@ def check():
         return "each account is as complete as it says"
 
 
-main(check)
+main(check, mode="async")

@@ -43,4 +43,4 @@ def check():
         return "all 2000 are still in quarantine"
 
 
-main(check)
+main(check, mode="async")

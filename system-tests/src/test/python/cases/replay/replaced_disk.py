@@ -42,4 +42,4 @@ def check():
         return f"lost gives {report}, and the replay {outcome}"
 
 
-main(check)
+main(check, mode="async")

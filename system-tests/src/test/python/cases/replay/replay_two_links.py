@@ -74,4 +74,4 @@ def check():
         return f"all are back: {replays}"
 
 
-main(check)
+main(check, mode="async")

@@ -59,4 +59,4 @@ def check():
         return f"all are replayed once, {before} of them before the signal"
 
 
-main(check)
+main(check, mode="async")

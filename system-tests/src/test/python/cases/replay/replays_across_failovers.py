@@ -92,4 +92,4 @@ def check():
         return "every payment is there once, and every key has its newest value"
 
 
-main(check)
+main(check, mode="async")

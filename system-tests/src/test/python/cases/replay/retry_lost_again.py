@@ -44,4 +44,4 @@ def check():
         return "each payment is there once"
 
 
-main(check)
+main(check, mode="async")

@@ -65,4 +65,4 @@ def holders(p, value):
     return sum(value in segment.read_bytes() for segment in Path(p.folder).glob("**/pay-0/*.log"))
 
 
-main(check)
+main(check, mode="async")

@@ -54,4 +54,4 @@ def check():
         return "lost leaves out the commit that survived"
 
 
-main(check)
+main(check, mode="async")

@@ -105,4 +105,4 @@ def check():
         return "each topic is accounted for"
 
 
-main(check)
+main(check, mode="async")

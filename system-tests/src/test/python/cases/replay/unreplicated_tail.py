@@ -33,4 +33,4 @@ def check():
         return "the record is listed and put back"
 
 
-main(check)
+main(check, mode="async")

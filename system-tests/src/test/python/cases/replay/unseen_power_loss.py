@@ -70,4 +70,4 @@ def check():
         return "the loss of power shows, and tears nothing"
 
 
-main(check)
+main(check, mode="async")

@@ -71,4 +71,4 @@ def check():
         return "verify finds both planted differences, and no other"
 
 
-main(check)
+main(check, mode="async")

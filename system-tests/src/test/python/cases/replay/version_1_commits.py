@@ -53,4 +53,4 @@ def check():
         return "both commits are listed and put back"
 
 
-main(check)
+main(check, mode="async")

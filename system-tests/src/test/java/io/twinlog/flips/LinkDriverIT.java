@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.twinlog.Checks;
 import io.twinlog.core.lease.LeaseRules;
 import io.twinlog.core.report.Problem;
+import io.twinlog.core.link.LinkMode;
 import io.twinlog.lab.sandbox.CommandRun;
 import io.twinlog.lab.sandbox.Node;
 import io.twinlog.lab.sandbox.Sandbox;
@@ -46,7 +47,7 @@ class LinkDriverIT {
 
     @BeforeAll
     static void start() {
-        sandbox = Sandbox.up(dir, new SandboxOptions().rttMs(20));
+        sandbox = Sandbox.up(dir, new SandboxOptions().mode(LinkMode.ASYNC).rttMs(20));
         on(Sandbox.EAST).createTopic(PARTITIONS, 3);
     }
 

@@ -6,6 +6,7 @@ import static io.twinlog.lab.sandbox.Sandbox.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.twinlog.core.link.LinkMode;
 import io.twinlog.lab.sandbox.Sandbox;
 import io.twinlog.lab.sandbox.SandboxOptions;
 import java.nio.file.Path;
@@ -40,7 +41,7 @@ class TwoLinksIT {
     @Test
     void transactionalProducersFollowTheirOwnLinkThroughTheOthersFlips() throws Exception {
         try (Sandbox sandbox =
-                Sandbox.up(dir, new SandboxOptions().brokers(1).combined().withoutLink())) {
+                Sandbox.up(dir, new SandboxOptions().mode(LinkMode.ASYNC).brokers(1).combined().withoutLink())) {
             new Writes(sandbox, EAST, ORDERS).createTopic(1, 1);
             new Writes(sandbox, EAST, LEDGER).createTopic(1, 1);
             sandbox.createLink(ORDERS, EAST, "--topics", ORDERS, "--groups", "", "--follow-listener", "CLIENTS");
@@ -85,7 +86,7 @@ class TwoLinksIT {
     @Test
     void onlyALinksOwnOffsetsNeedItsLeaseToCommit() throws Exception {
         try (Sandbox sandbox =
-                Sandbox.up(dir, new SandboxOptions().brokers(1).combined().withoutLink())) {
+                Sandbox.up(dir, new SandboxOptions().mode(LinkMode.ASYNC).brokers(1).combined().withoutLink())) {
             new Writes(sandbox, EAST, ORDERS).createTopic(1, 1);
             new Writes(sandbox, EAST, LEDGER).createTopic(1, 1);
             sandbox.createLink(ORDERS, EAST, "--topics", ORDERS);

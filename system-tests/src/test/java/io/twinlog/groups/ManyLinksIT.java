@@ -5,6 +5,7 @@ import static io.twinlog.lab.sandbox.Sandbox.EAST;
 import static io.twinlog.lab.sandbox.Sandbox.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinlog.core.link.LinkMode;
 import io.twinlog.lab.sandbox.Sandbox;
 import io.twinlog.lab.sandbox.SandboxOptions;
 import java.nio.file.Path;
@@ -23,7 +24,7 @@ class ManyLinksIT {
     @Test
     @Timeout(240)
     void theLastOfADozenLinksCarriesItsGroupsAndFailsOver(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) {
-        SandboxOptions options = new SandboxOptions()
+        SandboxOptions options = new SandboxOptions().mode(LinkMode.ASYNC)
                 .brokers(1)
                 .combined()
                 .internalPartitions(50)

@@ -9,6 +9,7 @@ import static org.awaitility.Awaitility.await;
 import io.twinlog.client.Connections;
 import io.twinlog.client.Dialer;
 import io.twinlog.client.Endpoint;
+import io.twinlog.core.link.LinkMode;
 import io.twinlog.lab.sandbox.Node;
 import io.twinlog.lab.sandbox.Sandbox;
 import io.twinlog.lab.sandbox.SandboxOptions;
@@ -68,7 +69,7 @@ class LeaselessIT {
     static void start(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) {
         sandbox = Sandbox.up(
                 dir,
-                new SandboxOptions()
+                new SandboxOptions().mode(LinkMode.ASYNC)
                         .brokers(2)
                         .internalPartitions(1)
                         .setting("broker.session.timeout.ms", "4000")

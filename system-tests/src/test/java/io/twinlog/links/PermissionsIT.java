@@ -8,6 +8,7 @@ import static org.apache.kafka.common.acl.AclPermissionType.DENY;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.twinlog.core.link.LinkMode;
 import io.twinlog.lab.sandbox.Sandbox;
 import io.twinlog.lab.sandbox.SandboxOptions;
 import io.twinlog.lab.sandbox.Security;
@@ -63,7 +64,7 @@ class PermissionsIT {
     static void start(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) throws Exception {
         sandbox = Sandbox.up(
                 dir,
-                new SandboxOptions().brokers(1).internalPartitions(1).secured().withoutLink());
+                new SandboxOptions().mode(LinkMode.ASYNC).brokers(1).internalPartitions(1).secured().withoutLink());
         for (String cluster : BOTH) {
             ROOT.put(cluster, sandbox.security().superUser(sandbox.cluster(cluster)));
             setPassword(cluster, "leaver", "secret");

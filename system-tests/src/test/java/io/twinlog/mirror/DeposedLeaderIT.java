@@ -4,6 +4,7 @@ import static io.twinlog.mirror.Site.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.groups.Breakpoint;
+import io.twinlog.core.link.LinkMode;
 import io.twinlog.lab.sandbox.Node;
 import io.twinlog.lab.sandbox.Sandbox;
 import io.twinlog.lab.sandbox.SandboxOptions;
@@ -21,7 +22,7 @@ class DeposedLeaderIT {
 
     @Test
     void itDoesNotCallTheWriterShort(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) throws Exception {
-        SandboxOptions options = new SandboxOptions()
+        SandboxOptions options = new SandboxOptions().mode(LinkMode.ASYNC)
                 .brokers(2)
                 .combined()
                 .setting("auto.leader.rebalance.enable", "false")

@@ -4,6 +4,7 @@ import static io.twinlog.mirror.Site.eventually;
 import static io.twinlog.mirror.Site.numbered;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinlog.core.link.LinkMode;
 import io.twinlog.lab.sandbox.Sandbox;
 import io.twinlog.lab.sandbox.SandboxOptions;
 import java.io.IOException;
@@ -36,7 +37,7 @@ class LongOutageIT {
     @Test
     void aGroupKeepsItsLastCoveredOffsetThoughTheWriterCompactedItAway(
             @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder) {
-        SandboxOptions options = new SandboxOptions()
+        SandboxOptions options = new SandboxOptions().mode(LinkMode.ASYNC)
                 .internalPartitions(1)
                 .setting("log.cleaner.backoff.ms", "200")
                 .jvmOption("-Dtwinlog.cleaning.hold.ms=5000");
@@ -72,7 +73,7 @@ class LongOutageIT {
     @Test
     void anOldWriterKeepsItsOwnOffsetsUntilItHasCopiedTheirSuccessors(
             @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder) {
-        SandboxOptions options = new SandboxOptions()
+        SandboxOptions options = new SandboxOptions().mode(LinkMode.ASYNC)
                 .brokers(1)
                 .combined()
                 .internalPartitions(1)

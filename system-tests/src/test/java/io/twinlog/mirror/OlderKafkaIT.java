@@ -4,6 +4,7 @@ import static io.twinlog.mirror.Site.eventually;
 import static io.twinlog.mirror.Site.numbered;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinlog.core.link.LinkMode;
 import io.twinlog.lab.sandbox.Sandbox;
 import io.twinlog.lab.sandbox.SandboxOptions;
 import java.nio.file.Path;
@@ -33,7 +34,7 @@ class OlderKafkaIT {
     void aFailoverAbortsAndClampsAndTheRejoinLeavesNoSuffixOnAnyReplica(
             @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder) {
         SandboxOptions options =
-                new SandboxOptions().kafkaLibs(Sandbox.EAST, KAFKA_4_3).kafkaLibs(Sandbox.WEST, KAFKA_4_3);
+                new SandboxOptions().mode(LinkMode.ASYNC).kafkaLibs(Sandbox.EAST, KAFKA_4_3).kafkaLibs(Sandbox.WEST, KAFKA_4_3);
         try (Sandbox sandbox = Sandbox.up(folder, options)) {
             Site east = new Site(sandbox, Sandbox.EAST);
             Site west = new Site(sandbox, Sandbox.WEST);
@@ -82,7 +83,7 @@ class OlderKafkaIT {
 
     @Test
     void aStandbyThatCannotApplyASubnetsDenialSaysSo(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder) {
-        SandboxOptions options = new SandboxOptions()
+        SandboxOptions options = new SandboxOptions().mode(LinkMode.ASYNC)
                 .brokers(1)
                 .internalPartitions(1)
                 .kafkaLibs(Sandbox.WEST, KAFKA_4_3)

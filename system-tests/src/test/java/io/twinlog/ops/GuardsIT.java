@@ -11,6 +11,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.twinlog.client.Connections;
 import io.twinlog.client.Dialer;
 import io.twinlog.client.Endpoint;
+import io.twinlog.core.link.LinkMode;
 import io.twinlog.lab.sandbox.CommandRun;
 import io.twinlog.lab.sandbox.Node;
 import io.twinlog.lab.sandbox.Sandbox;
@@ -51,7 +52,7 @@ class GuardsIT {
 
     @BeforeAll
     static void start(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) {
-        sandbox = Sandbox.up(dir, new SandboxOptions().withoutLink());
+        sandbox = Sandbox.up(dir, new SandboxOptions().mode(LinkMode.ASYNC).withoutLink());
         east = new Applications(sandbox, sandbox.east().direct());
         Stream.of("main.written", "main.read", "main.idle").forEach(topic -> east.create(topic, Map.of(), 101, 102));
         east.create("main.fees", Map.of("min.insync.replicas", "1"), 103);

@@ -8,6 +8,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.twinlog.core.store.Json;
+import io.twinlog.core.link.LinkMode;
 import io.twinlog.lab.sandbox.CommandRun;
 import io.twinlog.lab.sandbox.Sandbox;
 import io.twinlog.lab.sandbox.SandboxOptions;
@@ -49,7 +50,7 @@ class ReconciliationIT {
 
     @BeforeAll
     static void loseRecords(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) throws IOException {
-        sandbox = Sandbox.up(dir, new SandboxOptions().heap("1g"));
+        sandbox = Sandbox.up(dir, new SandboxOptions().mode(LinkMode.ASYNC).heap("1g"));
         east = new Applications(sandbox, sandbox.east().direct());
         west = new Applications(sandbox, sandbox.west().direct());
         Stream.of("debits", "credits", "bulk", "saved", "unsynced", "results")

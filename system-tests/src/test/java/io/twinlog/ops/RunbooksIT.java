@@ -6,6 +6,7 @@ import static io.twinlog.lab.sandbox.Sandbox.WITNESS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.twinlog.core.link.LinkMode;
 import io.twinlog.lab.sandbox.Sandbox;
 import io.twinlog.lab.sandbox.SandboxOptions;
 import io.twinlog.witness.WitnessServer;
@@ -49,7 +50,7 @@ class RunbooksIT {
     void everyRunbookDoesWhatItSays() throws Exception {
         readManual();
         unpackRelease();
-        try (Sandbox up = Sandbox.up(dir.resolve("sandbox"), new SandboxOptions().rttMs(10))) {
+        try (Sandbox up = Sandbox.up(dir.resolve("sandbox"), new SandboxOptions().mode(LinkMode.ASYNC).rttMs(10))) {
             sandbox = up;
             environment.put("EAST", sandbox.east().direct());
             environment.put("WEST", sandbox.west().direct());

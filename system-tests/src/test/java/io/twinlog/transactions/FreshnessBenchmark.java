@@ -4,6 +4,7 @@ import static io.twinlog.lab.sandbox.Sandbox.EAST;
 import static io.twinlog.lab.sandbox.Sandbox.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinlog.core.link.LinkMode;
 import io.twinlog.lab.sandbox.Node;
 import io.twinlog.lab.sandbox.Sandbox;
 import io.twinlog.lab.sandbox.SandboxOptions;
@@ -41,7 +42,7 @@ class FreshnessBenchmark {
     @Test
     void ageAndCost(@TempDir Path dir) throws Exception {
         try (Sandbox sandbox = Sandbox.up(
-                dir, new SandboxOptions().rttMs(60).internalPartitions(50).fullSpeed(true))) {
+                dir, new SandboxOptions().mode(LinkMode.ASYNC).rttMs(60).internalPartitions(50).fullSpeed(true))) {
             Crash.createTopic(sandbox, EAST, new NewTopic(TOPIC, PARTITIONS, (short) 3));
             try (Transfers transfers = new Transfers(sandbox, EAST, TOPIC, PARTITIONS, 10)) {
                 Thread.sleep(WARM_UP.toMillis());

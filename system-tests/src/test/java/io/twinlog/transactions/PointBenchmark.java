@@ -8,6 +8,7 @@ import io.twinlog.agent.broker.Health;
 import io.twinlog.client.ClusterClient;
 import io.twinlog.client.Connections;
 import io.twinlog.client.Dialer;
+import io.twinlog.core.link.LinkMode;
 import io.twinlog.lab.sandbox.Node;
 import io.twinlog.lab.sandbox.Sandbox;
 import io.twinlog.lab.sandbox.SandboxOptions;
@@ -119,7 +120,7 @@ class PointBenchmark {
     }
 
     private static SandboxOptions options() {
-        return new SandboxOptions().rttMs(60).fullSpeed(true);
+        return new SandboxOptions().mode(LinkMode.ASYNC).rttMs(60).fullSpeed(true);
     }
 
     private static List<Integer> replicas(Sandbox sandbox) {

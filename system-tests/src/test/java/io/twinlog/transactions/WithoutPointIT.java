@@ -2,6 +2,7 @@ package io.twinlog.transactions;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinlog.core.link.LinkMode;
 import io.twinlog.lab.sandbox.Sandbox;
 import io.twinlog.lab.sandbox.SandboxOptions;
 import java.nio.file.Path;
@@ -12,7 +13,7 @@ import org.junit.jupiter.api.io.TempDir;
 class WithoutPointIT {
     @Test
     void theCrashTearsTransactions(@TempDir Path dir) throws Exception {
-        SandboxOptions options = new SandboxOptions().jvmOption("-javaagent:" + WithoutPoint.jarIn(dir));
+        SandboxOptions options = new SandboxOptions().mode(LinkMode.ASYNC).jvmOption("-javaagent:" + WithoutPoint.jarIn(dir));
         try (Sandbox sandbox = Sandbox.up(dir, options)) {
             Crash.of(sandbox, Sandbox.EAST, "transfers");
 

@@ -25,7 +25,7 @@ public final class SandboxOptions {
     String libfaketime = "";
 
     @Nullable
-    LinkMode mode = LinkMode.ASYNC;
+    LinkMode mode;
 
     boolean link = true;
     boolean agent = true;

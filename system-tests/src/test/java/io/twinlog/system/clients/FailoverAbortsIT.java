@@ -8,6 +8,7 @@ import static io.twinlog.system.clients.Wire.get;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.twinlog.core.link.LinkMode;
 import io.twinlog.lab.sandbox.Await;
 import io.twinlog.lab.sandbox.Sandbox;
 import io.twinlog.lab.sandbox.SandboxOptions;
@@ -62,7 +63,7 @@ class FailoverAbortsIT {
     void start(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) {
         sandbox = Sandbox.up(
                 dir,
-                new SandboxOptions()
+                new SandboxOptions().mode(LinkMode.ASYNC)
                         .brokers(1)
                         .combined()
                         .setting("transactional.id.expiration.ms", Long.toString(EXPIRATION.toMillis()))

@@ -11,6 +11,7 @@ import io.twinlog.core.Futures;
 import io.twinlog.core.NoAnswer;
 import io.twinlog.core.link.EpochBands;
 import io.twinlog.core.link.Internal;
+import io.twinlog.core.link.LinkMode;
 import io.twinlog.lab.sandbox.Await;
 import io.twinlog.lab.sandbox.Sandbox;
 import io.twinlog.lab.sandbox.SandboxOptions;
@@ -88,7 +89,7 @@ class ProducersIT {
     void start(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) {
         sandbox = Sandbox.up(
                 dir,
-                new SandboxOptions()
+                new SandboxOptions().mode(LinkMode.ASYNC)
                         .withoutLink()
                         .setting("authorizer.class.name", "org.apache.kafka.metadata.authorizer.StandardAuthorizer")
                         .setting("allow.everyone.if.no.acl.found", "true"));

@@ -11,6 +11,7 @@ import io.twinlog.Brokers;
 import io.twinlog.client.Dialer;
 import io.twinlog.client.Endpoint;
 import io.twinlog.client.KafkaConnection;
+import io.twinlog.core.link.LinkMode;
 import io.twinlog.lab.sandbox.Node;
 import io.twinlog.lab.sandbox.Sandbox;
 import io.twinlog.lab.sandbox.SandboxOptions;
@@ -54,7 +55,7 @@ class RestingLibrdkafkaIT {
     @BeforeAll
     void switchOver(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) throws IOException {
         assumeTrue(Client.LIBRDKAFKA.isInstalled(), "run .ci/run once to install librdkafka");
-        sandbox = Sandbox.up(dir, new SandboxOptions().brokers(1).combined().sameNodeIds());
+        sandbox = Sandbox.up(dir, new SandboxOptions().mode(LinkMode.ASYNC).brokers(1).combined().sameNodeIds());
         try (Admin admin = Admin.create(sandbox.clientSettings(sandbox.east().direct()));
                 Wire east = new Wire(sandbox.east().direct())) {
             get(admin.createTopics(Stream.of(SOURCE, SINK)

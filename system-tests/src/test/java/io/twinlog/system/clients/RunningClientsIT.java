@@ -5,6 +5,7 @@ import static io.twinlog.lab.sandbox.Sandbox.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.twinlog.core.link.LinkMode;
 import io.twinlog.lab.sandbox.Await;
 import io.twinlog.lab.sandbox.Sandbox;
 import io.twinlog.lab.sandbox.SandboxOptions;
@@ -49,7 +50,7 @@ class RunningClientsIT {
 
     @BeforeAll
     void flipThreeTimes(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) throws Exception {
-        sandbox = Sandbox.up(dir, new SandboxOptions().sameNodeIds().rttMs(20));
+        sandbox = Sandbox.up(dir, new SandboxOptions().mode(LinkMode.ASYNC).sameNodeIds().rttMs(20));
         fleet = new Fleet(sandbox, client -> List.of());
         fleet.awaitWork();
         sandbox.awaitPromotable(WEST);

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.twinlog.Brokers;
+import io.twinlog.core.link.LinkMode;
 import io.twinlog.lab.sandbox.Node;
 import io.twinlog.lab.sandbox.Sandbox;
 import io.twinlog.lab.sandbox.SandboxOptions;
@@ -61,7 +62,7 @@ class TornFailoverIT {
     @Test
     void whenTheStandbysLeaderDiesBeforeItsFollowerHasTruncated() {
         // Long enough for a frozen follower to stay in sync.
-        sandbox = Sandbox.up(dir, new SandboxOptions().setting(WEST, "broker.session.timeout.ms", "25000"));
+        sandbox = Sandbox.up(dir, new SandboxOptions().mode(LinkMode.ASYNC).setting(WEST, "broker.session.timeout.ms", "25000"));
         // Being new, it holds nothing of the quarantine, for which a truncation waits.
         Node follower = sandbox.addBroker(WEST);
         Node leader = sandbox.west().brokers().get(1);
@@ -102,7 +103,7 @@ class TornFailoverIT {
 
     @Test
     void whenItsProducerLostEveryBatchAndTheElectedLeaderIsReplaced() {
-        sandbox = Sandbox.up(dir, new SandboxOptions());
+        sandbox = Sandbox.up(dir, new SandboxOptions().mode(LinkMode.ASYNC));
         create(TORN, 101, 102, 103);
         Map<String, Object> settings =
                 new HashMap<>(sandbox.clientSettings(sandbox.east().direct()));
