@@ -17,8 +17,8 @@ class DrillIT {
     }
 
     static void run(String profile, String mode, String failoverFigure) {
-        CommandRun run =
-                CommandRun.of(Installation.find(), List.of("drill", "--profile", profile, "--mode", mode, "--seed", "1", "--json"));
+        CommandRun run = CommandRun.of(
+                Installation.find(), List.of("drill", "--profile", profile, "--mode", mode, "--seed", "1", "--json"));
 
         assertThat(run.exitCode()).as(run.stderr() + run.stdout()).isZero();
         assertThat(run.json().required("violations")).isEmpty();

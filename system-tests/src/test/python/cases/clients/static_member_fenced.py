@@ -34,7 +34,9 @@ def check():
             until(holds, f"{size} members in {state}")
 
         def member(**settings):
-            return Polling(p.clients, NAME, lambda c: c.subscribe([NAME]), **{"auto.offset.reset": "earliest"}, **settings)
+            return Polling(
+                p.clients, NAME, lambda c: c.subscribe([NAME]), **{"auto.offset.reset": "earliest"}, **settings
+            )
 
         leader = subprocess.Popen([sys.executable, "-c", LEADER, p.clients, NAME])
         Java.started.append(leader)

@@ -114,4 +114,6 @@ def check():
 main(
     check,
     known="^(paused, and threw No current assignment|after its seek librdkafka|with the default client ID)",
-    race=True, mode="async")
+    race=True,
+    mode="async",
+)

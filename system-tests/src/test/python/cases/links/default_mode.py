@@ -3,11 +3,9 @@ An asynchronous link stays so when its `link create` is repeated, until someone 
 
 import json
 
-import lib
 from lib import attempt, main, named, need, pair, read, twinlog, write
 from nodes import link
 from synchronous import await_zero_loss, protection
-
 
 
 def create(p):

@@ -7,7 +7,6 @@ import time
 from confluent_kafka import Producer
 from confluent_kafka.admin import NewTopic
 
-import lib
 from lib import QUIET, admin, attempt, create_topic, main, need, pair, until
 from nodes import begin, nodes
 from synchronous import await_zero_loss, protection

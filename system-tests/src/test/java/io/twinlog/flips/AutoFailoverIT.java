@@ -44,7 +44,9 @@ class AutoFailoverIT {
 
     @BeforeAll
     static void start() {
-        sandbox = Sandbox.up(dir, new SandboxOptions().mode(LinkMode.ASYNC).brokers(1).combined().withoutLink());
+        sandbox = Sandbox.up(
+                dir,
+                new SandboxOptions().mode(LinkMode.ASYNC).brokers(1).combined().withoutLink());
         on(EAST).createTopic(1, 1);
         sandbox.link("--auto-failover", "observe", "--max-loss", "1m");
         assertThat(sandbox.twinlog(WEST, "link", "describe")

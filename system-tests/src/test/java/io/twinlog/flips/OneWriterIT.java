@@ -47,7 +47,8 @@ class OneWriterIT {
 
     @BeforeAll
     static void start() {
-        sandbox = Sandbox.up(dir, new SandboxOptions().mode(LinkMode.ASYNC).brokers(1).combined());
+        sandbox = Sandbox.up(
+                dir, new SandboxOptions().mode(LinkMode.ASYNC).brokers(1).combined());
         on(Sandbox.EAST).createTopic(1, 1);
     }
 

@@ -40,8 +40,9 @@ class TwoLinksIT {
 
     @Test
     void transactionalProducersFollowTheirOwnLinkThroughTheOthersFlips() throws Exception {
-        try (Sandbox sandbox =
-                Sandbox.up(dir, new SandboxOptions().mode(LinkMode.ASYNC).brokers(1).combined().withoutLink())) {
+        try (Sandbox sandbox = Sandbox.up(
+                dir,
+                new SandboxOptions().mode(LinkMode.ASYNC).brokers(1).combined().withoutLink())) {
             new Writes(sandbox, EAST, ORDERS).createTopic(1, 1);
             new Writes(sandbox, EAST, LEDGER).createTopic(1, 1);
             sandbox.createLink(ORDERS, EAST, "--topics", ORDERS, "--groups", "", "--follow-listener", "CLIENTS");
@@ -85,8 +86,9 @@ class TwoLinksIT {
 
     @Test
     void onlyALinksOwnOffsetsNeedItsLeaseToCommit() throws Exception {
-        try (Sandbox sandbox =
-                Sandbox.up(dir, new SandboxOptions().mode(LinkMode.ASYNC).brokers(1).combined().withoutLink())) {
+        try (Sandbox sandbox = Sandbox.up(
+                dir,
+                new SandboxOptions().mode(LinkMode.ASYNC).brokers(1).combined().withoutLink())) {
             new Writes(sandbox, EAST, ORDERS).createTopic(1, 1);
             new Writes(sandbox, EAST, LEDGER).createTopic(1, 1);
             sandbox.createLink(ORDERS, EAST, "--topics", ORDERS);

@@ -47,7 +47,9 @@ class BystandersIT {
 
     @BeforeAll
     void start(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) {
-        sandbox = Sandbox.up(dir, new SandboxOptions().mode(LinkMode.ASYNC).brokers(1).combined().jvmOption(Breakpoint.OPTION));
+        sandbox = Sandbox.up(
+                dir,
+                new SandboxOptions().mode(LinkMode.ASYNC).brokers(1).combined().jvmOption(Breakpoint.OPTION));
         east = Clients.direct(sandbox, EAST);
         west = Clients.direct(sandbox, WEST);
         east.admin(admin -> admin.createTopics(one(ORDERS.topic())).all());

@@ -64,7 +64,9 @@ class ExactlyOnceIT {
 
     @BeforeAll
     void start(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) {
-        sandbox = Sandbox.up(dir.resolve("sandbox"), new SandboxOptions().mode(LinkMode.ASYNC).rttMs(20));
+        sandbox = Sandbox.up(
+                dir.resolve("sandbox"),
+                new SandboxOptions().mode(LinkMode.ASYNC).rttMs(20));
         following = Clients.following(sandbox);
         Clients east = Clients.direct(sandbox, EAST);
         east.createTopics(

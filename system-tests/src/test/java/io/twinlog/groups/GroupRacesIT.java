@@ -71,7 +71,8 @@ class GroupRacesIT {
     void start(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) {
         sandbox = Sandbox.up(
                 dir,
-                new SandboxOptions().mode(LinkMode.ASYNC)
+                new SandboxOptions()
+                        .mode(LinkMode.ASYNC)
                         .internalPartitions(1)
                         .jvmOption(Breakpoint.OPTION)
                         .setting("auto.leader.rebalance.enable", "false")

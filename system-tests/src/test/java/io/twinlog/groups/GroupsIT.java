@@ -67,7 +67,9 @@ class GroupsIT {
 
     @BeforeAll
     void start(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) {
-        sandbox = Sandbox.up(dir, new SandboxOptions().mode(LinkMode.ASYNC).setting(WEST, "offsets.retention.check.interval.ms", "200"));
+        sandbox = Sandbox.up(
+                dir,
+                new SandboxOptions().mode(LinkMode.ASYNC).setting(WEST, "offsets.retention.check.interval.ms", "200"));
         east = Clients.direct(sandbox, EAST);
         west = Clients.direct(sandbox, WEST);
         following = Clients.following(sandbox);

@@ -24,7 +24,8 @@ class ManyLinksIT {
     @Test
     @Timeout(240)
     void theLastOfADozenLinksCarriesItsGroupsAndFailsOver(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) {
-        SandboxOptions options = new SandboxOptions().mode(LinkMode.ASYNC)
+        SandboxOptions options = new SandboxOptions()
+                .mode(LinkMode.ASYNC)
                 .brokers(1)
                 .combined()
                 .internalPartitions(50)

@@ -40,7 +40,8 @@ class MarkerRacesIT {
     @Test
     void aFollowerThatIsElectedWhileItHandlesAMarkerKeepsItOutOfAnUncutLog(
             @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) throws Exception {
-        SandboxOptions options = new SandboxOptions().mode(LinkMode.ASYNC)
+        SandboxOptions options = new SandboxOptions()
+                .mode(LinkMode.ASYNC)
                 .brokers(2)
                 .internalPartitions(1)
                 .jvmOption(Breakpoint.OPTION)

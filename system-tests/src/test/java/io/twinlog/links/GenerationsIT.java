@@ -10,8 +10,8 @@ import io.twinlog.client.Endpoint;
 import io.twinlog.core.call.Envelope;
 import io.twinlog.core.call.Store;
 import io.twinlog.core.link.EpochBands;
-import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.LinkMode;
+import io.twinlog.core.link.PartitionId;
 import io.twinlog.lab.sandbox.CommandRun;
 import io.twinlog.lab.sandbox.Node;
 import io.twinlog.lab.sandbox.Sandbox;
@@ -40,7 +40,12 @@ class GenerationsIT {
     void theLastGenerationsAreKeptForFailoversAndNewTopicsStartAgain(
             @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) throws Exception {
         try (Sandbox sandbox = Sandbox.up(
-                        dir, new SandboxOptions().mode(LinkMode.ASYNC).brokers(1).combined().withoutLink());
+                        dir,
+                        new SandboxOptions()
+                                .mode(LinkMode.ASYNC)
+                                .brokers(1)
+                                .combined()
+                                .withoutLink());
                 Side east = new Side(sandbox, "east");
                 Side west = new Side(sandbox, "west")) {
             age(sandbox, east, "old", LAST_PLANNED - 1);

@@ -69,7 +69,8 @@ class LeaselessIT {
     static void start(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) {
         sandbox = Sandbox.up(
                 dir,
-                new SandboxOptions().mode(LinkMode.ASYNC)
+                new SandboxOptions()
+                        .mode(LinkMode.ASYNC)
                         .brokers(2)
                         .internalPartitions(1)
                         .setting("broker.session.timeout.ms", "4000")

@@ -64,7 +64,12 @@ class PermissionsIT {
     static void start(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) throws Exception {
         sandbox = Sandbox.up(
                 dir,
-                new SandboxOptions().mode(LinkMode.ASYNC).brokers(1).internalPartitions(1).secured().withoutLink());
+                new SandboxOptions()
+                        .mode(LinkMode.ASYNC)
+                        .brokers(1)
+                        .internalPartitions(1)
+                        .secured()
+                        .withoutLink());
         for (String cluster : BOTH) {
             ROOT.put(cluster, sandbox.security().superUser(sandbox.cluster(cluster)));
             setPassword(cluster, "leaver", "secret");

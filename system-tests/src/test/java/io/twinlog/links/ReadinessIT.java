@@ -7,8 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.twinlog.client.SettingsFile;
-import io.twinlog.core.readiness.SettingRule;
 import io.twinlog.core.link.LinkMode;
+import io.twinlog.core.readiness.SettingRule;
 import io.twinlog.lab.sandbox.Certificates;
 import io.twinlog.lab.sandbox.Node;
 import io.twinlog.lab.sandbox.Sandbox;
@@ -68,7 +68,8 @@ class ReadinessIT {
     static void start(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) throws Exception {
         sandbox = Sandbox.up(
                 dir,
-                new SandboxOptions().mode(LinkMode.ASYNC)
+                new SandboxOptions()
+                        .mode(LinkMode.ASYNC)
                         .brokers(1)
                         .internalPartitions(1)
                         .secured()

@@ -40,7 +40,8 @@ class UsersIT {
     static void start(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) {
         sandbox = Sandbox.up(
                 dir,
-                new SandboxOptions().mode(LinkMode.ASYNC)
+                new SandboxOptions()
+                        .mode(LinkMode.ASYNC)
                         .brokers(2)
                         .internalPartitions(1)
                         .setting("broker.heartbeat.interval.ms", "500")

@@ -8,9 +8,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.twinlog.client.ClusterClient;
 import io.twinlog.client.Connections;
 import io.twinlog.client.Dialer;
+import io.twinlog.core.link.LinkMode;
 import io.twinlog.core.migration.Migration;
 import io.twinlog.core.migration.MigrationCalls;
-import io.twinlog.core.link.LinkMode;
 import io.twinlog.lab.drill.check.Checker;
 import io.twinlog.lab.drill.check.Rule;
 import io.twinlog.lab.drill.load.Bootstraps;
@@ -91,7 +91,9 @@ final class MigrationDrill {
     }
 
     static void run(OldCluster.Release release, Path dir) throws IOException {
-        try (Sandbox sandbox = Sandbox.up(dir.resolve("sandbox"), new SandboxOptions().mode(LinkMode.ASYNC).withoutLink())) {
+        try (Sandbox sandbox = Sandbox.up(
+                dir.resolve("sandbox"),
+                new SandboxOptions().mode(LinkMode.ASYNC).withoutLink())) {
             new MigrationDrill(sandbox, release, dir.resolve("records")).play();
         }
     }

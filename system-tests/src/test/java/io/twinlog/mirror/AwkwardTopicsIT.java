@@ -54,7 +54,8 @@ class AwkwardTopicsIT {
     static void start(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir, @TempDir Path libs) throws IOException {
         sandbox = Sandbox.up(
                 dir,
-                new SandboxOptions().mode(LinkMode.ASYNC)
+                new SandboxOptions()
+                        .mode(LinkMode.ASYNC)
                         .withoutLink()
                         .brokers(1)
                         .heap("768m")

@@ -63,7 +63,8 @@ class CompactedCopiesIT {
     static void stage(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder) throws InterruptedException {
         sandbox = Sandbox.up(
                 folder,
-                new SandboxOptions().mode(LinkMode.ASYNC)
+                new SandboxOptions()
+                        .mode(LinkMode.ASYNC)
                         .withoutLink()
                         .logDirs(2)
                         .setting("auto.leader.rebalance.enable", "false")

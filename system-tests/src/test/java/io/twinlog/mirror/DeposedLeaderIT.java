@@ -3,8 +3,8 @@ package io.twinlog.mirror;
 import static io.twinlog.mirror.Site.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twinlog.groups.Breakpoint;
 import io.twinlog.core.link.LinkMode;
+import io.twinlog.groups.Breakpoint;
 import io.twinlog.lab.sandbox.Node;
 import io.twinlog.lab.sandbox.Sandbox;
 import io.twinlog.lab.sandbox.SandboxOptions;
@@ -22,7 +22,8 @@ class DeposedLeaderIT {
 
     @Test
     void itDoesNotCallTheWriterShort(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) throws Exception {
-        SandboxOptions options = new SandboxOptions().mode(LinkMode.ASYNC)
+        SandboxOptions options = new SandboxOptions()
+                .mode(LinkMode.ASYNC)
                 .brokers(2)
                 .combined()
                 .setting("auto.leader.rebalance.enable", "false")

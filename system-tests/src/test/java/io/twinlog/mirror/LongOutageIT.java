@@ -37,7 +37,8 @@ class LongOutageIT {
     @Test
     void aGroupKeepsItsLastCoveredOffsetThoughTheWriterCompactedItAway(
             @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder) {
-        SandboxOptions options = new SandboxOptions().mode(LinkMode.ASYNC)
+        SandboxOptions options = new SandboxOptions()
+                .mode(LinkMode.ASYNC)
                 .internalPartitions(1)
                 .setting("log.cleaner.backoff.ms", "200")
                 .jvmOption("-Dtwinlog.cleaning.hold.ms=5000");
@@ -73,7 +74,8 @@ class LongOutageIT {
     @Test
     void anOldWriterKeepsItsOwnOffsetsUntilItHasCopiedTheirSuccessors(
             @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder) {
-        SandboxOptions options = new SandboxOptions().mode(LinkMode.ASYNC)
+        SandboxOptions options = new SandboxOptions()
+                .mode(LinkMode.ASYNC)
                 .brokers(1)
                 .combined()
                 .internalPartitions(1)

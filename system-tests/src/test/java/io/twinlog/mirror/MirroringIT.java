@@ -52,7 +52,8 @@ class MirroringIT {
     static void linkClustersThatHoldData(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder) {
         sandbox = Sandbox.up(
                 folder,
-                new SandboxOptions().mode(LinkMode.ASYNC)
+                new SandboxOptions()
+                        .mode(LinkMode.ASYNC)
                         .rttMs(60)
                         .withoutLink()
                         .setting("socket.send.buffer.bytes", "102400")

@@ -33,8 +33,10 @@ class OlderKafkaIT {
     @Test
     void aFailoverAbortsAndClampsAndTheRejoinLeavesNoSuffixOnAnyReplica(
             @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder) {
-        SandboxOptions options =
-                new SandboxOptions().mode(LinkMode.ASYNC).kafkaLibs(Sandbox.EAST, KAFKA_4_3).kafkaLibs(Sandbox.WEST, KAFKA_4_3);
+        SandboxOptions options = new SandboxOptions()
+                .mode(LinkMode.ASYNC)
+                .kafkaLibs(Sandbox.EAST, KAFKA_4_3)
+                .kafkaLibs(Sandbox.WEST, KAFKA_4_3);
         try (Sandbox sandbox = Sandbox.up(folder, options)) {
             Site east = new Site(sandbox, Sandbox.EAST);
             Site west = new Site(sandbox, Sandbox.WEST);
@@ -83,7 +85,8 @@ class OlderKafkaIT {
 
     @Test
     void aStandbyThatCannotApplyASubnetsDenialSaysSo(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder) {
-        SandboxOptions options = new SandboxOptions().mode(LinkMode.ASYNC)
+        SandboxOptions options = new SandboxOptions()
+                .mode(LinkMode.ASYNC)
                 .brokers(1)
                 .internalPartitions(1)
                 .kafkaLibs(Sandbox.WEST, KAFKA_4_3)

@@ -46,7 +46,9 @@ class OperationsIT {
 
     @BeforeAll
     static void start(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder) {
-        sandbox = Sandbox.up(folder, new SandboxOptions().mode(LinkMode.ASYNC).logDirs(2).setting("auto.leader.rebalance.enable", "false"));
+        sandbox = Sandbox.up(
+                folder,
+                new SandboxOptions().mode(LinkMode.ASYNC).logDirs(2).setting("auto.leader.rebalance.enable", "false"));
         east = new Site(sandbox, Sandbox.EAST);
         west = new Site(sandbox, Sandbox.WEST);
     }

@@ -66,7 +66,8 @@ class OutageIT {
     static void start(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder) {
         sandbox = Sandbox.up(
                 folder,
-                new SandboxOptions().mode(LinkMode.ASYNC)
+                new SandboxOptions()
+                        .mode(LinkMode.ASYNC)
                         .withoutLink()
                         .setting("auto.leader.rebalance.enable", "false")
                         .setting("log.cleaner.backoff.ms", "200")

@@ -45,7 +45,8 @@ class SuffixIT {
     @BeforeAll
     static void leaveSuffixesOnEast(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder) {
         scratch = folder;
-        sandbox = Sandbox.up(folder, new SandboxOptions().mode(LinkMode.ASYNC).setting("auto.leader.rebalance.enable", "false"));
+        sandbox = Sandbox.up(
+                folder, new SandboxOptions().mode(LinkMode.ASYNC).setting("auto.leader.rebalance.enable", "false"));
         east = new Site(sandbox, Sandbox.EAST);
         west = new Site(sandbox, Sandbox.WEST);
         Map<String, String> lenient = Map.of("min.insync.replicas", "1");

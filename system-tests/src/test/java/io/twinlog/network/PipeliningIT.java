@@ -65,7 +65,8 @@ class PipeliningIT {
     static void link() throws Exception {
         sandbox = Sandbox.up(
                 dir,
-                new SandboxOptions().mode(LinkMode.ASYNC)
+                new SandboxOptions()
+                        .mode(LinkMode.ASYNC)
                         .brokers(1)
                         .combined()
                         .secured()

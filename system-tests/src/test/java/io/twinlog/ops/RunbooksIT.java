@@ -50,7 +50,9 @@ class RunbooksIT {
     void everyRunbookDoesWhatItSays() throws Exception {
         readManual();
         unpackRelease();
-        try (Sandbox up = Sandbox.up(dir.resolve("sandbox"), new SandboxOptions().mode(LinkMode.ASYNC).rttMs(10))) {
+        try (Sandbox up = Sandbox.up(
+                dir.resolve("sandbox"),
+                new SandboxOptions().mode(LinkMode.ASYNC).rttMs(10))) {
             sandbox = up;
             environment.put("EAST", sandbox.east().direct());
             environment.put("WEST", sandbox.west().direct());

@@ -42,7 +42,12 @@ class FreshnessBenchmark {
     @Test
     void ageAndCost(@TempDir Path dir) throws Exception {
         try (Sandbox sandbox = Sandbox.up(
-                dir, new SandboxOptions().mode(LinkMode.ASYNC).rttMs(60).internalPartitions(50).fullSpeed(true))) {
+                dir,
+                new SandboxOptions()
+                        .mode(LinkMode.ASYNC)
+                        .rttMs(60)
+                        .internalPartitions(50)
+                        .fullSpeed(true))) {
             Crash.createTopic(sandbox, EAST, new NewTopic(TOPIC, PARTITIONS, (short) 3));
             try (Transfers transfers = new Transfers(sandbox, EAST, TOPIC, PARTITIONS, 10)) {
                 Thread.sleep(WARM_UP.toMillis());

@@ -13,7 +13,8 @@ import org.junit.jupiter.api.io.TempDir;
 class WithoutPointIT {
     @Test
     void theCrashTearsTransactions(@TempDir Path dir) throws Exception {
-        SandboxOptions options = new SandboxOptions().mode(LinkMode.ASYNC).jvmOption("-javaagent:" + WithoutPoint.jarIn(dir));
+        SandboxOptions options =
+                new SandboxOptions().mode(LinkMode.ASYNC).jvmOption("-javaagent:" + WithoutPoint.jarIn(dir));
         try (Sandbox sandbox = Sandbox.up(dir, options)) {
             Crash.of(sandbox, Sandbox.EAST, "transfers");
 

@@ -70,7 +70,8 @@ class CrossingTransactionsIT {
     void start(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) {
         sandbox = Sandbox.up(
                 dir,
-                new SandboxOptions().mode(LinkMode.ASYNC)
+                new SandboxOptions()
+                        .mode(LinkMode.ASYNC)
                         .withoutLink()
                         .setting("transaction.abort.timed.out.transaction.cleanup.interval.ms", "500"));
         transactors = new Transactors(sandbox, Map.of("transaction.timeout.ms", 600_000));

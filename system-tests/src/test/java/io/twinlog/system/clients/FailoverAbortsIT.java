@@ -63,7 +63,8 @@ class FailoverAbortsIT {
     void start(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) {
         sandbox = Sandbox.up(
                 dir,
-                new SandboxOptions().mode(LinkMode.ASYNC)
+                new SandboxOptions()
+                        .mode(LinkMode.ASYNC)
                         .brokers(1)
                         .combined()
                         .setting("transactional.id.expiration.ms", Long.toString(EXPIRATION.toMillis()))

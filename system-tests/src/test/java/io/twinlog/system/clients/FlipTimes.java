@@ -32,7 +32,8 @@ class FlipTimes {
 
     @Test
     void measure(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) throws Exception {
-        SandboxOptions options = new SandboxOptions().mode(LinkMode.ASYNC).brokers(BROKERS).rttMs(60);
+        SandboxOptions options =
+                new SandboxOptions().mode(LinkMode.ASYNC).brokers(BROKERS).rttMs(60);
         try (Sandbox sandbox = Sandbox.up(dir, Boolean.getBoolean("sameNodeIds") ? options.sameNodeIds() : options);
                 Fleet fleet = new Fleet(
                         sandbox, client -> FAULT.equals("silence") ? client.settingsForSilence() : List.of())) {

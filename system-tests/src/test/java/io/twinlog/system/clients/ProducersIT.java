@@ -89,7 +89,8 @@ class ProducersIT {
     void start(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) {
         sandbox = Sandbox.up(
                 dir,
-                new SandboxOptions().mode(LinkMode.ASYNC)
+                new SandboxOptions()
+                        .mode(LinkMode.ASYNC)
                         .withoutLink()
                         .setting("authorizer.class.name", "org.apache.kafka.metadata.authorizer.StandardAuthorizer")
                         .setting("allow.everyone.if.no.acl.found", "true"));

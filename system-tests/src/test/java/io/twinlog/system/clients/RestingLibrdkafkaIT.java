@@ -55,7 +55,9 @@ class RestingLibrdkafkaIT {
     @BeforeAll
     void switchOver(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) throws IOException {
         assumeTrue(Client.LIBRDKAFKA.isInstalled(), "run .ci/run once to install librdkafka");
-        sandbox = Sandbox.up(dir, new SandboxOptions().mode(LinkMode.ASYNC).brokers(1).combined().sameNodeIds());
+        sandbox = Sandbox.up(
+                dir,
+                new SandboxOptions().mode(LinkMode.ASYNC).brokers(1).combined().sameNodeIds());
         try (Admin admin = Admin.create(sandbox.clientSettings(sandbox.east().direct()));
                 Wire east = new Wire(sandbox.east().direct())) {
             get(admin.createTopics(Stream.of(SOURCE, SINK)

@@ -5,8 +5,8 @@ import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.twinlog.Brokers;
-import io.twinlog.core.store.Json;
 import io.twinlog.core.link.LinkMode;
+import io.twinlog.core.store.Json;
 import io.twinlog.lab.sandbox.Sandbox;
 import io.twinlog.lab.sandbox.SandboxOptions;
 import java.nio.charset.StandardCharsets;

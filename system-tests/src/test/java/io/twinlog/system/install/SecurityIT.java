@@ -125,7 +125,8 @@ class SecurityIT {
 
     @BeforeAll
     static void start(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) throws Exception {
-        SandboxOptions options = new SandboxOptions().mode(LinkMode.ASYNC)
+        SandboxOptions options = new SandboxOptions()
+                .mode(LinkMode.ASYNC)
                 .secured()
                 .withoutLink()
                 .setting("listener.name.peer.connections.max.reauth.ms", "3000")

@@ -1,13 +1,5 @@
 package io.twinlog.agent.groups.promotion;
 
-import org.apache.kafka.coordinator.group.modern.consumer.ConsumerGroup;
-import org.apache.kafka.coordinator.group.classic.ClassicGroup;
-import org.apache.kafka.common.message.SyncGroupRequestData;
-import org.apache.kafka.common.message.JoinGroupRequestData;
-import org.apache.kafka.common.message.HeartbeatRequestData;
-import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
-import org.apache.kafka.common.errors.CoordinatorLoadInProgressException;
-import org.jspecify.annotations.Nullable;
 import io.twinlog.agent.broker.Requests;
 import io.twinlog.agent.groups.coordinator.Memberships;
 import io.twinlog.agent.groups.coordinator.Shard;
@@ -18,12 +10,20 @@ import io.twinlog.core.link.Cuts;
 import io.twinlog.core.producers.Recent;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
+import org.apache.kafka.common.errors.CoordinatorLoadInProgressException;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
+import org.apache.kafka.common.message.HeartbeatRequestData;
+import org.apache.kafka.common.message.JoinGroupRequestData;
+import org.apache.kafka.common.message.SyncGroupRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.requests.ConsumerGroupHeartbeatRequest;
 import org.apache.kafka.common.requests.ConsumerGroupHeartbeatResponse;
 import org.apache.kafka.common.requests.StreamsGroupHeartbeatRequest;
 import org.apache.kafka.common.requests.StreamsGroupHeartbeatResponse;
 import org.apache.kafka.coordinator.group.Group;
+import org.apache.kafka.coordinator.group.classic.ClassicGroup;
+import org.apache.kafka.coordinator.group.modern.consumer.ConsumerGroup;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A switchover and a lossless failover keep every member. A newcomer may replace one that died or was stopped with its
@@ -43,7 +43,9 @@ public final class UnheardMembers {
             } else if (request instanceof JoinGroupRequestData join) {
                 return new Claim(join.memberId(), join.groupInstanceId());
             }
-            return request instanceof SyncGroupRequestData sync ? new Claim(sync.memberId(), sync.groupInstanceId()) : null;
+            return request instanceof SyncGroupRequestData sync
+                    ? new Claim(sync.memberId(), sync.groupInstanceId())
+                    : null;
         }
     }
 
