@@ -71,6 +71,11 @@ final class LeasedProtections implements Protections, Levels {
     }
 
     @Override
+    public CompletableFuture<Done> admit(Link link, Function<Link, CompletableFuture<?>> enter) {
+        return driver.admit(link, enter);
+    }
+
+    @Override
     public void doubtCopies(Function<Link, Optional<String>> doubt) {
         logs.add(doubt);
     }
