@@ -1,7 +1,6 @@
 import static io.twinlog.lab.sandbox.Sandbox.EAST;
 import static io.twinlog.lab.sandbox.Sandbox.WEST;
 
-import io.twinlog.core.link.LinkMode;
 import io.twinlog.lab.sandbox.Sandbox;
 import io.twinlog.lab.sandbox.SandboxOptions;
 import java.nio.file.Files;
@@ -22,7 +21,7 @@ public final class Outages {
     private static final AtomicLong LONGEST_NANOS = new AtomicLong();
 
     public static void main(String[] arguments) throws Exception {
-        Sandbox sandbox = Sandbox.up(Files.createTempDirectory("outages"), new SandboxOptions().mode(LinkMode.ASYNC).rttMs(60));
+        Sandbox sandbox = Sandbox.up(Files.createTempDirectory("outages"), SandboxOptions.asynchronous().rttMs(60));
         try {
             write(sandbox);
             Thread.sleep(10_000);

@@ -135,4 +135,4 @@ def check():
         return "changes waited for the standby, and went on once the link had degraded"
 
 
-main(check)
+main(check, mode="async")

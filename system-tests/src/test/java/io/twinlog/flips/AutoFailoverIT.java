@@ -7,7 +7,6 @@ import static io.twinlog.lab.sandbox.Sandbox.WITNESS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.Checks;
-import io.twinlog.core.link.LinkMode;
 import io.twinlog.lab.sandbox.CommandRun;
 import io.twinlog.lab.sandbox.Sandbox;
 import io.twinlog.lab.sandbox.SandboxOptions;
@@ -46,7 +45,7 @@ class AutoFailoverIT {
     static void start() {
         sandbox = Sandbox.up(
                 dir,
-                new SandboxOptions().mode(LinkMode.ASYNC).brokers(1).combined().withoutLink());
+                SandboxOptions.asynchronous().brokers(1).combined().withoutLink());
         on(EAST).createTopic(1, 1);
         sandbox.link("--auto-failover", "observe", "--max-loss", "1m");
         assertThat(sandbox.twinlog(WEST, "link", "describe")

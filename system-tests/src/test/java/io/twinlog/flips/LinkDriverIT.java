@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.twinlog.Checks;
 import io.twinlog.core.lease.LeaseRules;
-import io.twinlog.core.link.LinkMode;
 import io.twinlog.core.report.Problem;
 import io.twinlog.lab.sandbox.CommandRun;
 import io.twinlog.lab.sandbox.Node;
@@ -47,7 +46,7 @@ class LinkDriverIT {
 
     @BeforeAll
     static void start() {
-        sandbox = Sandbox.up(dir, new SandboxOptions().mode(LinkMode.ASYNC).rttMs(20));
+        sandbox = Sandbox.up(dir, SandboxOptions.asynchronous().rttMs(20));
         on(Sandbox.EAST).createTopic(PARTITIONS, 3);
     }
 

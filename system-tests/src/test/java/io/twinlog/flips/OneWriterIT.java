@@ -8,7 +8,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.twinlog.Checks;
 import io.twinlog.core.lease.LeaseRules;
 import io.twinlog.core.link.EpochBands;
-import io.twinlog.core.link.LinkMode;
 import io.twinlog.lab.sandbox.CommandRun;
 import io.twinlog.lab.sandbox.Sandbox;
 import io.twinlog.lab.sandbox.SandboxOptions;
@@ -48,7 +47,7 @@ class OneWriterIT {
     @BeforeAll
     static void start() {
         sandbox = Sandbox.up(
-                dir, new SandboxOptions().mode(LinkMode.ASYNC).brokers(1).combined());
+                dir, SandboxOptions.asynchronous().brokers(1).combined());
         on(Sandbox.EAST).createTopic(1, 1);
     }
 

@@ -6,7 +6,6 @@ import static io.twinlog.lab.sandbox.Sandbox.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.twinlog.core.link.LinkMode;
 import io.twinlog.lab.sandbox.Sandbox;
 import io.twinlog.lab.sandbox.SandboxOptions;
 import java.nio.file.Path;
@@ -42,7 +41,7 @@ class TwoLinksIT {
     void transactionalProducersFollowTheirOwnLinkThroughTheOthersFlips() throws Exception {
         try (Sandbox sandbox = Sandbox.up(
                 dir,
-                new SandboxOptions().mode(LinkMode.ASYNC).brokers(1).combined().withoutLink())) {
+                SandboxOptions.asynchronous().brokers(1).combined().withoutLink())) {
             new Writes(sandbox, EAST, ORDERS).createTopic(1, 1);
             new Writes(sandbox, EAST, LEDGER).createTopic(1, 1);
             sandbox.createLink(ORDERS, EAST, "--topics", ORDERS, "--groups", "", "--follow-listener", "CLIENTS");
@@ -88,7 +87,7 @@ class TwoLinksIT {
     void onlyALinksOwnOffsetsNeedItsLeaseToCommit() throws Exception {
         try (Sandbox sandbox = Sandbox.up(
                 dir,
-                new SandboxOptions().mode(LinkMode.ASYNC).brokers(1).combined().withoutLink())) {
+                SandboxOptions.asynchronous().brokers(1).combined().withoutLink())) {
             new Writes(sandbox, EAST, ORDERS).createTopic(1, 1);
             new Writes(sandbox, EAST, LEDGER).createTopic(1, 1);
             sandbox.createLink(ORDERS, EAST, "--topics", ORDERS);

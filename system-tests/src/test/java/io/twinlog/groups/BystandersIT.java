@@ -5,7 +5,6 @@ import static io.twinlog.lab.sandbox.Sandbox.EAST;
 import static io.twinlog.lab.sandbox.Sandbox.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twinlog.core.link.LinkMode;
 import io.twinlog.lab.sandbox.Sandbox;
 import io.twinlog.lab.sandbox.SandboxOptions;
 import java.nio.file.Path;
@@ -49,7 +48,7 @@ class BystandersIT {
     void start(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) {
         sandbox = Sandbox.up(
                 dir,
-                new SandboxOptions().mode(LinkMode.ASYNC).brokers(1).combined().jvmOption(Breakpoint.OPTION));
+                SandboxOptions.asynchronous().brokers(1).combined().jvmOption(Breakpoint.OPTION));
         east = Clients.direct(sandbox, EAST);
         west = Clients.direct(sandbox, WEST);
         east.admin(admin -> admin.createTopics(one(ORDERS.topic())).all());

@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.twinlog.Checks;
-import io.twinlog.core.link.LinkMode;
 import io.twinlog.lab.sandbox.CommandRun;
 import io.twinlog.lab.sandbox.Sandbox;
 import io.twinlog.lab.sandbox.SandboxOptions;
@@ -49,7 +48,7 @@ class CausesIT {
     @BeforeAll
     void start(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder) {
         sandbox = Sandbox.up(
-                folder, new SandboxOptions().mode(LinkMode.ASYNC).setting("auto.leader.rebalance.enable", "false"));
+                folder, SandboxOptions.asynchronous().setting("auto.leader.rebalance.enable", "false"));
         east = Clients.direct(sandbox, EAST);
         west = Clients.direct(sandbox, WEST);
         Map.of(INPUT, 101, OVERTAKEN, 102, RESULTS, 103).forEach((partition, broker) -> {

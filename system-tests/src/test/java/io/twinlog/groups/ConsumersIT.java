@@ -11,7 +11,6 @@ import io.twinlog.client.Dialer;
 import io.twinlog.client.Endpoint;
 import io.twinlog.client.KafkaConnection;
 import io.twinlog.core.NoAnswer;
-import io.twinlog.core.link.LinkMode;
 import io.twinlog.lab.sandbox.Node;
 import io.twinlog.lab.sandbox.Sandbox;
 import io.twinlog.lab.sandbox.SandboxOptions;
@@ -95,8 +94,7 @@ class ConsumersIT {
     void start(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) {
         sandbox = Sandbox.up(
                 dir,
-                new SandboxOptions()
-                        .mode(LinkMode.ASYNC)
+                SandboxOptions.asynchronous()
                         .brokers(1)
                         .combined()
                         .withoutLink()

@@ -5,7 +5,6 @@ import static io.twinlog.lab.sandbox.Sandbox.EAST;
 import static io.twinlog.lab.sandbox.Sandbox.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twinlog.core.link.LinkMode;
 import io.twinlog.lab.sandbox.Sandbox;
 import io.twinlog.lab.sandbox.SandboxOptions;
 import java.nio.file.Path;
@@ -66,7 +65,7 @@ class ExactlyOnceIT {
     void start(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) {
         sandbox = Sandbox.up(
                 dir.resolve("sandbox"),
-                new SandboxOptions().mode(LinkMode.ASYNC).rttMs(20));
+                SandboxOptions.asynchronous().rttMs(20));
         following = Clients.following(sandbox);
         Clients east = Clients.direct(sandbox, EAST);
         east.createTopics(

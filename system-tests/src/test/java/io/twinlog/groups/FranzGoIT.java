@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.twinlog.client.Dialer;
 import io.twinlog.client.Endpoint;
 import io.twinlog.client.KafkaConnection;
-import io.twinlog.core.link.LinkMode;
 import io.twinlog.lab.sandbox.Node;
 import io.twinlog.lab.sandbox.Sandbox;
 import io.twinlog.lab.sandbox.SandboxOptions;
@@ -25,7 +24,7 @@ class FranzGoIT {
     void aStandbyThatHasLostItsWriterNeverHangsUpOnItsRequestForMetadata(
             @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) {
         try (Sandbox sandbox = Sandbox.up(
-                dir, new SandboxOptions().mode(LinkMode.ASYNC).brokers(1).combined())) {
+                dir, SandboxOptions.asynchronous().brokers(1).combined())) {
             Endpoint standby = Endpoint.parse(sandbox.west().brokers().get(0).address(Node.CLIENTS));
             var request = MetadataRequest.Builder.allTopics().build();
             try (KafkaConnection client =

@@ -10,7 +10,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.twinlog.client.Dialer;
 import io.twinlog.client.Endpoint;
 import io.twinlog.client.KafkaConnection;
-import io.twinlog.core.link.LinkMode;
 import io.twinlog.lab.sandbox.Node;
 import io.twinlog.lab.sandbox.Sandbox;
 import io.twinlog.lab.sandbox.SandboxOptions;
@@ -69,7 +68,7 @@ class GroupsIT {
     void start(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) {
         sandbox = Sandbox.up(
                 dir,
-                new SandboxOptions().mode(LinkMode.ASYNC).setting(WEST, "offsets.retention.check.interval.ms", "200"));
+                SandboxOptions.asynchronous().setting(WEST, "offsets.retention.check.interval.ms", "200"));
         east = Clients.direct(sandbox, EAST);
         west = Clients.direct(sandbox, WEST);
         following = Clients.following(sandbox);

@@ -4,7 +4,6 @@ import static io.twinlog.groups.Clients.soon;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.twinlog.core.link.LinkMode;
 import io.twinlog.lab.sandbox.Sandbox;
 import io.twinlog.lab.sandbox.SandboxOptions;
 import java.nio.file.Path;
@@ -30,7 +29,7 @@ class LossIT {
         Random random = new Random(21);
         List<Long> excessMs = new ArrayList<>();
         try (Sandbox sandbox = Sandbox.up(
-                folder, new SandboxOptions().mode(LinkMode.ASYNC).brokers(1).rttMs(20))) {
+                folder, SandboxOptions.asynchronous().brokers(1).rttMs(20))) {
             Clients.direct(sandbox, Sandbox.EAST)
                     .admin(admin -> admin.createTopics(AcknowledgedWrites.TOPICS.stream()
                                     .map(name -> new NewTopic(name, AcknowledgedWrites.PARTITIONS, (short) 1))

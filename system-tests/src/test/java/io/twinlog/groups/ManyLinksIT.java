@@ -5,7 +5,6 @@ import static io.twinlog.lab.sandbox.Sandbox.EAST;
 import static io.twinlog.lab.sandbox.Sandbox.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twinlog.core.link.LinkMode;
 import io.twinlog.lab.sandbox.Sandbox;
 import io.twinlog.lab.sandbox.SandboxOptions;
 import java.nio.file.Path;
@@ -24,8 +23,7 @@ class ManyLinksIT {
     @Test
     @Timeout(240)
     void theLastOfADozenLinksCarriesItsGroupsAndFailsOver(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) {
-        SandboxOptions options = new SandboxOptions()
-                .mode(LinkMode.ASYNC)
+        SandboxOptions options = SandboxOptions.asynchronous()
                 .brokers(1)
                 .combined()
                 .internalPartitions(50)

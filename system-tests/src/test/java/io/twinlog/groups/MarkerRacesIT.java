@@ -11,7 +11,6 @@ import io.twinlog.Brokers;
 import io.twinlog.client.Dialer;
 import io.twinlog.client.Endpoint;
 import io.twinlog.client.KafkaConnection;
-import io.twinlog.core.link.LinkMode;
 import io.twinlog.lab.sandbox.Node;
 import io.twinlog.lab.sandbox.Sandbox;
 import io.twinlog.lab.sandbox.SandboxOptions;
@@ -40,8 +39,7 @@ class MarkerRacesIT {
     @Test
     void aFollowerThatIsElectedWhileItHandlesAMarkerKeepsItOutOfAnUncutLog(
             @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) throws Exception {
-        SandboxOptions options = new SandboxOptions()
-                .mode(LinkMode.ASYNC)
+        SandboxOptions options = SandboxOptions.asynchronous()
                 .brokers(2)
                 .internalPartitions(1)
                 .jvmOption(Breakpoint.OPTION)

@@ -5,7 +5,6 @@ import static io.twinlog.lab.sandbox.Sandbox.EAST;
 import static io.twinlog.lab.sandbox.Sandbox.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twinlog.core.link.LinkMode;
 import io.twinlog.lab.sandbox.Sandbox;
 import io.twinlog.lab.sandbox.SandboxOptions;
 import java.nio.file.Path;
@@ -46,7 +45,7 @@ class StreamsThreadsIT {
     void everyThreadSurvivesAFailoverAndAnIdleOneJoinsAgain(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) {
         try (Sandbox sandbox = Sandbox.up(
                 dir.resolve("sandbox"),
-                new SandboxOptions().mode(LinkMode.ASYNC).brokers(1).combined())) {
+                SandboxOptions.asynchronous().brokers(1).combined())) {
             Clients east = Clients.direct(sandbox, EAST);
             Clients west = Clients.direct(sandbox, WEST);
             Clients following = Clients.following(sandbox);

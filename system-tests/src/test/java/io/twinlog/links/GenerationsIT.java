@@ -10,7 +10,6 @@ import io.twinlog.client.Endpoint;
 import io.twinlog.core.call.Envelope;
 import io.twinlog.core.call.Store;
 import io.twinlog.core.link.EpochBands;
-import io.twinlog.core.link.LinkMode;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.lab.sandbox.CommandRun;
 import io.twinlog.lab.sandbox.Node;
@@ -41,8 +40,7 @@ class GenerationsIT {
             @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) throws Exception {
         try (Sandbox sandbox = Sandbox.up(
                         dir,
-                        new SandboxOptions()
-                                .mode(LinkMode.ASYNC)
+                        SandboxOptions.asynchronous()
                                 .brokers(1)
                                 .combined()
                                 .withoutLink());

@@ -9,7 +9,6 @@ import static org.awaitility.Awaitility.await;
 import io.twinlog.client.Connections;
 import io.twinlog.client.Dialer;
 import io.twinlog.client.Endpoint;
-import io.twinlog.core.link.LinkMode;
 import io.twinlog.lab.sandbox.Node;
 import io.twinlog.lab.sandbox.Sandbox;
 import io.twinlog.lab.sandbox.SandboxOptions;
@@ -69,8 +68,7 @@ class LeaselessIT {
     static void start(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) {
         sandbox = Sandbox.up(
                 dir,
-                new SandboxOptions()
-                        .mode(LinkMode.ASYNC)
+                SandboxOptions.asynchronous()
                         .brokers(2)
                         .internalPartitions(1)
                         .setting("broker.session.timeout.ms", "4000")

@@ -16,7 +16,6 @@ import io.twinlog.core.Refusal;
 import io.twinlog.core.call.Envelope;
 import io.twinlog.core.call.Store;
 import io.twinlog.core.link.Link;
-import io.twinlog.core.link.LinkMode;
 import io.twinlog.core.link.LinkVersion;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.sync.TopicSpec;
@@ -56,7 +55,7 @@ class LinkStoreIT {
     @BeforeAll
     static void start(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) {
         sandbox = Sandbox.up(
-                dir, new SandboxOptions().mode(LinkMode.ASYNC).controllers(3).combined());
+                dir, SandboxOptions.asynchronous().controllers(3).combined());
         east = new Side(sandbox, "east");
         west = new Side(sandbox, "west");
         connections = new Connections(Dialer.of(Map::of));

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.twinlog.client.SettingsFile;
-import io.twinlog.core.link.LinkMode;
 import io.twinlog.core.readiness.SettingRule;
 import io.twinlog.lab.sandbox.Certificates;
 import io.twinlog.lab.sandbox.Node;
@@ -68,8 +67,7 @@ class ReadinessIT {
     static void start(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) throws Exception {
         sandbox = Sandbox.up(
                 dir,
-                new SandboxOptions()
-                        .mode(LinkMode.ASYNC)
+                SandboxOptions.asynchronous()
                         .brokers(1)
                         .internalPartitions(1)
                         .secured()

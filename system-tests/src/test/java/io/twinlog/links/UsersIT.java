@@ -5,7 +5,6 @@ import static io.twinlog.lab.sandbox.Sandbox.WEST;
 import static io.twinlog.links.Side.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twinlog.core.link.LinkMode;
 import io.twinlog.lab.sandbox.Node;
 import io.twinlog.lab.sandbox.Sandbox;
 import io.twinlog.lab.sandbox.SandboxOptions;
@@ -40,8 +39,7 @@ class UsersIT {
     static void start(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) {
         sandbox = Sandbox.up(
                 dir,
-                new SandboxOptions()
-                        .mode(LinkMode.ASYNC)
+                SandboxOptions.asynchronous()
                         .brokers(2)
                         .internalPartitions(1)
                         .setting("broker.heartbeat.interval.ms", "500")

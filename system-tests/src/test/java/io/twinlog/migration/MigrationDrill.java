@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.twinlog.client.ClusterClient;
 import io.twinlog.client.Connections;
 import io.twinlog.client.Dialer;
-import io.twinlog.core.link.LinkMode;
 import io.twinlog.core.migration.Migration;
 import io.twinlog.core.migration.MigrationCalls;
 import io.twinlog.lab.drill.check.Checker;
@@ -93,7 +92,7 @@ final class MigrationDrill {
     static void run(OldCluster.Release release, Path dir) throws IOException {
         try (Sandbox sandbox = Sandbox.up(
                 dir.resolve("sandbox"),
-                new SandboxOptions().mode(LinkMode.ASYNC).withoutLink())) {
+                SandboxOptions.asynchronous().withoutLink())) {
             new MigrationDrill(sandbox, release, dir.resolve("records")).play();
         }
     }

@@ -3,7 +3,6 @@ package io.twinlog.migration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.twinlog.core.link.LinkMode;
 import io.twinlog.lab.sandbox.Sandbox;
 import io.twinlog.lab.sandbox.SandboxOptions;
 import java.io.IOException;
@@ -51,7 +50,7 @@ final class MigrationPause {
         for (String rtt : List.of(arguments).subList(2, arguments.length)) {
             Sandbox sandbox = Sandbox.up(
                     Files.createTempDirectory("pause"),
-                    new SandboxOptions().mode(LinkMode.ASYNC).withoutLink().rttMs(Integer.parseInt(rtt)));
+                    SandboxOptions.asynchronous().withoutLink().rttMs(Integer.parseInt(rtt)));
             try {
                 sandbox.kill(Sandbox.EAST);
                 String result = new MigrationPause(Integer.parseInt(arguments[1]))

@@ -5,7 +5,6 @@ import static io.twinlog.mirror.Site.eventually;
 import static io.twinlog.mirror.Site.numbered;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twinlog.core.link.LinkMode;
 import io.twinlog.lab.sandbox.Sandbox;
 import io.twinlog.lab.sandbox.SandboxOptions;
 import java.nio.file.Path;
@@ -63,8 +62,7 @@ class CompactedCopiesIT {
     static void stage(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder) throws InterruptedException {
         sandbox = Sandbox.up(
                 folder,
-                new SandboxOptions()
-                        .mode(LinkMode.ASYNC)
+                SandboxOptions.asynchronous()
                         .withoutLink()
                         .logDirs(2)
                         .setting("auto.leader.rebalance.enable", "false")

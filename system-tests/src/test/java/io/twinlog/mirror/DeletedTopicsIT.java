@@ -50,7 +50,7 @@ class DeletedTopicsIT {
     static void start(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) {
         sandbox = Sandbox.up(
                 dir,
-                new SandboxOptions()
+                SandboxOptions.asynchronous()
                         .withoutLink()
                         .logDirs(2)
                         .agentSetting("mirror.interval.ms", "20")

@@ -3,7 +3,6 @@ package io.twinlog.mirror;
 import static io.twinlog.mirror.Site.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twinlog.core.link.LinkMode;
 import io.twinlog.groups.Breakpoint;
 import io.twinlog.lab.sandbox.Node;
 import io.twinlog.lab.sandbox.Sandbox;
@@ -22,8 +21,7 @@ class DeposedLeaderIT {
 
     @Test
     void itDoesNotCallTheWriterShort(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) throws Exception {
-        SandboxOptions options = new SandboxOptions()
-                .mode(LinkMode.ASYNC)
+        SandboxOptions options = SandboxOptions.asynchronous()
                 .brokers(2)
                 .combined()
                 .setting("auto.leader.rebalance.enable", "false")

@@ -4,7 +4,6 @@ import static io.twinlog.mirror.Site.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.twinlog.core.link.LinkMode;
 import io.twinlog.core.store.Json;
 import io.twinlog.lab.sandbox.Sandbox;
 import io.twinlog.lab.sandbox.SandboxOptions;
@@ -34,7 +33,7 @@ class LargeCutIT {
     @Test
     void theReplicasHoldALargeSuffixAndAnotherStoresItWhenTheLeaderDies(
             @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) throws IOException {
-        try (Sandbox sandbox = Sandbox.up(dir, new SandboxOptions().mode(LinkMode.ASYNC))) {
+        try (Sandbox sandbox = Sandbox.up(dir, SandboxOptions.asynchronous())) {
             Site east = new Site(sandbox, "east");
             Site west = new Site(sandbox, "west");
             TopicPartition wide = east.create("wide", Map.of(), 102, 101, 103);

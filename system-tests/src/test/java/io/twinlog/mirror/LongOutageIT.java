@@ -4,7 +4,6 @@ import static io.twinlog.mirror.Site.eventually;
 import static io.twinlog.mirror.Site.numbered;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twinlog.core.link.LinkMode;
 import io.twinlog.lab.sandbox.Sandbox;
 import io.twinlog.lab.sandbox.SandboxOptions;
 import java.io.IOException;
@@ -37,8 +36,7 @@ class LongOutageIT {
     @Test
     void aGroupKeepsItsLastCoveredOffsetThoughTheWriterCompactedItAway(
             @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder) {
-        SandboxOptions options = new SandboxOptions()
-                .mode(LinkMode.ASYNC)
+        SandboxOptions options = SandboxOptions.asynchronous()
                 .internalPartitions(1)
                 .setting("log.cleaner.backoff.ms", "200")
                 .jvmOption("-Dtwinlog.cleaning.hold.ms=5000");
@@ -74,8 +72,7 @@ class LongOutageIT {
     @Test
     void anOldWriterKeepsItsOwnOffsetsUntilItHasCopiedTheirSuccessors(
             @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder) {
-        SandboxOptions options = new SandboxOptions()
-                .mode(LinkMode.ASYNC)
+        SandboxOptions options = SandboxOptions.asynchronous()
                 .brokers(1)
                 .combined()
                 .internalPartitions(1)

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.twinlog.Brokers;
-import io.twinlog.core.link.LinkMode;
 import io.twinlog.lab.sandbox.Sandbox;
 import io.twinlog.lab.sandbox.SandboxOptions;
 import java.io.IOException;
@@ -52,8 +51,7 @@ class MirroringIT {
     static void linkClustersThatHoldData(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder) {
         sandbox = Sandbox.up(
                 folder,
-                new SandboxOptions()
-                        .mode(LinkMode.ASYNC)
+                SandboxOptions.asynchronous()
                         .rttMs(60)
                         .withoutLink()
                         .setting("socket.send.buffer.bytes", "102400")

@@ -4,7 +4,6 @@ import static io.twinlog.mirror.Site.eventually;
 import static io.twinlog.mirror.Site.numbered;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twinlog.core.link.LinkMode;
 import io.twinlog.lab.sandbox.Sandbox;
 import io.twinlog.lab.sandbox.SandboxOptions;
 import java.nio.file.Path;
@@ -33,8 +32,7 @@ class OlderKafkaIT {
     @Test
     void aFailoverAbortsAndClampsAndTheRejoinLeavesNoSuffixOnAnyReplica(
             @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder) {
-        SandboxOptions options = new SandboxOptions()
-                .mode(LinkMode.ASYNC)
+        SandboxOptions options = SandboxOptions.asynchronous()
                 .kafkaLibs(Sandbox.EAST, KAFKA_4_3)
                 .kafkaLibs(Sandbox.WEST, KAFKA_4_3);
         try (Sandbox sandbox = Sandbox.up(folder, options)) {
@@ -85,8 +83,7 @@ class OlderKafkaIT {
 
     @Test
     void aStandbyThatCannotApplyASubnetsDenialSaysSo(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder) {
-        SandboxOptions options = new SandboxOptions()
-                .mode(LinkMode.ASYNC)
+        SandboxOptions options = SandboxOptions.asynchronous()
                 .brokers(1)
                 .internalPartitions(1)
                 .kafkaLibs(Sandbox.WEST, KAFKA_4_3)

@@ -7,7 +7,6 @@ import static io.twinlog.mirror.Site.numbered;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.twinlog.core.link.LinkMode;
 import io.twinlog.lab.sandbox.Sandbox;
 import io.twinlog.lab.sandbox.SandboxOptions;
 import java.nio.file.Path;
@@ -66,8 +65,7 @@ class OutageIT {
     static void start(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder) {
         sandbox = Sandbox.up(
                 folder,
-                new SandboxOptions()
-                        .mode(LinkMode.ASYNC)
+                SandboxOptions.asynchronous()
                         .withoutLink()
                         .setting("auto.leader.rebalance.enable", "false")
                         .setting("log.cleaner.backoff.ms", "200")

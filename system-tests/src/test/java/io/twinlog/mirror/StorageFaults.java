@@ -5,7 +5,6 @@ import static io.twinlog.mirror.Site.numbered;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.twinlog.core.link.LinkMode;
 import io.twinlog.lab.sandbox.Node;
 import io.twinlog.lab.sandbox.Sandbox;
 import io.twinlog.lab.sandbox.SandboxOptions;
@@ -51,7 +50,7 @@ class StorageFaults {
         folder = temporary;
         sandbox = Sandbox.up(
                 folder.resolve("sandbox"),
-                new SandboxOptions().mode(LinkMode.ASYNC).logDirs(2).setting("auto.leader.rebalance.enable", "false"));
+                SandboxOptions.asynchronous().logDirs(2).setting("auto.leader.rebalance.enable", "false"));
         east = new Site(sandbox, Sandbox.EAST);
         west = new Site(sandbox, Sandbox.WEST);
     }

@@ -5,7 +5,6 @@ import static io.twinlog.mirror.Site.numbered;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.twinlog.core.link.LinkMode;
 import io.twinlog.lab.sandbox.Sandbox;
 import io.twinlog.lab.sandbox.SandboxOptions;
 import java.io.IOException;
@@ -46,7 +45,7 @@ class SuffixIT {
     static void leaveSuffixesOnEast(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder) {
         scratch = folder;
         sandbox = Sandbox.up(
-                folder, new SandboxOptions().mode(LinkMode.ASYNC).setting("auto.leader.rebalance.enable", "false"));
+                folder, SandboxOptions.asynchronous().setting("auto.leader.rebalance.enable", "false"));
         east = new Site(sandbox, Sandbox.EAST);
         west = new Site(sandbox, Sandbox.WEST);
         Map<String, String> lenient = Map.of("min.insync.replicas", "1");

@@ -4,7 +4,6 @@ import static io.twinlog.mirror.Site.eventually;
 import static io.twinlog.mirror.Site.numbered;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twinlog.core.link.LinkMode;
 import io.twinlog.lab.sandbox.CommandRun;
 import io.twinlog.lab.sandbox.Node;
 import io.twinlog.lab.sandbox.Sandbox;
@@ -32,10 +31,10 @@ class ThirdClusterFaults {
 
     @BeforeEach
     void start(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder) {
-        pair = Sandbox.up(folder.resolve("pair"), new SandboxOptions().mode(LinkMode.ASYNC));
+        pair = Sandbox.up(folder.resolve("pair"), SandboxOptions.asynchronous());
         other = Sandbox.up(
                 folder.resolve("other"),
-                new SandboxOptions().mode(LinkMode.ASYNC).brokers(1).combined().withoutLink());
+                SandboxOptions.asynchronous().brokers(1).combined().withoutLink());
         east = new Site(pair, Sandbox.EAST);
         west = new Site(pair, Sandbox.WEST);
         third = new Site(other, Sandbox.EAST);

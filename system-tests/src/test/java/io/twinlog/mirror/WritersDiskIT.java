@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.twinlog.Checks;
-import io.twinlog.core.link.LinkMode;
 import io.twinlog.lab.sandbox.CommandRun;
 import io.twinlog.lab.sandbox.Sandbox;
 import io.twinlog.lab.sandbox.SandboxOptions;
@@ -37,7 +36,7 @@ class WritersDiskIT {
 
     @BeforeAll
     static void start(@TempDir(cleanup = CleanupMode.ON_SUCCESS) java.nio.file.Path folder) {
-        sandbox = Sandbox.up(folder, new SandboxOptions().mode(LinkMode.ASYNC).brokers(1));
+        sandbox = Sandbox.up(folder, SandboxOptions.asynchronous().brokers(1));
         east = new Site(sandbox, Sandbox.EAST);
         west = new Site(sandbox, Sandbox.WEST);
     }

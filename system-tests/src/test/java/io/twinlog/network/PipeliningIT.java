@@ -7,7 +7,6 @@ import static org.awaitility.Awaitility.await;
 import io.twinlog.client.Dialer;
 import io.twinlog.client.Endpoint;
 import io.twinlog.client.KafkaConnection;
-import io.twinlog.core.link.LinkMode;
 import io.twinlog.lab.sandbox.Sandbox;
 import io.twinlog.lab.sandbox.SandboxOptions;
 import io.twinlog.lab.sandbox.User;
@@ -65,8 +64,7 @@ class PipeliningIT {
     static void link() throws Exception {
         sandbox = Sandbox.up(
                 dir,
-                new SandboxOptions()
-                        .mode(LinkMode.ASYNC)
+                SandboxOptions.asynchronous()
                         .brokers(1)
                         .combined()
                         .secured()

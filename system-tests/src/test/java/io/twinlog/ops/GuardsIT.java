@@ -11,7 +11,6 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.twinlog.client.Connections;
 import io.twinlog.client.Dialer;
 import io.twinlog.client.Endpoint;
-import io.twinlog.core.link.LinkMode;
 import io.twinlog.lab.sandbox.CommandRun;
 import io.twinlog.lab.sandbox.Node;
 import io.twinlog.lab.sandbox.Sandbox;
@@ -52,7 +51,7 @@ class GuardsIT {
 
     @BeforeAll
     static void start(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) {
-        sandbox = Sandbox.up(dir, new SandboxOptions().mode(LinkMode.ASYNC).withoutLink());
+        sandbox = Sandbox.up(dir, SandboxOptions.asynchronous().withoutLink());
         east = new Applications(sandbox, sandbox.east().direct());
         Stream.of("main.written", "main.read", "main.idle").forEach(topic -> east.create(topic, Map.of(), 101, 102));
         east.create("main.fees", Map.of("min.insync.replicas", "1"), 103);

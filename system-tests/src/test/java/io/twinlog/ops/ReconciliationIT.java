@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.twinlog.core.link.LinkMode;
 import io.twinlog.core.store.Json;
 import io.twinlog.lab.sandbox.CommandRun;
 import io.twinlog.lab.sandbox.Sandbox;
@@ -50,7 +49,7 @@ class ReconciliationIT {
 
     @BeforeAll
     static void loseRecords(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) throws IOException {
-        sandbox = Sandbox.up(dir, new SandboxOptions().mode(LinkMode.ASYNC).heap("1g"));
+        sandbox = Sandbox.up(dir, SandboxOptions.asynchronous().heap("1g"));
         east = new Applications(sandbox, sandbox.east().direct());
         west = new Applications(sandbox, sandbox.west().direct());
         Stream.of("debits", "credits", "bulk", "saved", "unsynced", "results")

@@ -6,7 +6,6 @@ import static io.twinlog.lab.sandbox.Sandbox.WITNESS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import io.twinlog.core.link.LinkMode;
 import io.twinlog.lab.sandbox.Sandbox;
 import io.twinlog.lab.sandbox.SandboxOptions;
 import io.twinlog.witness.WitnessServer;
@@ -52,7 +51,7 @@ class RunbooksIT {
         unpackRelease();
         try (Sandbox up = Sandbox.up(
                 dir.resolve("sandbox"),
-                new SandboxOptions().mode(LinkMode.ASYNC).rttMs(10))) {
+                SandboxOptions.asynchronous().rttMs(10))) {
             sandbox = up;
             environment.put("EAST", sandbox.east().direct());
             environment.put("WEST", sandbox.west().direct());

@@ -4,7 +4,6 @@ import static io.twinlog.lab.sandbox.Sandbox.EAST;
 import static io.twinlog.lab.sandbox.Sandbox.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twinlog.core.link.LinkMode;
 import io.twinlog.lab.sandbox.Node;
 import io.twinlog.lab.sandbox.Sandbox;
 import io.twinlog.lab.sandbox.SandboxOptions;
@@ -43,8 +42,7 @@ class FreshnessBenchmark {
     void ageAndCost(@TempDir Path dir) throws Exception {
         try (Sandbox sandbox = Sandbox.up(
                 dir,
-                new SandboxOptions()
-                        .mode(LinkMode.ASYNC)
+                SandboxOptions.asynchronous()
                         .rttMs(60)
                         .internalPartitions(50)
                         .fullSpeed(true))) {

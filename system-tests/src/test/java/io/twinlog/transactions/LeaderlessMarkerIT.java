@@ -5,7 +5,6 @@ import static io.twinlog.lab.sandbox.Sandbox.WEST;
 import static org.apache.kafka.common.IsolationLevel.READ_COMMITTED;
 import static org.awaitility.Awaitility.await;
 
-import io.twinlog.core.link.LinkMode;
 import io.twinlog.lab.sandbox.Node;
 import io.twinlog.lab.sandbox.Sandbox;
 import io.twinlog.lab.sandbox.SandboxOptions;
@@ -27,7 +26,7 @@ class LeaderlessMarkerIT {
     @Timeout(300)
     void aCommitReachesAPartitionThatHadNoLeaderWhenItWasDecided(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir)
             throws Exception {
-        try (Sandbox sandbox = Sandbox.up(dir, new SandboxOptions().mode(LinkMode.ASYNC));
+        try (Sandbox sandbox = Sandbox.up(dir, SandboxOptions.asynchronous());
                 KafkaProducer<String, String> producer = Transfers.producer(sandbox, EAST, "transfer")) {
             Node doomed = sandbox.east().brokers().get(2);
             Crash.createTopic(sandbox, EAST, new NewTopic("debits", Map.of(0, List.of(doomed.id()))));

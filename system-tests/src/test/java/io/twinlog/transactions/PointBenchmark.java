@@ -8,7 +8,6 @@ import io.twinlog.agent.broker.Health;
 import io.twinlog.client.ClusterClient;
 import io.twinlog.client.Connections;
 import io.twinlog.client.Dialer;
-import io.twinlog.core.link.LinkMode;
 import io.twinlog.lab.sandbox.Node;
 import io.twinlog.lab.sandbox.Sandbox;
 import io.twinlog.lab.sandbox.SandboxOptions;
@@ -120,7 +119,7 @@ class PointBenchmark {
     }
 
     private static SandboxOptions options() {
-        return new SandboxOptions().mode(LinkMode.ASYNC).rttMs(60).fullSpeed(true);
+        return SandboxOptions.asynchronous().rttMs(60).fullSpeed(true);
     }
 
     private static List<Integer> replicas(Sandbox sandbox) {

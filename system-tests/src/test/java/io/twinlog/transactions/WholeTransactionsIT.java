@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.twinlog.core.link.LinkMode;
 import io.twinlog.lab.sandbox.Await;
 import io.twinlog.lab.sandbox.Node;
 import io.twinlog.lab.sandbox.Sandbox;
@@ -56,7 +55,7 @@ class WholeTransactionsIT {
     @BeforeAll
     void start(@TempDir Path dir) throws Exception {
         sandbox = Sandbox.up(
-                dir, new SandboxOptions().mode(LinkMode.ASYNC).rttMs(20).withoutLink());
+                dir, SandboxOptions.asynchronous().rttMs(20).withoutLink());
         try (Admin admin = admin(WEST)) {
             FeatureUpdate old = new FeatureUpdate((short) 1, FeatureUpdate.UpgradeType.SAFE_DOWNGRADE);
             admin.updateFeatures(Map.of("transaction.version", old), new UpdateFeaturesOptions())

@@ -2,7 +2,6 @@ package io.twinlog.transactions;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twinlog.core.link.LinkMode;
 import io.twinlog.lab.sandbox.Sandbox;
 import io.twinlog.lab.sandbox.SandboxOptions;
 import java.nio.file.Path;
@@ -14,7 +13,7 @@ class WithoutPointIT {
     @Test
     void theCrashTearsTransactions(@TempDir Path dir) throws Exception {
         SandboxOptions options =
-                new SandboxOptions().mode(LinkMode.ASYNC).jvmOption("-javaagent:" + WithoutPoint.jarIn(dir));
+                SandboxOptions.asynchronous().jvmOption("-javaagent:" + WithoutPoint.jarIn(dir));
         try (Sandbox sandbox = Sandbox.up(dir, options)) {
             Crash.of(sandbox, Sandbox.EAST, "transfers");
 

@@ -43,6 +43,11 @@ public final class SandboxOptions {
     final Map<String, String> kafkaLibs = new TreeMap<>();
     final List<String> jvmOptions = new ArrayList<>();
 
+    /** For a sandbox whose links do not wait for the standby. */
+    public static SandboxOptions asynchronous() {
+        return new SandboxOptions().mode(LinkMode.ASYNC);
+    }
+
     public SandboxOptions brokers(int perCluster) {
         brokers = within(perCluster, 1, 64, "brokers");
         return this;

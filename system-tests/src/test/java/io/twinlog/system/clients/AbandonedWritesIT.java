@@ -6,7 +6,6 @@ import static io.twinlog.system.clients.Wire.get;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.core.NoAnswer;
-import io.twinlog.core.link.LinkMode;
 import io.twinlog.lab.sandbox.Await;
 import io.twinlog.lab.sandbox.Node;
 import io.twinlog.lab.sandbox.Sandbox;
@@ -30,7 +29,7 @@ class AbandonedWritesIT {
     void neitherAWaitingWriteNorOneBehindItIsStoredWhenAFailoverOpens(
             @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) {
         try (Sandbox sandbox = Sandbox.up(
-                        dir, new SandboxOptions().mode(LinkMode.ASYNC).brokers(1));
+                        dir, SandboxOptions.asynchronous().brokers(1));
                 Admin admin = Admin.create(sandbox.clientSettings(sandbox.east().direct()));
                 Wire east = new Wire(sandbox.east().direct());
                 Wire west = new Wire(sandbox.west().direct())) {

@@ -4,7 +4,6 @@ import static io.twinlog.lab.sandbox.Sandbox.EAST;
 import static io.twinlog.lab.sandbox.Sandbox.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twinlog.core.link.LinkMode;
 import io.twinlog.lab.sandbox.Sandbox;
 import io.twinlog.lab.sandbox.SandboxOptions;
 import io.twinlog.system.clients.Application.Line;
@@ -33,7 +32,7 @@ class FlipTimes {
     @Test
     void measure(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) throws Exception {
         SandboxOptions options =
-                new SandboxOptions().mode(LinkMode.ASYNC).brokers(BROKERS).rttMs(60);
+                SandboxOptions.asynchronous().brokers(BROKERS).rttMs(60);
         try (Sandbox sandbox = Sandbox.up(dir, Boolean.getBoolean("sameNodeIds") ? options.sameNodeIds() : options);
                 Fleet fleet = new Fleet(
                         sandbox, client -> FAULT.equals("silence") ? client.settingsForSilence() : List.of())) {

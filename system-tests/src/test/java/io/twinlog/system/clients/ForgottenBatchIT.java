@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.twinlog.Brokers;
-import io.twinlog.core.link.LinkMode;
 import io.twinlog.lab.sandbox.Sandbox;
 import io.twinlog.lab.sandbox.SandboxOptions;
 import java.nio.file.Path;
@@ -32,7 +31,7 @@ class ForgottenBatchIT {
     @Test
     void aRetryAfterARestartOfEveryReplicaIsNotStoredAgain(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir)
             throws ReflectiveOperationException {
-        try (Sandbox sandbox = Sandbox.up(dir, new SandboxOptions().mode(LinkMode.ASYNC));
+        try (Sandbox sandbox = Sandbox.up(dir, SandboxOptions.asynchronous());
                 Transactors transactors = new Transactors(sandbox);
                 Wire east = new Wire(sandbox.east().direct(), true)) {
             createTopic(sandbox);

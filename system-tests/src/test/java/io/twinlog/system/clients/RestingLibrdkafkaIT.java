@@ -11,7 +11,6 @@ import io.twinlog.Brokers;
 import io.twinlog.client.Dialer;
 import io.twinlog.client.Endpoint;
 import io.twinlog.client.KafkaConnection;
-import io.twinlog.core.link.LinkMode;
 import io.twinlog.lab.sandbox.Node;
 import io.twinlog.lab.sandbox.Sandbox;
 import io.twinlog.lab.sandbox.SandboxOptions;
@@ -57,7 +56,7 @@ class RestingLibrdkafkaIT {
         assumeTrue(Client.LIBRDKAFKA.isInstalled(), "run .ci/run once to install librdkafka");
         sandbox = Sandbox.up(
                 dir,
-                new SandboxOptions().mode(LinkMode.ASYNC).brokers(1).combined().sameNodeIds());
+                SandboxOptions.asynchronous().brokers(1).combined().sameNodeIds());
         try (Admin admin = Admin.create(sandbox.clientSettings(sandbox.east().direct()));
                 Wire east = new Wire(sandbox.east().direct())) {
             get(admin.createTopics(Stream.of(SOURCE, SINK)

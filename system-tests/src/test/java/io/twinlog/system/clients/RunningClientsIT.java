@@ -48,10 +48,18 @@ class RunningClientsIT {
     private final Set<Client> committing = new HashSet<>();
     private final Map<String, List<Stored>> logs = new HashMap<>();
 
+    LinkMode mode() {
+        return LinkMode.ASYNC;
+    }
+
+    private boolean isLossy() {
+        return mode() == LinkMode.ASYNC;
+    }
+
     @BeforeAll
     void flipThreeTimes(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) throws Exception {
         sandbox = Sandbox.up(
-                dir, new SandboxOptions().mode(LinkMode.ASYNC).sameNodeIds().rttMs(20));
+                dir, new SandboxOptions().mode(mode()).sameNodeIds().rttMs(20));
         fleet = new Fleet(sandbox, client -> List.of());
         fleet.awaitWork();
         sandbox.awaitPromotable(WEST);
@@ -61,9 +69,16 @@ class RunningClientsIT {
 
         sandbox.awaitPromotable(EAST);
         lineCutMs = System.currentTimeMillis();
-        sandbox.cut(WEST, EAST);
-        fleet.awaitWork();
-        fleet.awaitWork();
+        if (isLossy()) {
+            sandbox.cut(WEST, EAST);
+            fleet.awaitWork();
+            fleet.awaitWork();
+        } else {
+            // So that a busy machine cannot make the failover lossy.
+            sandbox.awaitProtected(EAST);
+            sandbox.twinlog(WEST, "link", "alter", "--degrade-after", "60s");
+            sandbox.awaitProtected(EAST);
+        }
         sandbox.kill(WEST);
         killedMs = System.currentTimeMillis();
         sandbox.twinlog(EAST, "failover");
@@ -191,7 +206,8 @@ class RunningClientsIT {
                 .filter(line -> line.stored().number() <= last && !kept.contains(line.stored()))
                 .toList();
 
-        assertThat(lost).isNotEmpty().allMatch(line -> wasAtRisk(line.timeMs()));
+        assertThat(lost).allMatch(line -> isLossy() && wasAtRisk(line.timeMs()));
+        assertThat(lost.isEmpty()).isNotEqualTo(isLossy());
         numbersByPartition(log)
                 .forEach(numbers -> assertThat(numbers).isSorted().doesNotHaveDuplicates());
     }
@@ -210,14 +226,16 @@ class RunningClientsIT {
 
         assertThat(partitions).hasSize(JavaApplication.PARTITIONS).containsOnly(visible);
         assertThat(visible).isSorted().doesNotHaveDuplicates();
-        assertThat(application.lines("aborted", "unknown")).isNotEmpty();
+        if (isLossy()) {
+            assertThat(application.lines("aborted", "unknown")).isNotEmpty();
+        }
         assertThat(application.lines("unknown"))
                 .filteredOn(this::followsTheFailover)
                 .hasSizeLessThanOrEqualTo(client.hasTransactionProtocol2() ? 0 : 1);
         assertThat(application.lines("aborted")).noneMatch(line -> visible.contains(number(line)));
         assertThat(application.lines("committed"))
                 .filteredOn(line -> number(line) <= last && !visible.contains(number(line)))
-                .allMatch(line -> line.timeMs() < killedMs);
+                .allMatch(line -> isLossy() && line.timeMs() < killedMs);
     }
 
     @ParameterizedTest

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.twinlog.Brokers;
-import io.twinlog.core.link.LinkMode;
 import io.twinlog.lab.sandbox.Node;
 import io.twinlog.lab.sandbox.Sandbox;
 import io.twinlog.lab.sandbox.SandboxOptions;
@@ -63,7 +62,7 @@ class TornFailoverIT {
     void whenTheStandbysLeaderDiesBeforeItsFollowerHasTruncated() {
         // Long enough for a frozen follower to stay in sync.
         sandbox = Sandbox.up(
-                dir, new SandboxOptions().mode(LinkMode.ASYNC).setting(WEST, "broker.session.timeout.ms", "25000"));
+                dir, SandboxOptions.asynchronous().setting(WEST, "broker.session.timeout.ms", "25000"));
         // Being new, it holds nothing of the quarantine, for which a truncation waits.
         Node follower = sandbox.addBroker(WEST);
         Node leader = sandbox.west().brokers().get(1);
@@ -104,7 +103,7 @@ class TornFailoverIT {
 
     @Test
     void whenItsProducerLostEveryBatchAndTheElectedLeaderIsReplaced() {
-        sandbox = Sandbox.up(dir, new SandboxOptions().mode(LinkMode.ASYNC));
+        sandbox = Sandbox.up(dir, SandboxOptions.asynchronous());
         create(TORN, 101, 102, 103);
         Map<String, Object> settings =
                 new HashMap<>(sandbox.clientSettings(sandbox.east().direct()));

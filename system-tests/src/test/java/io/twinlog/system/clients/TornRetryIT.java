@@ -6,7 +6,6 @@ import static io.twinlog.system.clients.Wire.get;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.Brokers;
-import io.twinlog.core.link.LinkMode;
 import io.twinlog.lab.sandbox.Await;
 import io.twinlog.lab.sandbox.Sandbox;
 import io.twinlog.lab.sandbox.SandboxOptions;
@@ -31,7 +30,7 @@ class TornRetryIT {
 
     @Test
     void theRefusalWaitsUntilTheStandbyHasFollowedTheElection(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) {
-        try (Sandbox sandbox = Sandbox.up(dir, new SandboxOptions().mode(LinkMode.ASYNC));
+        try (Sandbox sandbox = Sandbox.up(dir, SandboxOptions.asynchronous());
                 Wire east = new Wire(sandbox.east().direct(), true)) {
             createTopic(sandbox);
             List.of(EAST, WEST).forEach(cluster -> Brokers.awaitTopic(sandbox, cluster, TOPIC));

@@ -11,7 +11,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.twinlog.Brokers;
-import io.twinlog.core.link.LinkMode;
 import io.twinlog.lab.sandbox.Await;
 import io.twinlog.lab.sandbox.Sandbox;
 import io.twinlog.lab.sandbox.SandboxOptions;
@@ -79,7 +78,7 @@ class UnluckyProducersIT {
 
     @BeforeAll
     void start(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) {
-        sandbox = Sandbox.up(dir, new SandboxOptions().mode(LinkMode.ASYNC));
+        sandbox = Sandbox.up(dir, SandboxOptions.asynchronous());
         transactors = new Transactors(sandbox);
         east = new Wire(sandbox.east().direct());
         west = new Wire(sandbox.west().direct());

@@ -3,7 +3,6 @@ package io.twinlog.system.install;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import io.twinlog.core.link.LinkMode;
 import io.twinlog.lab.sandbox.Sandbox;
 import io.twinlog.lab.sandbox.SandboxOptions;
 import java.nio.ByteBuffer;
@@ -27,7 +26,7 @@ class AbortIndexIT {
     @Test
     @Timeout(300)
     void noAbortClaimsThatALaterRecordIsStable(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) throws Exception {
-        try (Sandbox sandbox = Sandbox.up(dir, new SandboxOptions().mode(LinkMode.ASYNC))) {
+        try (Sandbox sandbox = Sandbox.up(dir, SandboxOptions.asynchronous())) {
             Traffic traffic = new Traffic(sandbox);
             String east = sandbox.east().direct();
             traffic.create(east, TOPIC);

@@ -5,7 +5,6 @@ import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.twinlog.Brokers;
-import io.twinlog.core.link.LinkMode;
 import io.twinlog.core.store.Json;
 import io.twinlog.lab.sandbox.Sandbox;
 import io.twinlog.lab.sandbox.SandboxOptions;
@@ -33,7 +32,7 @@ class QuarantineIT {
     @Timeout(400)
     void lostRecordsAreExportedReplayedOnceAndPurged(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir)
             throws Exception {
-        try (Sandbox sandbox = Sandbox.up(dir, new SandboxOptions().mode(LinkMode.ASYNC))) {
+        try (Sandbox sandbox = Sandbox.up(dir, SandboxOptions.asynchronous())) {
             Traffic traffic = new Traffic(sandbox);
             String west = sandbox.west().direct();
             loseRecords(sandbox, traffic);

@@ -19,7 +19,6 @@ import io.twinlog.client.Endpoint;
 import io.twinlog.core.Call;
 import io.twinlog.core.call.Envelope;
 import io.twinlog.core.call.Store;
-import io.twinlog.core.link.LinkMode;
 import io.twinlog.lab.sandbox.Certificates;
 import io.twinlog.lab.sandbox.Node;
 import io.twinlog.lab.sandbox.Sandbox;
@@ -125,8 +124,7 @@ class SecurityIT {
 
     @BeforeAll
     static void start(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) throws Exception {
-        SandboxOptions options = new SandboxOptions()
-                .mode(LinkMode.ASYNC)
+        SandboxOptions options = SandboxOptions.asynchronous()
                 .secured()
                 .withoutLink()
                 .setting("listener.name.peer.connections.max.reauth.ms", "3000")
