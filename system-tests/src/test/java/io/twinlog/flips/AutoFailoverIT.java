@@ -44,8 +44,7 @@ class AutoFailoverIT {
     @BeforeAll
     static void start() {
         sandbox = Sandbox.up(
-                dir,
-                SandboxOptions.asynchronous().brokers(1).combined().withoutLink());
+                dir, SandboxOptions.asynchronous().brokers(1).combined().withoutLink());
         on(EAST).createTopic(1, 1);
         sandbox.link("--auto-failover", "observe", "--max-loss", "1m");
         assertThat(sandbox.twinlog(WEST, "link", "describe")

@@ -46,8 +46,7 @@ class OneWriterIT {
 
     @BeforeAll
     static void start() {
-        sandbox = Sandbox.up(
-                dir, SandboxOptions.asynchronous().brokers(1).combined());
+        sandbox = Sandbox.up(dir, SandboxOptions.asynchronous().brokers(1).combined());
         on(Sandbox.EAST).createTopic(1, 1);
     }
 

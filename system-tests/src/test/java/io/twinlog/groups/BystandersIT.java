@@ -47,8 +47,7 @@ class BystandersIT {
     @BeforeAll
     void start(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) {
         sandbox = Sandbox.up(
-                dir,
-                SandboxOptions.asynchronous().brokers(1).combined().jvmOption(Breakpoint.OPTION));
+                dir, SandboxOptions.asynchronous().brokers(1).combined().jvmOption(Breakpoint.OPTION));
         east = Clients.direct(sandbox, EAST);
         west = Clients.direct(sandbox, WEST);
         east.admin(admin -> admin.createTopics(one(ORDERS.topic())).all());

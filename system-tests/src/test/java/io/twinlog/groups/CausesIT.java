@@ -47,8 +47,7 @@ class CausesIT {
 
     @BeforeAll
     void start(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder) {
-        sandbox = Sandbox.up(
-                folder, SandboxOptions.asynchronous().setting("auto.leader.rebalance.enable", "false"));
+        sandbox = Sandbox.up(folder, SandboxOptions.asynchronous().setting("auto.leader.rebalance.enable", "false"));
         east = Clients.direct(sandbox, EAST);
         west = Clients.direct(sandbox, WEST);
         Map.of(INPUT, 101, OVERTAKEN, 102, RESULTS, 103).forEach((partition, broker) -> {

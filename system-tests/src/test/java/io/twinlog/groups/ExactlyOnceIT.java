@@ -63,9 +63,8 @@ class ExactlyOnceIT {
 
     @BeforeAll
     void start(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) {
-        sandbox = Sandbox.up(
-                dir.resolve("sandbox"),
-                SandboxOptions.asynchronous().rttMs(20));
+        sandbox =
+                Sandbox.up(dir.resolve("sandbox"), SandboxOptions.asynchronous().rttMs(20));
         following = Clients.following(sandbox);
         Clients east = Clients.direct(sandbox, EAST);
         east.createTopics(

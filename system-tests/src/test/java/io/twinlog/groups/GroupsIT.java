@@ -67,8 +67,7 @@ class GroupsIT {
     @BeforeAll
     void start(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) {
         sandbox = Sandbox.up(
-                dir,
-                SandboxOptions.asynchronous().setting(WEST, "offsets.retention.check.interval.ms", "200"));
+                dir, SandboxOptions.asynchronous().setting(WEST, "offsets.retention.check.interval.ms", "200"));
         east = Clients.direct(sandbox, EAST);
         west = Clients.direct(sandbox, WEST);
         following = Clients.following(sandbox);

@@ -28,8 +28,8 @@ class LossIT {
     void thePredictedLossBoundsTheRealOne(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder) throws Exception {
         Random random = new Random(21);
         List<Long> excessMs = new ArrayList<>();
-        try (Sandbox sandbox = Sandbox.up(
-                folder, SandboxOptions.asynchronous().brokers(1).rttMs(20))) {
+        try (Sandbox sandbox =
+                Sandbox.up(folder, SandboxOptions.asynchronous().brokers(1).rttMs(20))) {
             Clients.direct(sandbox, Sandbox.EAST)
                     .admin(admin -> admin.createTopics(AcknowledgedWrites.TOPICS.stream()
                                     .map(name -> new NewTopic(name, AcknowledgedWrites.PARTITIONS, (short) 1))

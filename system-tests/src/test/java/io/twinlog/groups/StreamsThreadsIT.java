@@ -44,8 +44,7 @@ class StreamsThreadsIT {
     @Timeout(300)
     void everyThreadSurvivesAFailoverAndAnIdleOneJoinsAgain(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) {
         try (Sandbox sandbox = Sandbox.up(
-                dir.resolve("sandbox"),
-                SandboxOptions.asynchronous().brokers(1).combined())) {
+                dir.resolve("sandbox"), SandboxOptions.asynchronous().brokers(1).combined())) {
             Clients east = Clients.direct(sandbox, EAST);
             Clients west = Clients.direct(sandbox, WEST);
             Clients following = Clients.following(sandbox);

@@ -39,11 +39,7 @@ class GenerationsIT {
     void theLastGenerationsAreKeptForFailoversAndNewTopicsStartAgain(
             @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) throws Exception {
         try (Sandbox sandbox = Sandbox.up(
-                        dir,
-                        SandboxOptions.asynchronous()
-                                .brokers(1)
-                                .combined()
-                                .withoutLink());
+                        dir, SandboxOptions.asynchronous().brokers(1).combined().withoutLink());
                 Side east = new Side(sandbox, "east");
                 Side west = new Side(sandbox, "west")) {
             age(sandbox, east, "old", LAST_PLANNED - 1);

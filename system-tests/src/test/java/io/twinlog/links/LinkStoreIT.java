@@ -54,8 +54,7 @@ class LinkStoreIT {
 
     @BeforeAll
     static void start(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) {
-        sandbox = Sandbox.up(
-                dir, SandboxOptions.asynchronous().controllers(3).combined());
+        sandbox = Sandbox.up(dir, SandboxOptions.asynchronous().controllers(3).combined());
         east = new Side(sandbox, "east");
         west = new Side(sandbox, "west");
         connections = new Connections(Dialer.of(Map::of));

@@ -90,9 +90,8 @@ final class MigrationDrill {
     }
 
     static void run(OldCluster.Release release, Path dir) throws IOException {
-        try (Sandbox sandbox = Sandbox.up(
-                dir.resolve("sandbox"),
-                SandboxOptions.asynchronous().withoutLink())) {
+        try (Sandbox sandbox =
+                Sandbox.up(dir.resolve("sandbox"), SandboxOptions.asynchronous().withoutLink())) {
             new MigrationDrill(sandbox, release, dir.resolve("records")).play();
         }
     }

@@ -32,9 +32,8 @@ class OlderKafkaIT {
     @Test
     void aFailoverAbortsAndClampsAndTheRejoinLeavesNoSuffixOnAnyReplica(
             @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder) {
-        SandboxOptions options = SandboxOptions.asynchronous()
-                .kafkaLibs(Sandbox.EAST, KAFKA_4_3)
-                .kafkaLibs(Sandbox.WEST, KAFKA_4_3);
+        SandboxOptions options =
+                SandboxOptions.asynchronous().kafkaLibs(Sandbox.EAST, KAFKA_4_3).kafkaLibs(Sandbox.WEST, KAFKA_4_3);
         try (Sandbox sandbox = Sandbox.up(folder, options)) {
             Site east = new Site(sandbox, Sandbox.EAST);
             Site west = new Site(sandbox, Sandbox.WEST);

@@ -46,8 +46,7 @@ class OperationsIT {
     @BeforeAll
     static void start(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder) {
         sandbox = Sandbox.up(
-                folder,
-                SandboxOptions.asynchronous().logDirs(2).setting("auto.leader.rebalance.enable", "false"));
+                folder, SandboxOptions.asynchronous().logDirs(2).setting("auto.leader.rebalance.enable", "false"));
         east = new Site(sandbox, Sandbox.EAST);
         west = new Site(sandbox, Sandbox.WEST);
     }

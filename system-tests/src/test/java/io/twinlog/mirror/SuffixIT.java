@@ -44,8 +44,7 @@ class SuffixIT {
     @BeforeAll
     static void leaveSuffixesOnEast(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder) {
         scratch = folder;
-        sandbox = Sandbox.up(
-                folder, SandboxOptions.asynchronous().setting("auto.leader.rebalance.enable", "false"));
+        sandbox = Sandbox.up(folder, SandboxOptions.asynchronous().setting("auto.leader.rebalance.enable", "false"));
         east = new Site(sandbox, Sandbox.EAST);
         west = new Site(sandbox, Sandbox.WEST);
         Map<String, String> lenient = Map.of("min.insync.replicas", "1");

@@ -42,10 +42,7 @@ class FreshnessBenchmark {
     void ageAndCost(@TempDir Path dir) throws Exception {
         try (Sandbox sandbox = Sandbox.up(
                 dir,
-                SandboxOptions.asynchronous()
-                        .rttMs(60)
-                        .internalPartitions(50)
-                        .fullSpeed(true))) {
+                SandboxOptions.asynchronous().rttMs(60).internalPartitions(50).fullSpeed(true))) {
             Crash.createTopic(sandbox, EAST, new NewTopic(TOPIC, PARTITIONS, (short) 3));
             try (Transfers transfers = new Transfers(sandbox, EAST, TOPIC, PARTITIONS, 10)) {
                 Thread.sleep(WARM_UP.toMillis());

@@ -54,8 +54,7 @@ class WholeTransactionsIT {
 
     @BeforeAll
     void start(@TempDir Path dir) throws Exception {
-        sandbox = Sandbox.up(
-                dir, SandboxOptions.asynchronous().rttMs(20).withoutLink());
+        sandbox = Sandbox.up(dir, SandboxOptions.asynchronous().rttMs(20).withoutLink());
         try (Admin admin = admin(WEST)) {
             FeatureUpdate old = new FeatureUpdate((short) 1, FeatureUpdate.UpgradeType.SAFE_DOWNGRADE);
             admin.updateFeatures(Map.of("transaction.version", old), new UpdateFeaturesOptions())

@@ -12,8 +12,7 @@ import org.junit.jupiter.api.io.TempDir;
 class WithoutPointIT {
     @Test
     void theCrashTearsTransactions(@TempDir Path dir) throws Exception {
-        SandboxOptions options =
-                SandboxOptions.asynchronous().jvmOption("-javaagent:" + WithoutPoint.jarIn(dir));
+        SandboxOptions options = SandboxOptions.asynchronous().jvmOption("-javaagent:" + WithoutPoint.jarIn(dir));
         try (Sandbox sandbox = Sandbox.up(dir, options)) {
             Crash.of(sandbox, Sandbox.EAST, "transfers");
 

@@ -28,8 +28,7 @@ class AbandonedWritesIT {
     @Test
     void neitherAWaitingWriteNorOneBehindItIsStoredWhenAFailoverOpens(
             @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) {
-        try (Sandbox sandbox = Sandbox.up(
-                        dir, SandboxOptions.asynchronous().brokers(1));
+        try (Sandbox sandbox = Sandbox.up(dir, SandboxOptions.asynchronous().brokers(1));
                 Admin admin = Admin.create(sandbox.clientSettings(sandbox.east().direct()));
                 Wire east = new Wire(sandbox.east().direct());
                 Wire west = new Wire(sandbox.west().direct())) {

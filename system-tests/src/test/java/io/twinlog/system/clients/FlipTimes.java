@@ -31,8 +31,7 @@ class FlipTimes {
 
     @Test
     void measure(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) throws Exception {
-        SandboxOptions options =
-                SandboxOptions.asynchronous().brokers(BROKERS).rttMs(60);
+        SandboxOptions options = SandboxOptions.asynchronous().brokers(BROKERS).rttMs(60);
         try (Sandbox sandbox = Sandbox.up(dir, Boolean.getBoolean("sameNodeIds") ? options.sameNodeIds() : options);
                 Fleet fleet = new Fleet(
                         sandbox, client -> FAULT.equals("silence") ? client.settingsForSilence() : List.of())) {

@@ -55,8 +55,7 @@ class RestingLibrdkafkaIT {
     void switchOver(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) throws IOException {
         assumeTrue(Client.LIBRDKAFKA.isInstalled(), "run .ci/run once to install librdkafka");
         sandbox = Sandbox.up(
-                dir,
-                SandboxOptions.asynchronous().brokers(1).combined().sameNodeIds());
+                dir, SandboxOptions.asynchronous().brokers(1).combined().sameNodeIds());
         try (Admin admin = Admin.create(sandbox.clientSettings(sandbox.east().direct()));
                 Wire east = new Wire(sandbox.east().direct())) {
             get(admin.createTopics(Stream.of(SOURCE, SINK)

@@ -58,8 +58,8 @@ class RunningClientsIT {
 
     @BeforeAll
     void flipThreeTimes(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) throws Exception {
-        sandbox = Sandbox.up(
-                dir, new SandboxOptions().mode(mode()).sameNodeIds().rttMs(20));
+        sandbox =
+                Sandbox.up(dir, new SandboxOptions().mode(mode()).sameNodeIds().rttMs(20));
         fleet = new Fleet(sandbox, client -> List.of());
         fleet.awaitWork();
         sandbox.awaitPromotable(WEST);

@@ -61,8 +61,7 @@ class TornFailoverIT {
     @Test
     void whenTheStandbysLeaderDiesBeforeItsFollowerHasTruncated() {
         // Long enough for a frozen follower to stay in sync.
-        sandbox = Sandbox.up(
-                dir, SandboxOptions.asynchronous().setting(WEST, "broker.session.timeout.ms", "25000"));
+        sandbox = Sandbox.up(dir, SandboxOptions.asynchronous().setting(WEST, "broker.session.timeout.ms", "25000"));
         // Being new, it holds nothing of the quarantine, for which a truncation waits.
         Node follower = sandbox.addBroker(WEST);
         Node leader = sandbox.west().brokers().get(1);
