@@ -3,12 +3,9 @@ An asynchronous link stays so when its `link create` is repeated, until someone 
 
 import json
 
-import lib
 from lib import attempt, main, named, need, pair, read, twinlog, write
 from nodes import link
 from synchronous import await_zero_loss, protection
-
-lib.with_mode = lambda args: args
 
 
 def create(p):

@@ -7,12 +7,10 @@ import time
 from confluent_kafka import Producer
 from confluent_kafka.admin import NewTopic
 
-import lib
 from lib import QUIET, admin, attempt, create_topic, main, need, pair, until
 from nodes import begin, nodes
 from synchronous import await_zero_loss, protection
 
-lib.with_mode = lambda args: args
 ROUND_TRIP_MS = 150
 
 

@@ -94,7 +94,7 @@ class ConsumersIT {
     void start(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) {
         sandbox = Sandbox.up(
                 dir,
-                new SandboxOptions()
+                SandboxOptions.asynchronous()
                         .brokers(1)
                         .combined()
                         .withoutLink()

@@ -39,7 +39,7 @@ class MarkerRacesIT {
     @Test
     void aFollowerThatIsElectedWhileItHandlesAMarkerKeepsItOutOfAnUncutLog(
             @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) throws Exception {
-        SandboxOptions options = new SandboxOptions()
+        SandboxOptions options = SandboxOptions.asynchronous()
                 .brokers(2)
                 .internalPartitions(1)
                 .jvmOption(Breakpoint.OPTION)

@@ -67,7 +67,7 @@ class ReadinessIT {
     static void start(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) throws Exception {
         sandbox = Sandbox.up(
                 dir,
-                new SandboxOptions()
+                SandboxOptions.asynchronous()
                         .brokers(1)
                         .internalPartitions(1)
                         .secured()

@@ -39,7 +39,7 @@ class UsersIT {
     static void start(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) {
         sandbox = Sandbox.up(
                 dir,
-                new SandboxOptions()
+                SandboxOptions.asynchronous()
                         .brokers(2)
                         .internalPartitions(1)
                         .setting("broker.heartbeat.interval.ms", "500")

@@ -50,7 +50,7 @@ final class MigrationPause {
         for (String rtt : List.of(arguments).subList(2, arguments.length)) {
             Sandbox sandbox = Sandbox.up(
                     Files.createTempDirectory("pause"),
-                    new SandboxOptions().withoutLink().rttMs(Integer.parseInt(rtt)));
+                    SandboxOptions.asynchronous().withoutLink().rttMs(Integer.parseInt(rtt)));
             try {
                 sandbox.kill(Sandbox.EAST);
                 String result = new MigrationPause(Integer.parseInt(arguments[1]))

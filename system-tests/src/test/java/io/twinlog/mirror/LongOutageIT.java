@@ -36,7 +36,7 @@ class LongOutageIT {
     @Test
     void aGroupKeepsItsLastCoveredOffsetThoughTheWriterCompactedItAway(
             @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder) {
-        SandboxOptions options = new SandboxOptions()
+        SandboxOptions options = SandboxOptions.asynchronous()
                 .internalPartitions(1)
                 .setting("log.cleaner.backoff.ms", "200")
                 .jvmOption("-Dtwinlog.cleaning.hold.ms=5000");
@@ -72,7 +72,7 @@ class LongOutageIT {
     @Test
     void anOldWriterKeepsItsOwnOffsetsUntilItHasCopiedTheirSuccessors(
             @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder) {
-        SandboxOptions options = new SandboxOptions()
+        SandboxOptions options = SandboxOptions.asynchronous()
                 .brokers(1)
                 .combined()
                 .internalPartitions(1)

@@ -65,7 +65,7 @@ class OutageIT {
     static void start(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder) {
         sandbox = Sandbox.up(
                 folder,
-                new SandboxOptions()
+                SandboxOptions.asynchronous()
                         .withoutLink()
                         .setting("auto.leader.rebalance.enable", "false")
                         .setting("log.cleaner.backoff.ms", "200")

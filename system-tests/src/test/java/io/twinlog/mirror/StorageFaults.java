@@ -50,7 +50,7 @@ class StorageFaults {
         folder = temporary;
         sandbox = Sandbox.up(
                 folder.resolve("sandbox"),
-                new SandboxOptions().logDirs(2).setting("auto.leader.rebalance.enable", "false"));
+                SandboxOptions.asynchronous().logDirs(2).setting("auto.leader.rebalance.enable", "false"));
         east = new Site(sandbox, Sandbox.EAST);
         west = new Site(sandbox, Sandbox.WEST);
     }

@@ -31,10 +31,10 @@ class ThirdClusterFaults {
 
     @BeforeEach
     void start(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder) {
-        pair = Sandbox.up(folder.resolve("pair"), new SandboxOptions());
+        pair = Sandbox.up(folder.resolve("pair"), SandboxOptions.asynchronous());
         other = Sandbox.up(
                 folder.resolve("other"),
-                new SandboxOptions().brokers(1).combined().withoutLink());
+                SandboxOptions.asynchronous().brokers(1).combined().withoutLink());
         east = new Site(pair, Sandbox.EAST);
         west = new Site(pair, Sandbox.WEST);
         third = new Site(other, Sandbox.EAST);

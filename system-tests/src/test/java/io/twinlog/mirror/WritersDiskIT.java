@@ -36,7 +36,7 @@ class WritersDiskIT {
 
     @BeforeAll
     static void start(@TempDir(cleanup = CleanupMode.ON_SUCCESS) java.nio.file.Path folder) {
-        sandbox = Sandbox.up(folder, new SandboxOptions().brokers(1));
+        sandbox = Sandbox.up(folder, SandboxOptions.asynchronous().brokers(1));
         east = new Site(sandbox, Sandbox.EAST);
         west = new Site(sandbox, Sandbox.WEST);
     }

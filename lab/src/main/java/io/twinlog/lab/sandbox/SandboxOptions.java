@@ -25,7 +25,7 @@ public final class SandboxOptions {
     String libfaketime = "";
 
     @Nullable
-    LinkMode mode = LinkMode.ASYNC;
+    LinkMode mode;
 
     boolean link = true;
     boolean agent = true;
@@ -42,6 +42,11 @@ public final class SandboxOptions {
     final Map<String, String> witnessSettings = new TreeMap<>();
     final Map<String, String> kafkaLibs = new TreeMap<>();
     final List<String> jvmOptions = new ArrayList<>();
+
+    /** For a sandbox whose links do not wait for the standby. */
+    public static SandboxOptions asynchronous() {
+        return new SandboxOptions().mode(LinkMode.ASYNC);
+    }
 
     public SandboxOptions brokers(int perCluster) {
         brokers = within(perCluster, 1, 64, "brokers");

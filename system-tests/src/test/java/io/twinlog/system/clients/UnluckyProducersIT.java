@@ -78,7 +78,7 @@ class UnluckyProducersIT {
 
     @BeforeAll
     void start(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) {
-        sandbox = Sandbox.up(dir, new SandboxOptions());
+        sandbox = Sandbox.up(dir, SandboxOptions.asynchronous());
         transactors = new Transactors(sandbox);
         east = new Wire(sandbox.east().direct());
         west = new Wire(sandbox.west().direct());

@@ -32,7 +32,7 @@ class QuarantineIT {
     @Timeout(400)
     void lostRecordsAreExportedReplayedOnceAndPurged(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir)
             throws Exception {
-        try (Sandbox sandbox = Sandbox.up(dir, new SandboxOptions())) {
+        try (Sandbox sandbox = Sandbox.up(dir, SandboxOptions.asynchronous())) {
             Traffic traffic = new Traffic(sandbox);
             String west = sandbox.west().direct();
             loseRecords(sandbox, traffic);
