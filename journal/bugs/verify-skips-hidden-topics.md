@@ -1,6 +1,6 @@
 # `verify` called logs the same that it had never read
 
-IDs: ops-1
+IDs: ops-1, tools-6
 State: fixed
 Found by: a model testing the operator's tools of release 0.5.0
 

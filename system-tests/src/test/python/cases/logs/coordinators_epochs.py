@@ -1,5 +1,5 @@
-"""A region is killed and started again. The file of epochs of a coordinator's log, by which its shadow aligns, must still say
-where each epoch began."""
+"""A broker is killed, and starts again while its metadata still has it as the leader. The file of epochs of a coordinator's log,
+by which its shadow aligns, must still say where each epoch began."""
 
 from pathlib import Path
 
@@ -9,15 +9,17 @@ from logs import commit
 from nodes import nodes
 
 
+SETTINGS = ("--set", "offsets.topic.num.partitions=1", "--set", "broker.session.timeout.ms=35000")
+
+
 def check():
-    with pair("--mode", "sync", "--combined", "--set", "offsets.topic.num.partitions=1") as p:
+    with pair("--mode", "sync", *SETTINGS) as p:
         p.topics(pay=1)
         folder = Path(nodes(p, "east")[0]["log_dir"], "__consumer_offsets-0")
-        for _ in range(2):
-            commit(p.east, "books", "pay", 0)
-            p.act("kill", "east")
-            p.act("start", "east")
-            until(lambda: p.command("status", p.east)["takes_writes"], "the writer")
+        commit(p.east, "books", "pay", 0)
+        p.act("kill", "east/101")
+        p.act("start", "east/101")
+        until(lambda: p.command("status", p.east)["takes_writes"], "the writer")
         commit(p.east, "books", "pay", 0)
 
         begun = {}

@@ -235,8 +235,10 @@ final class LinkCommands {
     static final class Delete extends ClusterCommand {
         @Option(
                 names = "--vouch-peer-dead",
-                description = "Remove it here only, on your word that the other cluster will never return.")
-        boolean vouchPeerDead;
+                description = "Remove it here only, on your word that the other cluster will never return.") boolean vouchPeerDead;
+
+        @Option(names = "--accept-loss", description = "Go on although the standby's copy may lose confirmed commits, or keep parts of transactions.")
+        boolean acceptLoss;
 
         @Mixin
         Confirmation confirmation;
@@ -247,7 +249,7 @@ final class LinkCommands {
             String name = link.name();
             confirmation.ask(() -> "Remove link '%s' between %s and %s, and end its protection?"
                     .formatted(name, cluster.name(), cluster.peerName(link)));
-            cluster.order(new DeleteLink(name, vouchPeerDead));
+            cluster.order(new DeleteLink(name, vouchPeerDead, acceptLoss));
             output.result(
                     Map.of("deleted", name),
                     () -> "Link '" + name

@@ -267,7 +267,7 @@ class LostRegionIT {
         soon().untilAsserted(() -> Checks.assertPasses(sandbox, standby));
 
         sandbox.isolate(standby);
-        sandbox.twinlog(standby, "link", "delete", "--link=second", "--vouch-peer-dead");
+        sandbox.twinlog(standby, "link", "delete", "--link=second", "--vouch-peer-dead", "--accept-loss");
         sandbox.heal(standby);
         soon().until(() ->
                 sandbox.run(writer, "status", "--link=second").stdout().contains("peer-unlinked"));

@@ -70,9 +70,9 @@ record Failover(
                 holder.unsaved(side).ifPresent(unknown::add);
             }
         });
-        int generation = wanted != null ? wanted : last(sides);
+        int generation = wanted != null ? wanted : last(link, sides);
         Holdings successor = with(sides.keySet(), link, Kind.FAILOVER, generation);
-        Holdings deposed = with(sides.keySet(), link, Kind.REJOIN, generation);
+        Holdings deposed = isSwitchover(sides.keySet(), link, generation) ? null : with(sides.keySet(), link, Kind.REJOIN, generation);
         if (successor == null && deposed == null) {
             if (!unknown.isEmpty()) {
                 throw new Refusal("What was lost is not known yet: " + String.join("; and ", unknown) + ".");
@@ -138,7 +138,7 @@ record Failover(
     }
 
     /** A failover whose report is still on its way to the history shows as a deposed writer. */
-    private static int last(Map<Holdings, Link> sides) {
+    private static int last(Link asked, Map<Holdings, Link> sides) {
         return sides.entrySet().stream()
                 .flatMap(side -> Stream.concat(
                         Stream.of(side.getValue())
@@ -148,8 +148,13 @@ record Failover(
                                 .filter(event ->
                                         event.report() != null && event.report().kind() != Kind.SWITCHOVER)
                                 .map(Event::generation)))
-                .max(Comparator.naturalOrder())
+                .filter(generation -> !isSwitchover(sides.keySet(), asked, generation)).max(Comparator.naturalOrder())
                 .orElse(-1);
+    }
+
+    /** A backup of an earlier writer rejoins too, whatever began the generation. */
+    private static boolean isSwitchover(Set<Holdings> holders, Link link, int generation) {
+        return with(holders, link, Kind.SWITCHOVER, generation) != null && with(holders, link, Kind.FAILOVER, generation) == null;
     }
 
     private static @Nullable Holdings with(Set<Holdings> holders, Link link, Kind kind, int generation) {

@@ -75,6 +75,12 @@ public interface LinkChecks {
     /** To a broker of the writer, before the link is deleted: would a group fall to a link that another cluster writes? */
     record CheckHeirs(LinkSpec spec) implements Call<Done> {}
 
+    /** To any broker of a standby, which asks the rest unless it is asked for its own. From release 0.5.1. */
+    record FindCommits(String link, boolean own) implements Call<Commits> {}
+
+    /** @param partitions some whose copies may hold a commit marker; none only if none does */
+    record Commits(List<String> partitions) {}
+
     /** To any broker of the other cluster, which so learns the listener that it is reached on. */
     record CheckListeners(LinkSpec spec) implements Call<Done> {}
 

@@ -1,5 +1,8 @@
 package io.twinlog.core.flip;
 
+import java.util.List;
+import io.twinlog.core.sync.Names;
+import io.twinlog.core.NoAnswer;
 import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Done;
 import io.twinlog.core.call.Operator;
@@ -74,6 +77,10 @@ final class DryRuns {
     }
 
     static CompletableFuture<Operator.Progress> rejoin(Site site, Link link, Order order, Link writer) {
+        List<String> unseen = site.cluster.leaderless().stream().filter(name -> link.spec().coversTopic(name.substring(0, name.lastIndexOf('-')))).toList();
+        if (!unseen.isEmpty()) {
+            throw new NoAnswer("no broker leads " + Names.some(unseen) + ", so what a rejoin drops is not known; start the brokers that hold them");
+        }
         return site.call(Address.DRIVER, new Steps.ReconcileTopics(link.at(), true), Site.LONG)
                 .thenCombine(
                         Rounds.askAll(site, new Steps.ReconcilePartitions(link.at(), true), Site.LONG),

@@ -196,6 +196,13 @@ final class LinkChanges {
 
     CompletableFuture<Done> delete(Operator.DeleteLink call, String orderedBy) {
         Link link = site.named(call.link());
+        boolean here = link.phase().mirrors();
+        Link standby = here ? link : pilots.contacts(link).livePeer();
+        return call.acceptLoss() || standby == null ? delete(link, call, orderedBy)
+            : DeletionCheck.ofFirstCopy(site, standby, here ? Address.DRIVER : Address.peer(link.spec())).thenCompose(whole -> delete(site.named(link.name()), call, orderedBy));
+    }
+
+    private CompletableFuture<Done> delete(Link link, Operator.DeleteLink call, String orderedBy) {
         if (link.phase() == Phase.WRITING && pilots.contacts(link).writesAlone(link)) {
             return deleteAsWriter(link, orderedBy);
         }
@@ -217,7 +224,8 @@ final class LinkChanges {
                         + "', and may have taken over first, so deleting it here could give two writers;"
                         + " if no application writes these topics there, run 'twinlog link delete --vouch-peer-dead'.");
             }
-            return deleteAlone(link, orderedBy + (dead ? ", who vouched that the other cluster was dead" : ""));
+            return (call.acceptLoss() ? completedFuture(Done.DONE) : DeletionCheck.ofOnlyCopy(site, link, dead)).thenCompose(safe ->
+ deleteAlone(link, orderedBy + (dead ? ", who vouched that the other cluster was dead" : "")));
         });
     }
 

@@ -149,6 +149,10 @@ public final class Reconciler {
                 }
             }
         });
-        return new Steps.Reconciled(done, suffixes, undone);
+        for (Leader leader : leaders) {
+  if (!done.contains(leader.id()) && sources.has(leader.name(), leader.id())) {
+    throw new NoAnswer("the writer has yet to open " + leader.name() + ", so what a rejoin drops is not known");
+  } }
+  return new Steps.Reconciled(done, suffixes, undone);
     }
 }

@@ -124,7 +124,13 @@ public final class Sources {
         }
     }
 
-    /** The same for a partition that is no shadow; empty if it has no leader, or does not exist. */
+    /** Whether the writer has a partition that is no shadow, led or not. */
+    public boolean has(TopicPartition name, PartitionId id) {
+        var topic = topics.get(name.topic());
+        return topic != null && id.topic().equals(LinkView.id(topic.topicId())) && partitions.containsKey(name);
+    }
+
+    /** Where such a partition is led; empty if it has no leader, or does not exist. */
     public Optional<Route> find(String name, PartitionId id) {
         try {
             return Optional.of(route(name, id.index(), id.topic()));
