@@ -2,12 +2,14 @@ package io.twinlog.agent.migration;
 
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.migration.SourceLayout.Route;
+import io.twinlog.agent.permissions.LocalAccess;
 import io.twinlog.agent.sync.Intake;
 import io.twinlog.client.Endpoint;
 import io.twinlog.client.KafkaConnection;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.link.EpochBands;
 import io.twinlog.core.migration.CompactionRace;
+import io.twinlog.core.migration.MigratedAccess;
 import io.twinlog.core.migration.Migration;
 import io.twinlog.core.migration.MigrationCalls;
 import io.twinlog.core.migration.SourceRange;
@@ -27,17 +29,14 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.TopicConfig;
-import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.internals.Topic;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.RecordBatch;
-import org.apache.kafka.common.requests.FetchRequest;
-import org.apache.kafka.common.requests.FetchResponse;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.apache.kafka.common.requests.ListOffsetsResponse;
-import org.apache.kafka.server.config.ServerConfigs;
 
 /** Looks at a source before anything is stored, refuses what cannot be migrated, and says what will not cross. */
-record Preflight(Broker broker, Intake intake, SourceCluster source, Migration.Choice choice) {
+record Preflight(Broker broker, Intake intake, LocalOffsets local, SourceCluster source, Migration.Choice choice) {
     private static final List<String> ALWAYS = List.of(
             "There is no way back after the cut-over, and the applications must then be restarted with this cluster's address.",
             "Nothing is promised if the source is lost before the cut-over: the copies then stay closed.",
@@ -59,7 +58,8 @@ record Preflight(Broker broker, Intake intake, SourceCluster source, Migration.C
         if (topics.size() > Migration.MOST_TOPICS) {
             throw new Refusal(CopiedMetadata.tooMany());
         }
-        CopiedMetadata metadata = new CopiedMetadata(broker, intake, source);
+        CopiedAcls acls = new CopiedAcls(broker, intake, source, local);
+        CopiedMetadata metadata = new CopiedMetadata(broker, intake, source, acls);
         Map<String, SourceSettings> settings = SourceSettings.read(source, topics);
         List<String> obstacles = layout.topics().values().stream()
                 .flatMap(topic -> metadata.obstacle(topic, Objects.requireNonNull(settings.get(topic.name()))).stream())
@@ -75,9 +75,14 @@ record Preflight(Broker broker, Intake intake, SourceCluster source, Migration.C
                     ranges.putAll(source.ranges(layout));
                     refuseOldFormats(layout, ranges);
                 },
-                () -> groups.putAll(new SourceGroups(source).read(choice.groups(), topics::contains, false)),
+                () -> groups.putAll(new SourceGroups(source).read(choice.groups(), Set.of(), topics::contains, false)),
                 () -> notices.addAll(aboutAccess()));
         groups.values().removeIf(offsets -> offsets.stream().noneMatch(offset -> topics.contains(offset.topic())));
+        MigratedAccess.Plan access = acls.preview(choice, topics, groups.keySet());
+        if (!access.unplaced().isEmpty()) {
+            throw new Refusal(Names.first(access.unplaced()));
+        }
+        notices.addAll(access.notices());
         notices.addAll(aboutTopics(layout, settings));
         note(
                 notices,
@@ -97,7 +102,7 @@ record Preflight(Broker broker, Intake intake, SourceCluster source, Migration.C
                                 .mapToLong(range -> range.end() - range.start())
                                 .sum(),
                         groups.size(),
-                        metadata.crossingAcls(choice, topics).size(),
+                        access.acls().size(),
                         notices));
     }
 
@@ -134,19 +139,9 @@ record Preflight(Broker broker, Intake intake, SourceCluster source, Migration.C
     }
 
     private static boolean isOld(KafkaConnection leader, SourceLayout.Topic topic, int partition, long offset) {
-        var first = new FetchRequest.PartitionData(
-                topic.id(), offset, FetchRequest.INVALID_LOG_START_OFFSET, 1, Optional.empty());
-        FetchResponse answer = leader.call(
-                FetchRequest.Builder.forConsumer(
-                        ApiKeys.FETCH.latestVersion(false),
-                        0,
-                        1,
-                        Map.of(new TopicPartition(topic.name(), partition), first)),
-                SourceCluster.TIMEOUT);
-        return answer.data().responses().stream()
-                .flatMap(one -> one.partitions().stream())
-                .map(read -> FetchResponse.recordsOrFail(read).batches().iterator())
-                .anyMatch(batches -> batches.hasNext() && batches.next().magic() < RecordBatch.MAGIC_VALUE_V2);
+        return SourceCluster.batches(leader, topic.id(), new TopicPartition(topic.name(), partition), offset, 1)
+                .stream()
+                .anyMatch(batch -> batch.magic() < RecordBatch.MAGIC_VALUE_V2);
     }
 
     private List<String> aboutAccess() {
@@ -162,13 +157,20 @@ record Preflight(Broker broker, Intake intake, SourceCluster source, Migration.C
         } catch (Refusal notOffered) {
             notices.add("The source does not list its SCRAM users; create them on this cluster before the cut-over.");
         }
+        if (source.layout(List.of(Topic.GROUP_METADATA_TOPIC_NAME))
+                .errors()
+                .containsValue(Errors.TOPIC_AUTHORIZATION_FAILED)) {
+            notices.add("For the cut-over, the login needs Describe on every topic of the source, "
+                    + Topic.GROUP_METADATA_TOPIC_NAME + " included.");
+        }
+        boolean enforced = new LocalAccess(broker).enforced();
         if (SourceAcls.read(source).isEmpty()) {
             notices.add(
-                    "The source has no authorizer, so the cut-over needs --producers-stopped, and fences no commits of offsets.");
-        } else if (broker.server()
-                .config()
-                .getString(ServerConfigs.AUTHORIZER_CLASS_NAME_CONFIG)
-                .isBlank()) {
+                    "The source has no authorizer, so the cut-over needs --producers-stopped, and fences no commits of offsets."
+                            + (enforced
+                                    ? " This cluster has one, so give the applications their ACLs here first."
+                                    : ""));
+        } else if (!enforced) {
             notices.add("This cluster has no authorizer, so it stores the source's ACLs but does not enforce them.");
         }
         return notices;

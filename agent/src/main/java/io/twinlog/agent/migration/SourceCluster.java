@@ -10,11 +10,15 @@ import io.twinlog.core.Futures;
 import io.twinlog.core.NoAnswer;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.migration.SourceRange;
+import io.twinlog.core.readiness.SettingRule;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
@@ -26,17 +30,22 @@ import org.apache.kafka.clients.admin.AdminClientConfig;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.InvalidConfigurationException;
 import org.apache.kafka.common.errors.InvalidRequestException;
 import org.apache.kafka.common.errors.PolicyViolationException;
 import org.apache.kafka.common.errors.SecurityDisabledException;
 import org.apache.kafka.common.errors.UnsupportedVersionException;
+import org.apache.kafka.common.internals.Topic;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.FetchRequest;
+import org.apache.kafka.common.requests.FetchResponse;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.apache.kafka.common.requests.ListOffsetsResponse;
 import org.apache.kafka.common.requests.MetadataRequest;
@@ -46,6 +55,8 @@ import org.jspecify.annotations.Nullable;
 /** A cluster without the agent, reached by Kafka's public protocol alone. Its methods block. */
 final class SourceCluster implements AutoCloseable {
     static final Duration TIMEOUT = Duration.ofSeconds(10);
+
+    private static final int MOST_UNANSWERED = 250;
 
     private final List<String> bootstrap;
     private final @Nullable String clusterId;
@@ -73,6 +84,32 @@ final class SourceCluster implements AutoCloseable {
 
     SourceLayout layout(Collection<String> topics) {
         return layout(describe(topics));
+    }
+
+    /** Fails unless each topic is shown, or said not to exist. */
+    SourceLayout whole(Collection<String> topics) {
+        SourceLayout layout = layout(topics);
+        layout.errors().forEach((topic, error) -> {
+            if (error != Errors.UNKNOWN_TOPIC_OR_PARTITION) {
+                check("describe " + topic, error.code());
+            }
+        });
+        return layout;
+    }
+
+    /** Of those that hold these topics, or may coordinate a group. */
+    Set<Integer> silentBrokers(Set<String> topics) {
+        return whole(Stream.concat(topics.stream(), Stream.of(Topic.GROUP_METADATA_TOPIC_NAME))
+                        .toList())
+                .silentBrokers();
+    }
+
+    /** What the operator says of its {@code allow.everyone.if.no.acl.found}. */
+    Optional<Boolean> saidToOpenUnguarded() {
+        return Optional.ofNullable(login.get().get(SettingRule.EVERYONE_ALLOWED))
+                .map(String::trim)
+                .filter(word -> word.matches("(?i)true|false"))
+                .map(Boolean::valueOf);
     }
 
     private SourceLayout layout(MetadataRequest.Builder request) {
@@ -127,14 +164,21 @@ final class SourceCluster implements AutoCloseable {
                 .toList()));
     }
 
-    /** Many requests in one round trip. */
+    /** Many requests in a round trip. A broker stops reading once its unread answers have filled the line. */
     static List<AbstractResponse> pipeline(
             KafkaConnection connection, List<? extends AbstractRequest.Builder<?>> requests) {
         List<AbstractRequest> built = requests.stream()
                 .<AbstractRequest>map(request -> connection.build(request, TIMEOUT))
                 .toList();
-        built.forEach(request -> connection.send(request, TIMEOUT));
-        return built.stream().map(request -> connection.receive(TIMEOUT)).toList();
+        List<AbstractResponse> answers = new ArrayList<>();
+        for (int sent = 0; answers.size() < built.size(); ) {
+            if (sent < built.size() && sent - answers.size() < MOST_UNANSWERED) {
+                connection.send(built.get(sent++), TIMEOUT);
+            } else {
+                answers.add(connection.receive(TIMEOUT));
+            }
+        }
+        return answers;
     }
 
     /** Fails unless each leader answers for all of its partitions. */
@@ -198,6 +242,22 @@ final class SourceCluster implements AutoCloseable {
                         .forEach(partition -> offsets.put(
                                 new TopicPartition(topic.name(), partition.partitionIndex()), partition.offset())));
         return offsets;
+    }
+
+    /** What one fetch gives; nothing if it fails. */
+    static List<RecordBatch> batches(KafkaConnection leader, Uuid topicId, TopicPartition log, long offset, int bytes) {
+        var wanted = new FetchRequest.PartitionData(
+                topicId, offset, FetchRequest.INVALID_LOG_START_OFFSET, bytes, Optional.empty());
+        FetchResponse answer = leader.call(
+                FetchRequest.Builder.forConsumer(ApiKeys.FETCH.latestVersion(false), 0, 1, Map.of(log, wanted)),
+                TIMEOUT);
+        List<RecordBatch> batches = new ArrayList<>();
+        answer.data()
+                .responses()
+                .forEach(topic -> topic.partitions()
+                        .forEach(read ->
+                                FetchResponse.recordsOrFail(read).batches().forEach(batches::add)));
+        return batches;
     }
 
     /** For one of Kafka's own clients. */

@@ -23,6 +23,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
@@ -78,6 +79,13 @@ public final class Permissions implements Component {
     /** Blocks until that revision of the other cluster's permissions, or a later one, is in force here. */
     public void reach(String clusterId, UUID revision) {
         peer(clusterId).reach(revision);
+    }
+
+    /** After {@link #reach}: what this cluster lacks all the same, since Kafka refused it or a denial before it. */
+    public Optional<String> unapplied(Link link) {
+        return Optional.of(peer(link.spec().peerClusterId()).unapplied(link))
+                .filter(left -> !left.isEmpty())
+                .map(left -> "the standby cannot apply " + Names.some(left));
     }
 
     /** Blocks until this broker has all that its controller had committed. */
