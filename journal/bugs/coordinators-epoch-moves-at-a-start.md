@@ -10,7 +10,8 @@ One replica of `__transaction_state` had an epoch filed at offset 378, where its
 
 ## Cause
 
-A starting broker replays metadata in which it still leads. Kafka then files that epoch again, at the log's end. Linked topics were kept from that, but the coordinators' logs were not.
+A starting broker replays metadata in which it still leads. If its log has lost all of that epoch, Kafka files it at the log's end. The next batch that it then copies is of the epoch before, and displaces both entries.
+Linked topics were kept from that, but the coordinators' logs were not. A first guess, that any such start moves the leader's own epoch, did not show in two runs.
 
 ## Fix
 

@@ -1,5 +1,7 @@
 package io.twinlog.mirror;
 
+import io.twinlog.core.store.Packet;
+import io.twinlog.core.call.Reply;
 import static io.twinlog.mirror.Site.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -41,8 +43,7 @@ class ComparisonsIT {
     private static Site east;
     private static Site west;
 
-    /** The call by which a standby's leader says that the writer lacks records. */
-    record ReportComparisons(UUID link, int generation, List<Comparison> logs) implements Call<Done> {}
+    /** The fields of the call by which a standby's leader says that the writer lacks records. */ record Report(UUID link, int generation, List<Comparison> logs) {}
 
     record Comparison(PartitionId partition, int sourceEpoch, int lackedEpoch) {}
 
@@ -101,7 +102,8 @@ class ComparisonsIT {
                 .id();
         var offsets = new PartitionId(Shadow.OFFSETS.pointId(), 0);
 
-        send(sandbox.east().direct(), new ReportComparisons(link, 0, List.of(new Comparison(offsets, 0, 0))));
+        byte[] report = Packet.write(new Report(link, 0, List.of(new Comparison(offsets, 0, 0))));
+assertThat(send(sandbox.east().direct(), new Envelope("ReportComparisons", report, 30_000, null, null)).error()).isNull();
 
         eventually()
                 .untilAsserted(
@@ -113,10 +115,11 @@ class ComparisonsIT {
         return west.twinlog("status").path("protection").asText().equals("zero-loss");
     }
 
-    private static <R> R send(String address, Call<R> call) {
+    private static <R> R send(String address, Call<R> call) { return send(address, Envelope.of(call, Duration.ofSeconds(30), null)).open(call); }
+
+private static Reply send(String address, Envelope call) {
         try (Connections connections = new Connections(Dialer.of(Map::of))) {
-            return Carrier.send(connections, Endpoint.parse(address), Envelope.of(call, Duration.ofSeconds(30), null))
-                    .open(call);
+            return Carrier.send(connections, Endpoint.parse(address), call);
         }
     }
 }

@@ -89,7 +89,8 @@ class LogSimulationTest {
         "STANDBY_FOLLOWS_ANY_LOSS, last-replica-keeps, BURST ROUND ROUND ROUND ROUND LOSE_REGIONS_POWER",
         "NO_LEADER_IS_DOUBTED, no-offset-issued-twice, BURST ROUND ROUND ROUND ROUND LOSE_REGIONS_POWER BURST",
         "FOLLOWER_OUTRUNS_THE_DOUBT, no-offset-issued-twice, BURST ROUND ROUND ROUND ROUND HAND_A_DOUBT_ON BURST",
-        "DEPOSED_LEADER_VOUCHES, no-offset-issued-twice, ROUND ROUND WAKE_A_DEPOSED_LEADER BURST",
+        "LOG_OPENS_BELOW_ITS_CUT, no-offset-issued-twice, BURST ROUND ROUND ROUND FAIL_OVER DRIVE ROUND ROUND DRIVE LOSE_REGIONS_POWER BURST",
+"DEPOSED_LEADER_VOUCHES, no-offset-issued-twice, ROUND ROUND WAKE_A_DEPOSED_LEADER BURST",
         "LOSS_BELOW_THE_CUT_IS_FOLLOWED, last-replica-keeps, BURST ROUND ROUND SWITCH_OVER LOSE_REGIONS_POWER"
     })
     void theStandbyIsTheLastReplicaOnlyWithEachPart(SimWeakening weakening, String promise, String steps)
@@ -189,6 +190,13 @@ class LogSimulationTest {
     void knownIssueATransactionThatATornWriterNeverSawStaysOpen() throws Exception {
         assertThat(run(SimWeakening.NONE, 4079516))
                 .hasValueSatisfying(failure -> assertThat(failure).startsWith("open-transactions-end"));
+    }
+
+    /** Expected to fail; journal/bugs/wide-waivers.md says why. */
+    @ParameterizedTest
+    @CsvSource({"4061998, converges", "4074768, last-copy-kept"})
+    void knownIssueAnEmptiedReplicaLeavesNoCopy(long seed, String promise) throws Exception {
+        assertThat(run(SimWeakening.NONE, seed)).hasValueSatisfying(failure -> assertThat(failure).startsWith(promise));
     }
 
     /** journal/bugs/after-compaction.md has the schedules. */

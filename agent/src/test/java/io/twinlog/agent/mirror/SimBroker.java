@@ -1,5 +1,6 @@
 package io.twinlog.agent.mirror;
 
+import io.twinlog.agent.broker.LinkView;
 import static io.twinlog.agent.broker.TestBroker.PARTITION;
 import static io.twinlog.agent.broker.TestBroker.TOPIC_ID;
 
@@ -338,7 +339,10 @@ final class SimBroker {
         return cluster.holdsLease && link.phase().takesWrites() && call(() -> mirror.isOpen(link, partition));
     }
 
-    boolean doubtsStandby(Link link) {
+    boolean endsBelowCut() {
+  return broker.view().cuts(cluster.link()).map(cuts -> cuts.positions().get(LinkView.id(log()))).filter(cut -> log().logEndOffset() < cut.offset()).isPresent(); }
+
+boolean doubtsStandby(Link link) {
         return broker.service(LostTails.class).mayReturn(link, PARTITION);
     }
 

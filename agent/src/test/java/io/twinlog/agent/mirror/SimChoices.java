@@ -19,12 +19,15 @@ final class SimChoices {
     /** What was written before may have been given up. */
     private long chosenMillis;
 
+private int chosenGeneration = -1;
+
     SimChoices(SimWorld world) {
         this.world = world;
     }
 
     void chose() {
         chosenMillis = SimEdges.currentTimeMillis();
+chosenGeneration = world.writer.link().generation();
     }
 
     /** The whole writer goes down with its machines, now and then for good, so that it comes back on empty disks. */
@@ -86,8 +89,9 @@ final class SimChoices {
         }
     }
 
-    /** One who answers only when the standby keeps something, so that any other log must open by itself. */
-    void acceptLoss() {
+    /** One who answers only when the standby keeps something or a cut is lost, so that any other log must open by itself. */ void acceptLoss() {
+ SimBroker writer = world.writer.leader();
+ if (writer != null && writer.endsBelowCut() && !world.uncleanEnabled) { giveWord(); }
         Optional.ofNullable(world.standby.leader())
                 .flatMap(SimBroker::copy)
                 .map(Copy::trouble)
@@ -105,6 +109,7 @@ final class SimChoices {
 
     /** Unless the standby has lost records too, when it may have vouched for less than it has now. */
     void checkServes(SimBroker writer) {
+  require("no-offset-issued-twice", world.uncleanEnabled || chosenGeneration == world.writer.link().generation() || !writer.endsBelowCut(), () -> writer + " takes writes below its cut");
         SimBroker standby = world.standby.leader();
         if (standby != null && !world.uncleanEnabled && !world.promises.standbyLostRecords) {
             List<Entry> lost = unchosen(world.promises.ledger.read(standby.log()));

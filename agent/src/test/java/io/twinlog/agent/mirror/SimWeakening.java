@@ -53,7 +53,8 @@ enum SimWeakening {
     DEPOSED_LEADER_VOUCHES("LastReplica.confirmLeaders"),
     FOLLOWER_OUTRUNS_THE_DOUBT("ClosedReads.wouldLoseDoubt"),
     LOSS_BELOW_THE_CUT_IS_FOLLOWED("SourceLogs$SourceLog.lacksItsCut"),
-    // The first is an asynchronous link whose failover is called lossless.
+    LOG_OPENS_BELOW_ITS_CUT("DoubtedLogs.endsBelowCut"),
+// The first is an asynchronous link whose failover is called lossless.
     WATERMARK_IGNORES_THE_STANDBY("BOUND_WATERMARK"),
     SHRUNK_COPY_STAYS_LEVEL("IntactCopies.mayHaveShrunk"),
     // These take out no fix, but the waiver for one of Kafka's own faults.

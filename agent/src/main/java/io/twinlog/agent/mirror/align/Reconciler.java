@@ -1,5 +1,6 @@
 package io.twinlog.agent.mirror.align;
 
+import io.twinlog.core.NoAnswer;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Quarantine;
 import io.twinlog.agent.call.Access;
