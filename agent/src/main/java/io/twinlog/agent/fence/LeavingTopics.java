@@ -14,11 +14,15 @@ import kafka.cluster.Partition;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.image.TopicImage;
 
-/** The topics that are held for their deletion. A hold ends by itself, so one whose broker dies blocks nothing for long. */
+/**
+ * The topics that are held for their deletion. A hold ends by itself, so one whose broker dies blocks nothing for long. A
+ * deletion that is decided closes its topic for good.
+ */
 public final class LeavingTopics {
     private static final Duration HOLD = Duration.ofSeconds(10);
 
     private final Supplier<LinkView> view;
+    private final StoredDeletions stored;
     private final LongSupplier nanos;
     private final Runnable awaitWrites;
     private final Map<UUID, Hold> byDeletion = new ConcurrentHashMap<>();
@@ -28,6 +32,7 @@ public final class LeavingTopics {
     /** @param awaitWrites returns once every write that was let in has ended */
     LeavingTopics(Supplier<LinkView> view, LongSupplier nanos, Runnable awaitWrites) {
         this.view = view;
+        stored = new StoredDeletions(view);
         this.nanos = nanos;
         this.awaitWrites = awaitWrites;
     }
@@ -46,6 +51,10 @@ public final class LeavingTopics {
 
     /** By the log's own topic ID, since the log takes writes for a moment after its topic has left the metadata. */
     boolean isClosed(Partition partition) {
+        return stored.isDecided(partition) || isHeldClosed(partition);
+    }
+
+    private boolean isHeldClosed(Partition partition) {
         return !byDeletion.isEmpty()
                 && holds().stream()
                         .anyMatch(hold -> hold.stage() == Stage.CLOSED

@@ -1,6 +1,7 @@
 package io.twinlog.agent.fence;
 
 import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.broker.Withdrawals;
 import io.twinlog.core.link.Link;
 import java.util.Set;
 import java.util.function.Function;
@@ -64,7 +65,7 @@ final class ShareFence {
                 .after(
                         api,
                         (request, response) -> isClosed(group.apply(request.body())) && !sendsOn(response)
-                                ? request.body().getErrorResponse(0, error.exception())
+                                ? Withdrawals.answer(request)
                                 : response);
     }
 

@@ -2,9 +2,8 @@ package io.twinlog.agent.fence;
 
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
+import io.twinlog.agent.broker.OffsetSource;
 import io.twinlog.agent.broker.TransactionOwners;
-import io.twinlog.agent.point.OffsetSource;
-import io.twinlog.agent.producers.Owners;
 import io.twinlog.core.link.Internal;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkSpec;
@@ -30,6 +29,7 @@ import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.DeleteGroupsResponseData;
 import org.apache.kafka.common.message.DeleteShareGroupOffsetsRequestData;
 import org.apache.kafka.common.message.DescribeGroupsResponseData;
+import org.apache.kafka.common.message.DescribeShareGroupOffsetsResponseData;
 import org.apache.kafka.common.message.DescribeTransactionsResponseData;
 import org.apache.kafka.common.message.HeartbeatRequestData;
 import org.apache.kafka.common.message.JoinGroupRequestData;
@@ -40,6 +40,7 @@ import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetDeleteRequestData;
 import org.apache.kafka.common.message.OffsetFetchRequestData;
 import org.apache.kafka.common.message.OffsetFetchResponseData;
+import org.apache.kafka.common.message.ShareGroupDescribeResponseData;
 import org.apache.kafka.common.message.ShareGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.StreamsGroupDescribeResponseData;
 import org.apache.kafka.common.message.StreamsGroupHeartbeatRequestData;
@@ -75,6 +76,8 @@ final class Statements {
             ApiKeys.DESCRIBE_GROUPS,
             ApiKeys.CONSUMER_GROUP_DESCRIBE,
             ApiKeys.STREAMS_GROUP_DESCRIBE,
+            ApiKeys.SHARE_GROUP_DESCRIBE,
+            ApiKeys.DESCRIBE_SHARE_GROUP_OFFSETS,
             ApiKeys.INIT_PRODUCER_ID,
             ApiKeys.ADD_PARTITIONS_TO_TXN,
             ApiKeys.ADD_OFFSETS_TO_TXN,
@@ -149,7 +152,7 @@ final class Statements {
                     .map(topic -> OffsetSource.of(view, asked.groupId(), topic.name(), topic.topicId()))
                     .collect(Collectors.toSet());
         }
-        if (request.body().data() instanceof OffsetCommitRequestData commit && Owners.areStored(view)) {
+        if (request.body().data() instanceof OffsetCommitRequestData commit && TransactionOwners.areStored(view)) {
             return commit.topics().stream()
                     .map(topic -> OffsetSource.of(view, commit.groupId(), topic.name(), topic.topicId()))
                     .collect(Collectors.toSet());
@@ -204,6 +207,16 @@ final class Statements {
             described.groups().forEach(group -> addGroup(all, group.groupId(), group.errorCode(), group::setErrorCode));
         } else if (answer instanceof StreamsGroupDescribeResponseData described) {
             described.groups().forEach(group -> addGroup(all, group.groupId(), group.errorCode(), group::setErrorCode));
+        } else if (answer instanceof ShareGroupDescribeResponseData described) {
+            described.groups().forEach(group -> addGroup(all, group.groupId(), group.errorCode(), group::setErrorCode));
+        } else if (answer instanceof DescribeShareGroupOffsetsResponseData described) {
+            described
+                    .groups()
+                    .forEach(group -> addGroup(
+                            all,
+                            group.groupId(),
+                            group.errorCode(),
+                            error -> group.setErrorCode(error).setTopics(List.of())));
         } else if (answer instanceof DescribeTransactionsResponseData described) {
             addDescriptions(all, request, described);
         } else if (answer instanceof AddPartitionsToTxnResponseData added) {
@@ -218,12 +231,17 @@ final class Statements {
         return all;
     }
 
-    /** A list also says what is absent, so it rests on each log that this broker leads. One that has bystanders' names must not fail. */
+    /**
+     * A list also says what is absent, so it rests on each log that this broker leads. One that has bystanders' names does not
+     * wait for a rejoin.
+     */
     private void addListing(List<Statement> all, Request request, Shadow log, Function<LinkSpec, NameFilter> names) {
         Link followed = listeners.followed(request);
         List<Link> possible = followed == null ? written() : written(Stream.of(followed));
         List<Link> owners = possible.stream()
-                .filter(link -> followed != null || names.apply(link.spec()).equals(NameFilter.ALL))
+                .filter(link -> followed != null
+                        || link.state().inOffice()
+                        || names.apply(link.spec()).equals(NameFilter.ALL))
                 .toList();
         broker.view()
                 .ledBy(broker.brokerId(), log.sourceTopic())
@@ -359,7 +377,7 @@ final class Statements {
                 .map(known -> written.stream()
                         .filter(link -> admitted.belongs(id, link).orElse(true))
                         .toList())
-                .or(() -> Optional.of(written).filter(all -> Owners.hasAllTopics(all.get(0))));
+                .or(() -> Optional.of(written).filter(all -> TransactionOwners.hasAllTopics(all.get(0))));
     }
 
     private List<Link> linksOfGroup(String group) {

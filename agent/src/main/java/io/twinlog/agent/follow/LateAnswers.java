@@ -1,6 +1,7 @@
 package io.twinlog.agent.follow;
 
 import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.broker.Withdrawals;
 import io.twinlog.agent.fence.Listeners;
 import io.twinlog.core.link.Link;
 import java.util.List;
@@ -10,7 +11,6 @@ import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.message.ShareFetchResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
-import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.network.Request;
 
 /**
@@ -62,11 +62,7 @@ final class LateAnswers {
         });
         for (ApiKeys api : List.of(ApiKeys.LIST_OFFSETS, ApiKeys.SHARE_ACKNOWLEDGE)) {
             broker.requests()
-                    .after(
-                            api,
-                            (request, response) -> isLate(request)
-                                    ? request.body().getErrorResponse(0, Errors.NOT_LEADER_OR_FOLLOWER.exception())
-                                    : response);
+                    .after(api, (request, response) -> isLate(request) ? Withdrawals.answer(request) : response);
         }
     }
 

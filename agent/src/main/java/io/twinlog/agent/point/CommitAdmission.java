@@ -2,8 +2,9 @@ package io.twinlog.agent.point;
 
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
+import io.twinlog.agent.broker.OffsetSource;
+import io.twinlog.agent.broker.TransactionOwners;
 import io.twinlog.agent.call.Access;
-import io.twinlog.agent.producers.Owners;
 import io.twinlog.core.Call;
 import io.twinlog.core.Futures;
 import io.twinlog.core.NoAnswer;
@@ -66,7 +67,7 @@ final class CommitAdmission {
     private boolean intercept(Request request) {
         LinkView view = broker.view();
         EndTxnRequestData end = request.body(EndTxnRequest.class).data();
-        if (!end.committed() || !Owners.areStored(view) || admitted.contains(request)) {
+        if (!end.committed() || !TransactionOwners.areStored(view) || admitted.contains(request)) {
             return false;
         }
         List<TopicPartition> partitions =
@@ -126,6 +127,6 @@ final class CommitAdmission {
             }
             return false;
         });
-        return new OffsetOwners(OffsetSource.owners(broker.view(), sources), sources);
+        return new OffsetOwners(Admission.owners(broker.view(), sources), sources);
     }
 }

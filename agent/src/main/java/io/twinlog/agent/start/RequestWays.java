@@ -15,7 +15,7 @@ final class RequestWays {
 
             // Records, and where to find them.
             Way.of(ApiKeys.PRODUCE)
-                    .before("TransactionFence", "SequenceGaps", "SharedProducers", "AddedWrites")
+                    .before("FinalRefusals", "TransactionFence", "SequenceGaps", "SharedProducers", "AddedWrites")
                     .gate("AddedWrites")
                     .after(
                             "Brakes",
@@ -33,12 +33,13 @@ final class RequestWays {
                     .after("LateAnswers", "ClosedReads", "Resets", "FirstFetches"),
             Way.of(ApiKeys.FIND_COORDINATOR).before("ConnectTasks").after("Following"),
             Way.of(ApiKeys.DELETE_RECORDS)
-                    .before("StaleDeletions")
+                    .before("FinalRefusals", "StaleDeletions")
                     .gate("ChangeGate")
                     .after("Acknowledgements"),
             Way.of(ApiKeys.OFFSET_FOR_LEADER_EPOCH)
                     .before("OldPositions", "LateStarts")
                     .after("UncutPartitions", "StandbyReaders", "ClosedReads", "OldBuffers"),
+            Way.of(ApiKeys.DESCRIBE_PRODUCERS).gate("ProducerDescriptions"),
             Way.of(ApiKeys.METADATA).gate("ReadGate").after("Following", "LateAnswers", "Scope", "Groups"),
 
             // Groups.
@@ -46,6 +47,7 @@ final class RequestWays {
                             ApiKeys.OFFSET_COMMIT,
                             ApiKeys.LEAVE_GROUP,
                             ApiKeys.OFFSET_DELETE,
+                            ApiKeys.SHARE_GROUP_DESCRIBE,
                             ApiKeys.DESCRIBE_TRANSACTIONS,
                             ApiKeys.LIST_TRANSACTIONS)
                     .before("CoordinatorGate")
@@ -93,15 +95,15 @@ final class RequestWays {
             Way.of(ApiKeys.ADD_PARTITIONS_TO_TXN)
                     .before("TransactionFence", "CoordinatorGate", "ReturningProducers")
                     .gate("CoordinatorGate")
-                    .after("TransactionFence"),
+                    .after("TransactionFence", "EmptyAborts"),
             Way.of(ApiKeys.ADD_OFFSETS_TO_TXN)
                     .before("TransactionFence", "CoordinatorGate", "ReturningProducers", "Owners")
                     .gate("CoordinatorGate")
-                    .after("TransactionFence", "StalledOffsets"),
+                    .after("TransactionFence", "EmptyAborts", "StalledOffsets"),
             Way.of(ApiKeys.END_TXN)
                     .before("TransactionFence", "CoordinatorGate", "ReturningProducers", "CommitAdmission")
                     .gate("CoordinatorGate")
-                    .after("TransactionFence", "StalledOffsets", "ConnectLeaders"),
+                    .after("TransactionFence", "EmptyAborts", "StalledOffsets", "ConnectLeaders"),
             Way.of(ApiKeys.WRITE_TXN_MARKERS)
                     .before("ClusterRequests", "CoordinatorGate", "MarkerFence")
                     .gate("CoordinatorGate")
@@ -116,9 +118,17 @@ final class RequestWays {
                     .before("ShareFence", "CoordinatorGate")
                     .gate("CoordinatorGate")
                     .after("ShareFence"),
-            Way.of(ApiKeys.SHARE_FETCH).before("ShareFence", "ShareFetches").after("LateAnswers", "ShareFence"),
-            Way.of(ApiKeys.SHARE_ACKNOWLEDGE).before("ShareFence").after("LateAnswers", "ShareFence"),
-            Way.of(ApiKeys.DESCRIBE_SHARE_GROUP_OFFSETS).before("ShareChanges"),
+            Way.of(ApiKeys.SHARE_FETCH)
+                    .before("ShareFence", "ShareFetches")
+                    .gate("ShareAcknowledgements")
+                    .after("LateAnswers", "ShareFence"),
+            Way.of(ApiKeys.SHARE_ACKNOWLEDGE)
+                    .before("ShareFence")
+                    .gate("ShareAcknowledgements")
+                    .after("LateAnswers", "ShareFence"),
+            Way.of(ApiKeys.DESCRIBE_SHARE_GROUP_OFFSETS)
+                    .before("CoordinatorGate", "ShareChanges")
+                    .gate("CoordinatorGate"),
             Way.of(ApiKeys.ALTER_SHARE_GROUP_OFFSETS, ApiKeys.DELETE_SHARE_GROUP_OFFSETS)
                     .before("ShareFence", "CoordinatorGate", "ShareChanges")
                     .hold("ShareChanges")
@@ -155,6 +165,7 @@ final class RequestWays {
                     .gate("ReadGate")
                     .after("ClusterRequests"),
             Way.of(ApiKeys.DESCRIBE_LOG_DIRS, ApiKeys.LIST_PARTITION_REASSIGNMENTS)
+                    .gate("ReadGate")
                     .after("ClusterRequests"));
 
     private RequestWays() {}

@@ -23,6 +23,7 @@ import io.twinlog.core.sync.Leaving;
 import io.twinlog.core.sync.LinkSize;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -133,7 +134,10 @@ final class LeavingCalls {
                 List<Leaving.Ends> answers = askAll(new HoldLeaving(deletion, topics, stage));
                 return new Leaving.Ends(
                         joined(answers.stream().map(Leaving.Ends::marks).toList()),
-                        answers.stream().anyMatch(Leaving.Ends::busy));
+                        answers.stream().anyMatch(Leaving.Ends::busy),
+                        answers.stream()
+                                .flatMap(ends -> ends.busyTopics().stream())
+                                .collect(Collectors.toSet()));
             }
 
             @Override
@@ -190,13 +194,15 @@ final class LeavingCalls {
     private Leaving.Ends hold(HoldLeaving call) {
         broker.service(LeavingTopics.class).hold(call.deletion(), call.topics(), call.stage());
         Map<PartitionId, Mark> ends = new HashMap<>();
-        boolean busy = false;
+        Set<UUID> busy = new HashSet<>();
         for (Leader leader : leaders(call.topics())) {
             // In this order, so that the end is beyond the marker of one that has just ended.
-            busy |= !leader.openBelow(Long.MAX_VALUE).isEmpty();
+            if (!leader.openBelow(Long.MAX_VALUE).isEmpty()) {
+                busy.add(leader.id().topic());
+            }
             ends.put(leader.id(), mark(leader.log(), leader.log().logEndOffset()));
         }
-        return new Leaving.Ends(new Marks(ends), busy);
+        return new Leaving.Ends(new Marks(ends), !busy.isEmpty(), busy);
     }
 
     private static Mark mark(UnifiedLog log, long offset) {

@@ -45,6 +45,8 @@ final class ReadGate {
             ApiKeys.DESCRIBE_TOPIC_PARTITIONS,
             ApiKeys.DESCRIBE_CONFIGS,
             ApiKeys.LIST_CONFIG_RESOURCES,
+            ApiKeys.DESCRIBE_LOG_DIRS,
+            ApiKeys.LIST_PARTITION_REASSIGNMENTS,
             ApiKeys.DESCRIBE_ACLS,
             ApiKeys.DESCRIBE_CLIENT_QUOTAS,
             ApiKeys.DESCRIBE_USER_SCRAM_CREDENTIALS);
@@ -106,9 +108,7 @@ final class ReadGate {
                         .map(asked -> new ConfigResource(
                                 ConfigResource.Type.forId(asked.resourceType()), asked.resourceName()))
                         .filter(asked -> UncrossedChanges.covers(link, asked))
-                        .anyMatch(asked -> !crossed.configs()
-                                        .configMapForResource(asked)
-                                        .equals(now.configs().configMapForResource(asked))
+                        .anyMatch(asked -> UncrossedChanges.settingsDiffer(asked, crossed, now)
                                 || isReshaped(asked.name(), crossed, now));
             default ->
                 namedTopics(request)

@@ -11,10 +11,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.InvalidProducerEpochException;
 import org.apache.kafka.common.errors.TransactionCoordinatorFencedException;
+import org.apache.kafka.common.message.DescribeProducersResponseData.ProducerState;
+import org.apache.kafka.common.requests.TransactionResult;
 
 /** Moves the offsets of open transactions from one cluster's coordinator to the other's. */
 public final class OpenOffsets {
@@ -29,13 +32,16 @@ public final class OpenOffsets {
      */
     public static void abortAll(Coordinator coordinator, Coordinator.Operation<Set<Long>> producers) {
         Set<Long> open = coordinator.run(producers);
-        if (open.isEmpty()) {
-            return;
+        if (!open.isEmpty()) {
+            end(coordinator, producer -> open.contains(producer.producerId()), TransactionResult.ABORT);
         }
+    }
+
+    public static void end(Coordinator coordinator, Predicate<ProducerState> chosen, TransactionResult result) {
         try {
             Futures.await(Futures.all(coordinator.log().activeProducers().stream()
-                    .filter(producer -> open.contains(producer.producerId()))
-                    .map(coordinator::abort)
+                    .filter(chosen)
+                    .map(producer -> coordinator.end(producer, result))
                     .toList()));
         } catch (InvalidProducerEpochException | TransactionCoordinatorFencedException e) {
             throw new NoAnswer("a transaction's coordinator wrote its own marker meanwhile");

@@ -20,6 +20,8 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -36,7 +38,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a dismissed member from reading the new log at an old position, ahead of the records that it will be led back to.
- * Java gets there by a seek, and librdkafka by the answer to its check. Both wait until they have joined again.
+ * Java gets there by a seek, librdkafka by the answer to its check, and others by checking nothing. All wait until they
+ * have joined again.
  */
 public final class OldPositions implements Component {
     private static final Duration TIMEOUT = Duration.ofSeconds(1);
@@ -46,12 +49,14 @@ public final class OldPositions implements Component {
 
     private record Promotion(UUID link, int generation) {}
 
-    private record Look(CompletableFuture<Set<Reader>> readers, long nanos) {}
+    /** @param readers empty if a coordinator has yet to answer */
+    private record Look(CompletableFuture<Optional<Set<Reader>>> readers, long nanos) {}
 
     private final Broker broker;
     private final Set<Request> admitted = ConcurrentHashMap.newKeySet();
     private volatile @Nullable Long promotedNanos;
     private @Nullable Look latest;
+    private Map<Integer, Away> lastAnswers = new ConcurrentHashMap<>();
 
     /** The list only shrinks, so whoever was not on it need not wait for another look. */
     private volatile @Nullable Set<Reader> known;
@@ -66,6 +71,7 @@ public final class OldPositions implements Component {
     public synchronized void beforeMetadata(LinkView previous, LinkView view) {
         if (!failovers(previous).containsAll(failovers(view))) {
             latest = null;
+            lastAnswers = new ConcurrentHashMap<>();
             known = null;
             promotedNanos = System.nanoTime();
         }
@@ -90,7 +96,10 @@ public final class OldPositions implements Component {
 
     private boolean fetching(Request request) {
         FetchRequest fetch = request.body(FetchRequest.class);
-        if (fetch.isFromFollower() || !isWatched(request) || !Clients.isJava(request.context())) {
+        if (fetch.isFromFollower()
+                || !isWatched(request)
+                || Clients.isLibrdkafka(request.context())
+                || Clients.isTwinlog(request.context())) {
             return false;
         }
         LinkView view = broker.view();
@@ -141,7 +150,7 @@ public final class OldPositions implements Component {
         }
         look().thenAcceptAsync(
                         away -> {
-                            if (Collections.disjoint(away, readers)) {
+                            if (away.isPresent() && Collections.disjoint(away.get(), readers)) {
                                 admitted.add(request);
                                 broker.requests().resume(request);
                             } else {
@@ -161,30 +170,36 @@ public final class OldPositions implements Component {
                 .execute(() -> broker.requests().fail(request, new TimeoutException("This member was dismissed.")));
     }
 
-    /** A silent broker holds up nobody. */
-    private synchronized CompletableFuture<Set<Reader>> look() {
+    /** A silent broker's last answer stands. Without one, anybody may be its member until Kafka fences it. */
+    private synchronized CompletableFuture<Optional<Set<Reader>>> look() {
         Look last = latest;
         if (last != null && (!last.readers().isDone() || System.nanoTime() - last.nanos() < PAUSE.toNanos())) {
             return last.readers();
         }
-        List<CompletableFuture<Away>> answers = broker.liveBrokers().stream()
+        Map<Integer, Away> heard = lastAnswers;
+        List<CompletableFuture<Optional<Away>>> answers = broker.liveBrokers().stream()
                 .map(id -> broker.network()
                         .call(new Address.Broker(id), new ListAwayMembers(), TIMEOUT)
-                        .exceptionally(silent -> new Away(Set.of(), Set.of())))
+                        .handle((away, silent) ->
+                                Optional.ofNullable(heard.compute(id, (same, before) -> away == null ? before : away))))
                 .toList();
         Look next = new Look(Futures.all(answers).thenApply(OldPositions::awaited), System.nanoTime());
         latest = next;
-        next.readers().thenAccept(readers -> learn(next, readers));
+        next.readers().thenAccept(whole -> whole.ifPresent(readers -> learn(next, readers)));
         return next.readers();
     }
 
-    private static Set<Reader> awaited(List<Away> answers) {
+    private static Optional<Set<Reader>> awaited(List<Optional<Away>> asked) {
+        List<Away> answers = asked.stream().flatMap(Optional::stream).toList();
+        if (answers.size() < asked.size()) {
+            return Optional.empty();
+        }
         Set<String> present =
                 answers.stream().flatMap(each -> each.present().stream()).collect(Collectors.toSet());
-        return answers.stream()
+        return Optional.of(answers.stream()
                 .flatMap(each -> each.readers().stream())
                 .filter(reader -> !present.contains(reader.clientId()))
-                .collect(Collectors.toSet());
+                .collect(Collectors.toSet()));
     }
 
     private synchronized void learn(Look look, Set<Reader> readers) {

@@ -11,6 +11,7 @@ import io.twinlog.agent.log.Logs;
 import io.twinlog.agent.mirror.copy.Copy;
 import io.twinlog.agent.mirror.copy.Sources;
 import io.twinlog.agent.mirror.copy.Tap;
+import io.twinlog.agent.records.AbortedParts;
 import io.twinlog.client.Endpoint;
 import io.twinlog.core.Call;
 import io.twinlog.core.call.Done;
@@ -33,6 +34,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.kafka.storage.internals.log.LogSegment;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
@@ -50,6 +52,8 @@ public final class Cleaning {
     private final Broker broker;
     private final Map<UUID, Holds> holds = new ConcurrentHashMap<>();
 
+    private volatile Predicate<String> hasUncrossedSettings = topic -> false;
+
     /** To each broker of the writer: the standby keeps these partitions up to here, whatever happens. */
     record AllowCleaning(UUID link, int generation, Positions below) implements Call<Done> {}
 
@@ -62,6 +66,12 @@ public final class Cleaning {
         this.broker = broker;
         broker.calls().serve(AllowCleaning.class, Access.NODE, (call, caller) -> allow(call));
         broker.health().register(this::report);
+        broker.provide(Cleaning.class, this);
+    }
+
+    /** Nothing of such a topic expires or is compacted, since that would cross ahead of the settings. */
+    public void holdWhile(Predicate<String> hasUncrossedSettings) {
+        this.hasUncrossedSettings = hasUncrossedSettings;
     }
 
     /** The offset from which a local log must not be compacted. */
@@ -82,7 +92,9 @@ public final class Cleaning {
             return link.phase() == Phase.FOLLOWING ? Math.min(kept(link, log), aged) : 0;
         }
         if (link != null) {
-            return link.phase() == Phase.DEPOSED ? 0 : writerLimit(link, LinkView.id(log), holdMs(log));
+            return link.phase() == Phase.DEPOSED || keepsAll(link, log)
+                    ? 0
+                    : writerLimit(link, LinkView.id(log), holdMs(log));
         }
         long limit = Long.MAX_VALUE;
         for (Shadow shadow : Shadow.values()) {
@@ -242,7 +254,11 @@ public final class Cleaning {
     public boolean mayExpire(UnifiedLog log) {
         String topic = log.topicPartition().topic();
         Link link = Logs.linkOf(broker.view(), topic);
-        return !Logs.isCopy(broker.view(), topic) && (link == null || isSurelyWriter(link));
+        return !Logs.isCopy(broker.view(), topic) && (link == null || (isSurelyWriter(link) && !keepsAll(link, log)));
+    }
+
+    private boolean keepsAll(Link link, UnifiedLog log) {
+        return hasUncrossedSettings.test(log.topicPartition().topic()) || AbortedParts.areUnsaved(broker, link, log);
     }
 
     /** Of the segments that retention would delete, those whose records are deleted already. */
