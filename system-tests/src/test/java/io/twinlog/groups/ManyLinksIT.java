@@ -23,7 +23,7 @@ class ManyLinksIT {
     @Test
     @Timeout(240)
     void theLastOfADozenLinksCarriesItsGroupsAndFailsOver(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) {
-        SandboxOptions options = new SandboxOptions()
+        SandboxOptions options = SandboxOptions.asynchronous()
                 .brokers(1)
                 .combined()
                 .internalPartitions(50)

@@ -33,7 +33,7 @@ class LargeCutIT {
     @Test
     void theReplicasHoldALargeSuffixAndAnotherStoresItWhenTheLeaderDies(
             @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) throws IOException {
-        try (Sandbox sandbox = Sandbox.up(dir, new SandboxOptions())) {
+        try (Sandbox sandbox = Sandbox.up(dir, SandboxOptions.asynchronous())) {
             Site east = new Site(sandbox, "east");
             Site west = new Site(sandbox, "west");
             TopicPartition wide = east.create("wide", Map.of(), 102, 101, 103);

@@ -64,7 +64,7 @@ class PipeliningIT {
     static void link() throws Exception {
         sandbox = Sandbox.up(
                 dir,
-                new SandboxOptions()
+                SandboxOptions.asynchronous()
                         .brokers(1)
                         .combined()
                         .secured()

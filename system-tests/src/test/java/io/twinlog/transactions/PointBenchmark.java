@@ -119,7 +119,7 @@ class PointBenchmark {
     }
 
     private static SandboxOptions options() {
-        return new SandboxOptions().rttMs(60).fullSpeed(true);
+        return SandboxOptions.asynchronous().rttMs(60).fullSpeed(true);
     }
 
     private static List<Integer> replicas(Sandbox sandbox) {

@@ -30,7 +30,7 @@ class TornRetryIT {
 
     @Test
     void theRefusalWaitsUntilTheStandbyHasFollowedTheElection(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) {
-        try (Sandbox sandbox = Sandbox.up(dir, new SandboxOptions());
+        try (Sandbox sandbox = Sandbox.up(dir, SandboxOptions.asynchronous());
                 Wire east = new Wire(sandbox.east().direct(), true)) {
             createTopic(sandbox);
             List.of(EAST, WEST).forEach(cluster -> Brokers.awaitTopic(sandbox, cluster, TOPIC));
