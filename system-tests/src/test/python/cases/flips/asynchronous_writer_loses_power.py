@@ -33,7 +33,11 @@ def check():
         p.act("start", "west")
 
         third = Attempt(Wire(p.west, name="teller").start)
-        until(lambda: third.succeeded() or re.search("writer-short[^|]*__transaction_state", checked(p.west)[1]), "the promotion", 90)
+        until(
+            lambda: third.succeeded() or re.search("writer-short[^|]*__transaction_state", checked(p.west)[1]),
+            "the promotion",
+            90,
+        )
         need(not third.succeeded(), "a coordinator serves from a shadow that has lost its end")
         await_problem(p.west, "writer-short", "__consumer_offsets", "__transaction_state")
         need(committed(p.east, "books", "pay") == 0, "the old writer has given its offset up")

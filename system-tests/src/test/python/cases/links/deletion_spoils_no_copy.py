@@ -37,7 +37,10 @@ def check():
         transact(p.east, ["whole-debits"], ["last"])
         await_zero_loss(p)
         p.act("kill", "east")
-        need(is_refused(p.west, "twinlog failover", "--vouch-peer-dead"), "a level standby's only copy is cut as by a lossy failover")
+        need(
+            is_refused(p.west, "twinlog failover", "--vouch-peer-dead"),
+            "a level standby's only copy is cut as by a lossy failover",
+        )
         p.command("failover", p.west)
         p.command("link delete", p.west, "--vouch-peer-dead")
         need(values(p.west, "whole-debits")[-1] == "last", "a confirmed commit is gone")

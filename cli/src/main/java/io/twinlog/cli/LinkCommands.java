@@ -235,9 +235,13 @@ final class LinkCommands {
     static final class Delete extends ClusterCommand {
         @Option(
                 names = "--vouch-peer-dead",
-                description = "Remove it here only, on your word that the other cluster will never return.") boolean vouchPeerDead;
+                description = "Remove it here only, on your word that the other cluster will never return.")
+        boolean vouchPeerDead;
 
-        @Option(names = "--accept-loss", description = "Go on although the standby's copy may lose confirmed commits, or keep parts of transactions.")
+        @Option(
+                names = "--accept-loss",
+                description =
+                        "Go on although the standby's copy may lose confirmed commits, or keep parts of transactions.")
         boolean acceptLoss;
 
         @Mixin

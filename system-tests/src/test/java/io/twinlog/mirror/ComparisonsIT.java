@@ -1,7 +1,5 @@
 package io.twinlog.mirror;
 
-import io.twinlog.core.store.Packet;
-import io.twinlog.core.call.Reply;
 import static io.twinlog.mirror.Site.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,14 +8,15 @@ import io.twinlog.client.Connections;
 import io.twinlog.client.Dialer;
 import io.twinlog.client.Endpoint;
 import io.twinlog.core.Call;
-import io.twinlog.core.call.Done;
 import io.twinlog.core.call.Envelope;
 import io.twinlog.core.call.Operator;
+import io.twinlog.core.call.Reply;
 import io.twinlog.core.call.Store;
 import io.twinlog.core.link.EpochBands;
 import io.twinlog.core.link.LinkMode;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Shadow;
+import io.twinlog.core.store.Packet;
 import io.twinlog.groups.Breakpoint;
 import io.twinlog.lab.sandbox.Node;
 import io.twinlog.lab.sandbox.Sandbox;
@@ -43,7 +42,8 @@ class ComparisonsIT {
     private static Site east;
     private static Site west;
 
-    /** The fields of the call by which a standby's leader says that the writer lacks records. */ record Report(UUID link, int generation, List<Comparison> logs) {}
+    /** The fields of the call by which a standby's leader says that the writer lacks records. */
+    record Report(UUID link, int generation, List<Comparison> logs) {}
 
     record Comparison(PartitionId partition, int sourceEpoch, int lackedEpoch) {}
 
@@ -103,7 +103,9 @@ class ComparisonsIT {
         var offsets = new PartitionId(Shadow.OFFSETS.pointId(), 0);
 
         byte[] report = Packet.write(new Report(link, 0, List.of(new Comparison(offsets, 0, 0))));
-assertThat(send(sandbox.east().direct(), new Envelope("ReportComparisons", report, 30_000, null, null)).error()).isNull();
+        assertThat(send(sandbox.east().direct(), new Envelope("ReportComparisons", report, 30_000, null, null))
+                        .error())
+                .isNull();
 
         eventually()
                 .untilAsserted(
@@ -115,9 +117,11 @@ assertThat(send(sandbox.east().direct(), new Envelope("ReportComparisons", repor
         return west.twinlog("status").path("protection").asText().equals("zero-loss");
     }
 
-    private static <R> R send(String address, Call<R> call) { return send(address, Envelope.of(call, Duration.ofSeconds(30), null)).open(call); }
+    private static <R> R send(String address, Call<R> call) {
+        return send(address, Envelope.of(call, Duration.ofSeconds(30), null)).open(call);
+    }
 
-private static Reply send(String address, Envelope call) {
+    private static Reply send(String address, Envelope call) {
         try (Connections connections = new Connections(Dialer.of(Map::of))) {
             return Carrier.send(connections, Endpoint.parse(address), call);
         }

@@ -62,7 +62,7 @@ final class ReplicaCoverage implements Coverage {
 
     ReplicaCoverage(Broker broker) {
         this(broker, broker.threads().loop("point-readers"), new ConcurrentHashMap<>(), null);
-CopiedCommits.serve(broker, this);
+        CopiedCommits.serve(broker, this);
     }
 
     private ReplicaCoverage(

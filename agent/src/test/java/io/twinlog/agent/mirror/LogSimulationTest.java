@@ -89,10 +89,9 @@ class LogSimulationTest {
         "STANDBY_FOLLOWS_ANY_LOSS, last-replica-keeps, BURST ROUND ROUND ROUND ROUND LOSE_REGIONS_POWER",
         "NO_LEADER_IS_DOUBTED, no-offset-issued-twice, BURST ROUND ROUND ROUND ROUND LOSE_REGIONS_POWER BURST",
         "FOLLOWER_OUTRUNS_THE_DOUBT, no-offset-issued-twice, BURST ROUND ROUND ROUND ROUND HAND_A_DOUBT_ON BURST",
-        
-"LOG_OPENS_BELOW_ITS_CUT, no-offset-issued-twice, BURST ROUND ROUND ROUND ROUND LOSE_REGIONS_POWER"
- + " FAIL_OVER DRIVE ROUND ROUND DRIVE LOSE_REGIONS_POWER DRIVE ROUND ROUND ROUND BURST",
-"DEPOSED_LEADER_VOUCHES, no-offset-issued-twice, ROUND ROUND WAKE_A_DEPOSED_LEADER BURST",
+        "LOG_OPENS_BELOW_ITS_CUT, no-offset-issued-twice, BURST ROUND ROUND ROUND ROUND LOSE_REGIONS_POWER"
+                + " FAIL_OVER DRIVE ROUND ROUND DRIVE LOSE_REGIONS_POWER DRIVE ROUND ROUND ROUND BURST",
+        "DEPOSED_LEADER_VOUCHES, no-offset-issued-twice, ROUND ROUND WAKE_A_DEPOSED_LEADER BURST",
         "LOSS_BELOW_THE_CUT_IS_FOLLOWED, last-replica-keeps, BURST ROUND ROUND SWITCH_OVER LOSE_REGIONS_POWER"
     })
     void theStandbyIsTheLastReplicaOnlyWithEachPart(SimWeakening weakening, String promise, String steps)
@@ -180,7 +179,6 @@ class LogSimulationTest {
     @CsvSource({
         "4020326, ABSENT_REPLICA_OUTLIVES_A_RESTORE",
         "4039743, SHORT_COPY_IS_PUT_BACK",
-
         "4043119, LATER_GAP_PASSES_FOR_AN_OLD_ONE"
     })
     void aSeedHoldsOnlyWithItsFix(long seed, SimWeakening weakening) throws Exception {
@@ -199,7 +197,8 @@ class LogSimulationTest {
     @ParameterizedTest
     @CsvSource({"4061998, converges", "4074768, last-copy-kept"})
     void knownIssueAnEmptiedReplicaLeavesNoCopy(long seed, String promise) throws Exception {
-        assertThat(run(SimWeakening.NONE, seed)).hasValueSatisfying(failure -> assertThat(failure).startsWith(promise));
+        assertThat(run(SimWeakening.NONE, seed))
+                .hasValueSatisfying(failure -> assertThat(failure).startsWith(promise));
     }
 
     /** journal/bugs/after-compaction.md has the schedules. */

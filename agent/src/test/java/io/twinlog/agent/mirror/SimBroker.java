@@ -1,6 +1,5 @@
 package io.twinlog.agent.mirror;
 
-import io.twinlog.agent.broker.LinkView;
 import static io.twinlog.agent.broker.TestBroker.PARTITION;
 import static io.twinlog.agent.broker.TestBroker.TOPIC_ID;
 
@@ -11,6 +10,7 @@ import io.twinlog.agent.broker.History;
 import io.twinlog.agent.broker.LastRun;
 import io.twinlog.agent.broker.Leases;
 import io.twinlog.agent.broker.Levels;
+import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.broker.Private;
 import io.twinlog.agent.broker.Protections;
 import io.twinlog.agent.broker.Quarantine;
@@ -340,9 +340,14 @@ final class SimBroker {
     }
 
     boolean endsBelowCut() {
-  return broker.view().cuts(cluster.link()).map(cuts -> cuts.positions().get(LinkView.id(log()))).filter(cut -> log().logEndOffset() < cut.offset()).isPresent(); }
+        return broker.view()
+                .cuts(cluster.link())
+                .map(cuts -> cuts.positions().get(LinkView.id(log())))
+                .filter(cut -> log().logEndOffset() < cut.offset())
+                .isPresent();
+    }
 
-boolean doubtsStandby(Link link) {
+    boolean doubtsStandby(Link link) {
         return broker.service(LostTails.class).mayReturn(link, PARTITION);
     }
 

@@ -19,7 +19,7 @@ final class SimChoices {
     /** What was written before may have been given up. */
     private long chosenMillis;
 
-private int chosenGeneration = -1;
+    private int chosenGeneration = -1;
 
     SimChoices(SimWorld world) {
         this.world = world;
@@ -27,7 +27,7 @@ private int chosenGeneration = -1;
 
     void chose() {
         chosenMillis = SimEdges.currentTimeMillis();
-chosenGeneration = world.writer.link().generation();
+        chosenGeneration = world.writer.link().generation();
     }
 
     /** The whole writer goes down with its machines, now and then for good, so that it comes back on empty disks. */
@@ -89,9 +89,12 @@ chosenGeneration = world.writer.link().generation();
         }
     }
 
-    /** One who answers only when the standby keeps something or a cut is lost, so that any other log must open by itself. */ void acceptLoss() {
- SimBroker writer = world.writer.leader();
- if (writer != null && writer.endsBelowCut() && !world.uncleanEnabled) { giveWord(); }
+    /** One who answers only when the standby keeps something or a cut is lost, so that any other log must open by itself. */
+    void acceptLoss() {
+        SimBroker writer = world.writer.leader();
+        if (writer != null && writer.endsBelowCut() && !world.uncleanEnabled) {
+            giveWord();
+        }
         Optional.ofNullable(world.standby.leader())
                 .flatMap(SimBroker::copy)
                 .map(Copy::trouble)
@@ -109,7 +112,10 @@ chosenGeneration = world.writer.link().generation();
 
     /** Unless the standby has lost records too, when it may have vouched for less than it has now. */
     void checkServes(SimBroker writer) {
-  require("no-offset-issued-twice", world.uncleanEnabled || chosenGeneration == world.writer.link().generation() || !writer.endsBelowCut(), () -> writer + " takes writes below its cut");
+        require(
+                "no-offset-issued-twice",
+                world.uncleanEnabled || chosenGeneration == world.writer.link().generation() || !writer.endsBelowCut(),
+                () -> writer + " takes writes below its cut");
         SimBroker standby = world.standby.leader();
         if (standby != null && !world.uncleanEnabled && !world.promises.standbyLostRecords) {
             List<Entry> lost = unchosen(world.promises.ledger.read(standby.log()));

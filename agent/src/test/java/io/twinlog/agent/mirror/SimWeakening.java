@@ -54,7 +54,7 @@ enum SimWeakening {
     FOLLOWER_OUTRUNS_THE_DOUBT("ClosedReads.wouldLoseDoubt"),
     LOSS_BELOW_THE_CUT_IS_FOLLOWED("SourceLogs$SourceLog.lacksItsCut"),
     LOG_OPENS_BELOW_ITS_CUT("DoubtedLogs.endsBelowCut"),
-// The first is an asynchronous link whose failover is called lossless.
+    // The first is an asynchronous link whose failover is called lossless.
     WATERMARK_IGNORES_THE_STANDBY("BOUND_WATERMARK"),
     SHRUNK_COPY_STAYS_LEVEL("IntactCopies.mayHaveShrunk"),
     // These take out no fix, but the waiver for one of Kafka's own faults.

@@ -72,7 +72,9 @@ record Failover(
         });
         int generation = wanted != null ? wanted : last(link, sides);
         Holdings successor = with(sides.keySet(), link, Kind.FAILOVER, generation);
-        Holdings deposed = isSwitchover(sides.keySet(), link, generation) ? null : with(sides.keySet(), link, Kind.REJOIN, generation);
+        Holdings deposed = isSwitchover(sides.keySet(), link, generation)
+                ? null
+                : with(sides.keySet(), link, Kind.REJOIN, generation);
         if (successor == null && deposed == null) {
             if (!unknown.isEmpty()) {
                 throw new Refusal("What was lost is not known yet: " + String.join("; and ", unknown) + ".");
@@ -148,13 +150,15 @@ record Failover(
                                 .filter(event ->
                                         event.report() != null && event.report().kind() != Kind.SWITCHOVER)
                                 .map(Event::generation)))
-                .filter(generation -> !isSwitchover(sides.keySet(), asked, generation)).max(Comparator.naturalOrder())
+                .filter(generation -> !isSwitchover(sides.keySet(), asked, generation))
+                .max(Comparator.naturalOrder())
                 .orElse(-1);
     }
 
     /** A backup of an earlier writer rejoins too, whatever began the generation. */
     private static boolean isSwitchover(Set<Holdings> holders, Link link, int generation) {
-        return with(holders, link, Kind.SWITCHOVER, generation) != null && with(holders, link, Kind.FAILOVER, generation) == null;
+        return with(holders, link, Kind.SWITCHOVER, generation) != null
+                && with(holders, link, Kind.FAILOVER, generation) == null;
     }
 
     private static @Nullable Holdings with(Set<Holdings> holders, Link link, Kind kind, int generation) {

@@ -93,7 +93,9 @@ public interface Operator {
 
     /** @param acceptLoss whether the standby's copy may lose confirmed commits, or keep parts of transactions */
     record DeleteLink(@Nullable String link, boolean vouchPeerDead, boolean acceptLoss) implements Call<Done> {
-        public DeleteLink(@Nullable String link, boolean vouchPeerDead) { this(link, vouchPeerDead, false); }
+        public DeleteLink(@Nullable String link, boolean vouchPeerDead) {
+            this(link, vouchPeerDead, false);
+        }
     }
 
     /** To the standby: drops its copy of a topic that the writer deleted, and copies the new one if there is one. */

@@ -1,19 +1,20 @@
 package io.twinlog.core.flip;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.Set;
-import io.twinlog.core.sync.Names;
-import io.twinlog.core.link.Serving;
-import io.twinlog.core.link.Protection;
-import io.twinlog.core.link.Link;
-import io.twinlog.core.call.Unsupported;
-import io.twinlog.core.call.LinkChecks;
-import io.twinlog.core.call.Done;
-import io.twinlog.core.call.Address;
-import io.twinlog.core.Refusal;
-import io.twinlog.core.Futures;
-import io.twinlog.core.ErrorCode;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.twinlog.core.ErrorCode;
+import io.twinlog.core.Futures;
+import io.twinlog.core.Refusal;
+import io.twinlog.core.call.Address;
+import io.twinlog.core.call.Done;
+import io.twinlog.core.call.LinkChecks;
+import io.twinlog.core.call.Unsupported;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.link.Protection;
+import io.twinlog.core.link.Serving;
+import io.twinlog.core.sync.Names;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 
 /** Refuses to delete a link where {@link Release} would leave the standby's copy worse than another command would. */
 final class DeletionCheck {
@@ -29,12 +30,20 @@ final class DeletionCheck {
             return completedFuture(Done.DONE);
         }
         // A cluster that has deleted the link itself stays open, and still has the topics.
-        CompletableFuture<Boolean> lost = dead ? completedFuture(true)
-            : site.call(Address.peer(link.spec()), new Serving.AwaitLinks(Set.of(link.spec().id())), Site.LONG).thenApply(Serving::closed);
+        CompletableFuture<Boolean> lost = dead
+                ? completedFuture(true)
+                : site.call(
+                                Address.peer(link.spec()),
+                                new Serving.AwaitLinks(Set.of(link.spec().id())),
+                                Site.LONG)
+                        .thenApply(Serving::closed);
         return lost.thenApply(only -> {
             if (only) {
-                throw new Refusal(ErrorCode.NOT_LOSSLESS, "Deleting link '" + link.name() + "' would take back the last commits that its writer confirmed."
-                    + " Run 'twinlog failover' here first, which keeps them, or repeat with --accept-loss.");
+                throw new Refusal(
+                        ErrorCode.NOT_LOSSLESS,
+                        "Deleting link '" + link.name()
+                                + "' would take back the last commits that its writer confirmed."
+                                + " Run 'twinlog failover' here first, which keeps them, or repeat with --accept-loss.");
             }
             return Done.DONE;
         });
@@ -50,13 +59,17 @@ final class DeletionCheck {
             return completedFuture(Done.DONE);
         }
         return site.call(at, new LinkChecks.FindCommits(standby.name(), false), Site.LONG)
-            .thenApply(found -> {
-                if (!found.partitions().isEmpty()) {
-                    throw new Refusal("The standby of link '" + standby.name() + "' has no whole copy yet, and may keep parts of the transactions in "
-                        + Names.some(found.partitions()) + " and others. Wait until it has caught up, or repeat with --accept-loss.");
-                }
-                return Done.DONE;
-            })
-            .exceptionallyCompose(failure -> Futures.cause(failure) instanceof Unsupported ? completedFuture(Done.DONE) : CompletableFuture.failedFuture(failure));
+                .thenApply(found -> {
+                    if (!found.partitions().isEmpty()) {
+                        throw new Refusal("The standby of link '" + standby.name()
+                                + "' has no whole copy yet, and may keep parts of the transactions in "
+                                + Names.some(found.partitions())
+                                + " and others. Wait until it has caught up, or repeat with --accept-loss.");
+                    }
+                    return Done.DONE;
+                })
+                .exceptionallyCompose(failure -> Futures.cause(failure) instanceof Unsupported
+                        ? completedFuture(Done.DONE)
+                        : CompletableFuture.failedFuture(failure));
     }
 }

@@ -1,7 +1,5 @@
 package io.twinlog.core.flip;
 
-import java.util.List;
-import io.twinlog.core.sync.Names;
 import io.twinlog.core.NoAnswer;
 import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Done;
@@ -12,7 +10,9 @@ import io.twinlog.core.link.Link;
 import io.twinlog.core.link.Order;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.report.FlipReport;
+import io.twinlog.core.sync.Names;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -77,9 +77,12 @@ final class DryRuns {
     }
 
     static CompletableFuture<Operator.Progress> rejoin(Site site, Link link, Order order, Link writer) {
-        List<String> unseen = site.cluster.leaderless().stream().filter(name -> link.spec().coversTopic(name.substring(0, name.lastIndexOf('-')))).toList();
+        List<String> unseen = site.cluster.leaderless().stream()
+                .filter(name -> link.spec().coversTopic(name.substring(0, name.lastIndexOf('-'))))
+                .toList();
         if (!unseen.isEmpty()) {
-            throw new NoAnswer("no broker leads " + Names.some(unseen) + ", so what a rejoin drops is not known; start the brokers that hold them");
+            throw new NoAnswer("no broker leads " + Names.some(unseen)
+                    + ", so what a rejoin drops is not known; start the brokers that hold them");
         }
         return site.call(Address.DRIVER, new Steps.ReconcileTopics(link.at(), true), Site.LONG)
                 .thenCombine(

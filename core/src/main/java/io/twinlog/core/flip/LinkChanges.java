@@ -198,8 +198,10 @@ final class LinkChanges {
         Link link = site.named(call.link());
         boolean here = link.phase().mirrors();
         Link standby = here ? link : pilots.contacts(link).livePeer();
-        return call.acceptLoss() || standby == null ? delete(link, call, orderedBy)
-            : DeletionCheck.ofFirstCopy(site, standby, here ? Address.DRIVER : Address.peer(link.spec())).thenCompose(whole -> delete(site.named(link.name()), call, orderedBy));
+        return call.acceptLoss() || standby == null
+                ? delete(link, call, orderedBy)
+                : DeletionCheck.ofFirstCopy(site, standby, here ? Address.DRIVER : Address.peer(link.spec()))
+                        .thenCompose(whole -> delete(site.named(link.name()), call, orderedBy));
     }
 
     private CompletableFuture<Done> delete(Link link, Operator.DeleteLink call, String orderedBy) {
@@ -224,8 +226,9 @@ final class LinkChanges {
                         + "', and may have taken over first, so deleting it here could give two writers;"
                         + " if no application writes these topics there, run 'twinlog link delete --vouch-peer-dead'.");
             }
-            return (call.acceptLoss() ? completedFuture(Done.DONE) : DeletionCheck.ofOnlyCopy(site, link, dead)).thenCompose(safe ->
- deleteAlone(link, orderedBy + (dead ? ", who vouched that the other cluster was dead" : "")));
+            return (call.acceptLoss() ? completedFuture(Done.DONE) : DeletionCheck.ofOnlyCopy(site, link, dead))
+                    .thenCompose(safe -> deleteAlone(
+                            link, orderedBy + (dead ? ", who vouched that the other cluster was dead" : "")));
         });
     }
 

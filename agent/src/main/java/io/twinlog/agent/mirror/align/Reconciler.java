@@ -1,6 +1,5 @@
 package io.twinlog.agent.mirror.align;
 
-import io.twinlog.core.NoAnswer;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Quarantine;
 import io.twinlog.agent.call.Access;
@@ -16,6 +15,7 @@ import io.twinlog.agent.mirror.writer.Restores;
 import io.twinlog.agent.mirror.writer.SourceLogs;
 import io.twinlog.agent.records.ProducerNotes;
 import io.twinlog.core.Futures;
+import io.twinlog.core.NoAnswer;
 import io.twinlog.core.call.Steps;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.PartitionId;
@@ -151,9 +151,11 @@ public final class Reconciler {
             }
         });
         for (Leader leader : leaders) {
-  if (!done.contains(leader.id()) && sources.has(leader.name(), leader.id())) {
-    throw new NoAnswer("the writer has yet to open " + leader.name() + ", so what a rejoin drops is not known");
-  } }
-  return new Steps.Reconciled(done, suffixes, undone);
+            if (!done.contains(leader.id()) && sources.has(leader.name(), leader.id())) {
+                throw new NoAnswer(
+                        "the writer has yet to open " + leader.name() + ", so what a rejoin drops is not known");
+            }
+        }
+        return new Steps.Reconciled(done, suffixes, undone);
     }
 }
