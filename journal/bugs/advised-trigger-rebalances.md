@@ -1,0 +1,23 @@
+# The manual's own setting made groups rebalance at a lossless failover
+
+IDs: history-3
+State: fixed
+Found by: a model checking clients' records under faults
+
+## How it showed
+
+With `metadata.recovery.rebootstrap.trigger.ms=2000`, classic members lost their partitions, and those without a commit skipped records.
+
+## Cause
+
+Java's timer runs until a Metadata request succeeds, and a failover takes longer than 2 s. The client then forgets its topics.
+
+## Fix
+
+The manual and the drill give consumers 30 s. Producers and admin clients keep 2 s. Shorter waits in the broker were not tried, since no answer can succeed before there is a writer.
+
+**Cost:** among many silent brokers a consumer may now take 30 s to leave. That was not measured. A failover that comes over 30 s late still rebalances such a group. The published figures for a silent region were taken with the old setting.
+
+## Test
+
+`cases/clients/advised_settings.py` reads the settings from the manual. With the old ones, 8 of 8 members lost their partitions.
