@@ -32,7 +32,9 @@ def check():
             group = Consumer({"group.id": name, **QUIET}).consumer_group_metadata()
             while True:
                 try:
-                    producer = Producer({"bootstrap.servers": p.clients, "client.id": name, "transactional.id": name, **QUIET})
+                    producer = Producer(
+                        {"bootstrap.servers": p.clients, "client.id": name, "transactional.id": name, **QUIET}
+                    )
                     retried(producer.init_transactions)
                     while True:
                         try:
@@ -40,7 +42,9 @@ def check():
                             for partition in range(6):
                                 producer.produce("results", b"x", partition=partition)
                             doing[name] = "send_offsets_to_transaction"
-                            retried(lambda: producer.send_offsets_to_transaction([TopicPartition("results", 0, 1)], group))
+                            retried(
+                                lambda: producer.send_offsets_to_transaction([TopicPartition("results", 0, 1)], group)
+                            )
                             doing[name] = "commit_transaction"
                             retried(producer.commit_transaction)
                             committed_at[name] = time.monotonic()
@@ -53,13 +57,20 @@ def check():
 
         for name in named("pipeline-", 0, PRODUCERS):
             threading.Thread(target=transact, args=(name,), daemon=True).start()
-        until(lambda: len(committed_at) == PRODUCERS and protection(p, p.west) != "degraded", "every producer commits", 90)
+        until(
+            lambda: len(committed_at) == PRODUCERS and protection(p, p.west) != "degraded", "every producer commits", 90
+        )
         p.act("kill" if CONTROL else "isolate", "east")
-        until(lambda: attempt("failover", "--bootstrap-server", p.west, "--accept-loss").returncode == 0, "the failover")
+        until(
+            lambda: attempt("failover", "--bootstrap-server", p.west, "--accept-loss").returncode == 0, "the failover"
+        )
         opened = time.monotonic()
         time.sleep(40)
         stuck = [doing[name] for name, at in committed_at.items() if at < opened]
-        need(not stuck, f"40 s after the failover, {len(stuck)} of {PRODUCERS} producers had committed nothing: they were in {sorted(set(stuck))}")
+        need(
+            not stuck,
+            f"40 s after the failover, {len(stuck)} of {PRODUCERS} producers had committed nothing: they were in {sorted(set(stuck))}",
+        )
         return f"all {PRODUCERS} producers went on"
 
 
