@@ -10,6 +10,7 @@ import io.twinlog.agent.broker.History;
 import io.twinlog.agent.broker.LastRun;
 import io.twinlog.agent.broker.Leases;
 import io.twinlog.agent.broker.Levels;
+import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.broker.Private;
 import io.twinlog.agent.broker.Protections;
 import io.twinlog.agent.broker.Quarantine;
@@ -336,6 +337,14 @@ final class SimBroker {
 
     boolean takesWrites(Link link) {
         return cluster.holdsLease && link.phase().takesWrites() && call(() -> mirror.isOpen(link, partition));
+    }
+
+    boolean endsBelowCut() {
+        return broker.view()
+                .cuts(cluster.link())
+                .map(cuts -> cuts.positions().get(LinkView.id(log())))
+                .filter(cut -> log().logEndOffset() < cut.offset())
+                .isPresent();
     }
 
     boolean doubtsStandby(Link link) {
