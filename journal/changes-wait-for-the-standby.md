@@ -19,7 +19,7 @@ whatever the standby does.
 - **"Already exists" waits too.** A client whose first request timed out takes it for success.
 - **After 10 s without the standby the link degrades,** and only the degraded lease lets the answer go. Levelling copies the metadata afresh afterwards.
 - **A log's start never degrades a link whose standby answers.** The copy's start moves only behind the recovery point, and one offline partition stalls that. Kafka
-  Streams deletes records every 30 s, so a region that dies by degrees would have lost its protection first. Such a request times out instead.
+  Streams deletes records every 30 s, so a region that dies by degrees would have lost its protection first. Such a request timed out instead, until the standby [stored the start](bugs/deletion-of-records-waits-for-an-offline-partition.md).
 - **A writer that has moved on does not pass by default.** My first draft let the answer go once the link held nothing, which is also true of an old writer that
   has rejoined. Now it takes the new writer's word that it came by a switchover.
 
@@ -43,7 +43,7 @@ Twinlog's own connections are exempt, since the confirmation may queue behind th
 
 ## What is not held
 
-- Requests that are sent to a controller directly, reads too, and brokers' default settings.
+- Reads that are sent to a controller directly. Changes, and brokers' default settings, [wait since 0.5.1](bugs/changes-that-did-not-wait.md).
 - A broker that starts takes its first metadata for crossed. Otherwise it could name no topic behind a cut line. So an old writer that was restarted shows the lost change on its direct listeners, until the rejoin has replaced it. One that was only deposed goes on hiding it.
 - Signs of a change in other answers: a login with the new password, a refusal under the new ACL, or the offsets of a new, empty partition.
 

@@ -28,6 +28,9 @@ and [hundreds of deletions](bugs/many-deletions-at-once.md) used up the workers.
 A deletion counts only in its generation. After a failover the topic is whole if the standby still had it. If not, the old writer's note tells its rejoin to set the topic aside, so `lost` does not count it.
 A switchover finishes what is decided before it takes its final point, and gives the rest a retriable error.
 
+The first build cleared Kafka's record through a `subList`, which Kafka's bounded list makes read-only. The exception left the record in place, so the topic was deleted at once. All that can fail now runs before Kafka plans anything.
+The protocol's simulation has no topics, so this order did not go through it.
+
 ## Cost
 
 A deletion takes two more changes of the metadata, and one more confirmation. With `--degrade-after never` and no standby, it frees no disk until the standby is back. While a node of the writer runs 0.5.0, the earlier path is used.

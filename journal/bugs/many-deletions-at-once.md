@@ -18,4 +18,4 @@ A request holds no thread. The driver [carries the deletions out](../the-standby
 
 ## Test
 
-`cases/links/many_deletions_at_once.py`, behind a cut line. No test has the healthy link, since its outcome depends on the machine's load.
+`cases/links/many_deletions_at_once.py`, behind a cut line: on 0.5.0, 236 of 600 fail. No test has the healthy link, since its outcome depends on the machine's load. In one run by hand, 600 deletions took 34 s and degraded nothing.

@@ -15,6 +15,7 @@ The controller got its lease in mid-request. The first topics got `NOT_CONTROLLE
 ## Fix
 
 If any topic of a creation, growth or deletion gets that error, nothing of the operation is stored (`TopicGuard.review`).
+The test then found that the answer waited for the standby on account of the topic that had been refused. Now only the parts that took effect wait.
 
 ## Cost
 
