@@ -8,7 +8,9 @@ from lib import QUIET, admin, main, need, pair, read, until, write
 def check():
     with pair("--mode", "sync", "--combined", "--set", "auto.create.topics.enable=false") as p:
         p.topics(pay=1, receipts=1)
-        payer = Producer({"bootstrap.servers": p.east, "transactional.id": "payer", "transaction.timeout.ms": 600_000, **QUIET})
+        payer = Producer(
+            {"bootstrap.servers": p.east, "transactional.id": "payer", "transaction.timeout.ms": 600_000, **QUIET}
+        )
         payer.init_transactions(60)
         payer.begin_transaction()
         for topic in ("pay", "receipts"):

@@ -31,7 +31,10 @@ def check():
         p.command("link resume", p.east)
         time.sleep(10)
         shown = len(read(p.west, "cards", index))
-        need(protection(p, p.west) != "zero-loss" or shown == 50, f"the standby is level with {shown - 50} deleted records")
+        need(
+            protection(p, p.west) != "zero-loss" or shown == 50,
+            f"the standby is level with {shown - 50} deleted records",
+        )
 
         p.act("heal", f"west/{CUT_OFF}")
         await_zero_loss(p)

@@ -84,7 +84,9 @@ final class DeletedCopies {
                                 copy.settings(),
                                 held,
                                 null,
-                                marks(link, copy), false, false)));
+                                marks(link, copy),
+                                false,
+                                false)));
             }
         }
         if (!empty.isEmpty()) {
@@ -119,8 +121,8 @@ final class DeletedCopies {
                     .filter(successor -> metadata.topic(successor).isEmpty())
                     .reduce((one, later) -> later)
                     .orElseThrow(() -> new Refusal("it has been set aside too often"));
-            kept.add(
-                    new Kept(id, link.name(), topic.name(), topic.id(), now, topic.settings(), held, null, ends, true, false));
+            kept.add(new Kept(
+                    id, link.name(), topic.name(), topic.id(), now, topic.settings(), held, null, ends, true, false));
         }
         Map<String, String> refused = kept.isEmpty() ? Map.of() : keep(link, kept, now);
         if (!refused.isEmpty()) {

@@ -158,10 +158,13 @@ final class LeavingCalls {
     }
 
     private OptionalLong askStandby(Link link, Marks ends, boolean covered) {
-        if (ends.byPartition().values().stream().allMatch(end -> end.offset() == 0)) { return OptionalLong.of(0); }
-if (covered && link.spec().paused()) {
-// It may have every record, and lack the groups' last offsets.
-return OptionalLong.empty(); }
+        if (ends.byPartition().values().stream().allMatch(end -> end.offset() == 0)) {
+            return OptionalLong.of(0);
+        }
+        if (covered && link.spec().paused()) {
+            // It may have every record, and lack the groups' last offsets.
+            return OptionalLong.empty();
+        }
         try {
             var call = new AskLacking(link.name(), link.spec().id(), link.generation(), ends, covered);
             long lacking = broker.network()

@@ -161,11 +161,11 @@ public final class BeatFollower {
     }
 
     /** See {@link KeptUntil#startsAgeMs}. */
-public long startsAgeMs() {
-return millisSince(causes.owed.takenUntil().orElse(Track.LEVEL), now());
-}
+    public long startsAgeMs() {
+        return millisSince(causes.owed.takenUntil().orElse(Track.LEVEL), now());
+    }
 
-/** Whether some copy lacks records that {@link #keptUntilNanos} has counted. */
+    /** Whether some copy lacks records that {@link #keptUntilNanos} has counted. */
     public boolean hasShrunk() {
         return causes.tracks.all().values().stream().anyMatch(Track::hasShrunk);
     }

@@ -1,6 +1,5 @@
 package io.twinlog.core.beat;
 
-import java.util.stream.Stream;
 import io.twinlog.core.link.EpochBands;
 import io.twinlog.core.link.Mark;
 import io.twinlog.core.link.PartitionId;
@@ -11,6 +10,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * Works out what a failover would keep, and so which offsets and log starts may take effect. Times are the standby's
@@ -26,7 +26,7 @@ final class Causes {
     final Tracks tracks = new Tracks();
     final WaitingOffsets offsets = new WaitingOffsets();
     final WaitingStarts starts = new WaitingStarts(tracks);
-final OwedStarts owed = new OwedStarts(tracks);
+    final OwedStarts owed = new OwedStarts(tracks);
 
     private final Predicate<PartitionId> isProtected;
 
@@ -46,15 +46,18 @@ final OwedStarts owed = new OwedStarts(tracks);
             }
         });
         long previousNanos = tracks.latestNanos();
-offsets.add(offsetEnds, previousNanos, answeredNanos);
+        offsets.add(offsetEnds, previousNanos, answeredNanos);
         tracks.written(changed, gone, askedNanos);
-        Stream.concat(changed.keySet().stream(), gone.stream()).forEach(partition -> { starts.consider(partition, answeredNanos); owed.consider(partition, previousNanos); });
+        Stream.concat(changed.keySet().stream(), gone.stream()).forEach(partition -> {
+            starts.consider(partition, answeredNanos);
+            owed.consider(partition, previousNanos);
+        });
     }
 
     void copied(PartitionId partition, Extent copy, long nowNanos) {
         tracks.copied(partition, copy);
         starts.consider(partition, nowNanos);
-owed.consider(partition, Track.UNDATED);
+        owed.consider(partition, Track.UNDATED);
     }
 
     /**

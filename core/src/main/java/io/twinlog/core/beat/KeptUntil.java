@@ -17,10 +17,14 @@ public record KeptUntil(@Nullable Long ageMs, @Nullable Long wallMs, long starts
     /** The name of {@code ageMs} among the figures of a status. */
     public static final String FIGURE = "kept_age_ms";
 
-    public KeptUntil(@Nullable Long ageMs, @Nullable Long wallMs) { this(ageMs, wallMs, 0); }
+    public KeptUntil(@Nullable Long ageMs, @Nullable Long wallMs) {
+        this(ageMs, wallMs, 0);
+    }
 
-public KeptUntil withStarts(long age) { return new KeptUntil(ageMs, wallMs, age); }
+    public KeptUntil withStarts(long age) {
+        return new KeptUntil(ageMs, wallMs, age);
+    }
 
-/** To the standby's driver, which answers at once, also during and after the promotion. */
+    /** To the standby's driver, which answers at once, also during and after the promotion. */
     public record AskKeptUntil(String link) implements Call<KeptUntil> {}
 }

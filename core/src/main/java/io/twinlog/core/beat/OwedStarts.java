@@ -1,10 +1,11 @@
 package io.twinlog.core.beat;
 
-import java.util.OptionalLong;
-import java.util.HashMap;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.point.Layout;
+import java.util.HashMap;
 import java.util.Map;
+import java.util.OptionalLong;
+
 /** How far back the copies have every log start that the writer had. A standby is not level while it could undo a deletion. */
 final class OwedStarts {
     /**
@@ -31,7 +32,12 @@ final class OwedStarts {
             if (taken >= track.written().start()) {
                 owed.remove(partition);
             } else if (before == null || taken >= before.offset()) {
-                owed.put(partition, new Owed(track.written().start(), tracks.latestNanos(), before == null ? levelNanos : before.askedNanos()));
+                owed.put(
+                        partition,
+                        new Owed(
+                                track.written().start(),
+                                tracks.latestNanos(),
+                                before == null ? levelNanos : before.askedNanos()));
             }
         }
     }

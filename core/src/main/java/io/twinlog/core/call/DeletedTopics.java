@@ -35,7 +35,9 @@ public interface DeletedTopics {
             List<Suffix> ranges,
             @Nullable List<GroupOffset> offsets,
             @Nullable Map<Integer, Mark> marks,
-            boolean own, boolean provisional) { public Kept with(List<GroupOffset> collected, boolean early) {
+            boolean own,
+            boolean provisional) {
+        public Kept with(List<GroupOffset> collected, boolean early) {
             return new Kept(id, link, topic, topicId, deletedMs, settings, ranges, collected, marks, own, early);
         }
     }

@@ -112,8 +112,11 @@ final class Levelling {
             return job.call(Address.DRIVER, new KeptUntil.AskKeptUntil(link.name()), Site.QUICK)
                     .thenAccept(kept -> {
                         if (kept.ageMs() == null || kept.ageMs() * 1.02 >= sinceMs) {
-                            throw new NoAnswer("its recovery point is behind"); }
-if (withStarts && kept.startsAgeMs() * 1.02 >= sinceMs) { throw new NoAnswer("its copies still have records that the writer has deleted"); }
+                            throw new NoAnswer("its recovery point is behind");
+                        }
+                        if (withStarts && kept.startsAgeMs() * 1.02 >= sinceMs) {
+                            throw new NoAnswer("its copies still have records that the writer has deleted");
+                        }
                     });
         });
     }

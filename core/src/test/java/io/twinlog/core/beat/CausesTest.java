@@ -47,21 +47,21 @@ class CausesTest {
     }
 
     @Test
-void startsThatKeepMovingAreOwedOnlySinceTheLastOneThatWasTaken() {
-causes.copied(INPUT, at(0, 10, 1), 0);
-beat(1, INPUT, at(0, 10, 1));
-beat(2, INPUT, at(3, 10, 1));
-beat(3, INPUT, at(6, 10, 1));
-assertThat(causes.owed.takenUntil()).hasValue(SECOND);
+    void startsThatKeepMovingAreOwedOnlySinceTheLastOneThatWasTaken() {
+        causes.copied(INPUT, at(0, 10, 1), 0);
+        beat(1, INPUT, at(0, 10, 1));
+        beat(2, INPUT, at(3, 10, 1));
+        beat(3, INPUT, at(6, 10, 1));
+        assertThat(causes.owed.takenUntil()).hasValue(SECOND);
 
-causes.copied(INPUT, at(3, 10, 1), 0);
-assertThat(causes.owed.takenUntil()).hasValue(2 * SECOND);
-causes.copied(INPUT, at(6, 10, 1), 0);
-assertThat(causes.owed.takenUntil()).isEmpty();
-}
+        causes.copied(INPUT, at(3, 10, 1), 0);
+        assertThat(causes.owed.takenUntil()).hasValue(2 * SECOND);
+        causes.copied(INPUT, at(6, 10, 1), 0);
+        assertThat(causes.owed.takenUntil()).isEmpty();
+    }
 
-@Test
-void aCopyThatIsMadeAgainHasShrunkUntilItHasAllThatItHad() {
+    @Test
+    void aCopyThatIsMadeAgainHasShrunkUntilItHasAllThatItHad() {
         causes.copied(RESULTS, at(0, 10, 1), 0);
         beat(1, RESULTS, at(0, 12, 1));
         causes.copied(RESULTS, at(0, 11, 1), 0);

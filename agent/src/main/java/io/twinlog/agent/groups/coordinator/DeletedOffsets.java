@@ -1,6 +1,5 @@
 package io.twinlog.agent.groups.coordinator;
 
-import io.twinlog.core.groups.GroupMark;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.call.Access;
 import io.twinlog.agent.log.Batches;
@@ -15,6 +14,7 @@ import io.twinlog.core.call.DeletedTopics.GroupOffset;
 import io.twinlog.core.call.DeletedTopics.Kept;
 import io.twinlog.core.call.Done;
 import io.twinlog.core.groups.Commit;
+import io.twinlog.core.groups.GroupMark;
 import io.twinlog.core.groups.Slot;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.Position;
@@ -99,13 +99,18 @@ public final class DeletedOffsets {
     }
 
     /** The writer keeps every group's offsets. A standby keeps those of the groups that cross by any link of the pair. */
-private boolean isKept(Link link, List<Kept> topics, String group) {
-Link owner = broker.view().linkOfGroup(group);
-return !GroupMark.isReserved(group) && (topics.stream().anyMatch(Kept::own) || (owner != null && owner.spec().peerClusterId().equals(link.spec().peerClusterId())));
-}
+    private boolean isKept(Link link, List<Kept> topics, String group) {
+        Link owner = broker.view().linkOfGroup(group);
+        return !GroupMark.isReserved(group)
+                && (topics.stream().anyMatch(Kept::own)
+                        || (owner != null
+                                && owner.spec()
+                                        .peerClusterId()
+                                        .equals(link.spec().peerClusterId())));
+    }
 
-/** The copies whose deletion, with the removals that follow it, is in the shadow by now. Blocks. */
-public Set<UUID> arrived(Link link, List<Kept> topics) {
+    /** The copies whose deletion, with the removals that follow it, is in the shadow by now. Blocks. */
+    public Set<UUID> arrived(Link link, List<Kept> topics) {
         var question = new RecallKeptUntil(new Source(link.name(), link.spec().id(), link.generation()));
         Long keptUntilMs = topics.stream().anyMatch(Kept::own)
                 ? Long.valueOf(System.currentTimeMillis())
