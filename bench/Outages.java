@@ -21,7 +21,7 @@ public final class Outages {
     private static final AtomicLong LONGEST_NANOS = new AtomicLong();
 
     public static void main(String[] arguments) throws Exception {
-        Sandbox sandbox = Sandbox.up(Files.createTempDirectory("outages"), new SandboxOptions().rttMs(60));
+        Sandbox sandbox = Sandbox.up(Files.createTempDirectory("outages"), SandboxOptions.asynchronous().rttMs(60));
         try {
             write(sandbox);
             Thread.sleep(10_000);

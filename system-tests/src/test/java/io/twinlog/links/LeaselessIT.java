@@ -68,7 +68,7 @@ class LeaselessIT {
     static void start(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) {
         sandbox = Sandbox.up(
                 dir,
-                new SandboxOptions()
+                SandboxOptions.asynchronous()
                         .brokers(2)
                         .internalPartitions(1)
                         .setting("broker.session.timeout.ms", "4000")

@@ -8,14 +8,15 @@ import io.twinlog.client.Connections;
 import io.twinlog.client.Dialer;
 import io.twinlog.client.Endpoint;
 import io.twinlog.core.Call;
-import io.twinlog.core.call.Done;
 import io.twinlog.core.call.Envelope;
 import io.twinlog.core.call.Operator;
+import io.twinlog.core.call.Reply;
 import io.twinlog.core.call.Store;
 import io.twinlog.core.link.EpochBands;
 import io.twinlog.core.link.LinkMode;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Shadow;
+import io.twinlog.core.store.Packet;
 import io.twinlog.groups.Breakpoint;
 import io.twinlog.lab.sandbox.Node;
 import io.twinlog.lab.sandbox.Sandbox;
@@ -41,8 +42,8 @@ class ComparisonsIT {
     private static Site east;
     private static Site west;
 
-    /** The call by which a standby's leader says that the writer lacks records. */
-    record ReportComparisons(UUID link, int generation, List<Comparison> logs) implements Call<Done> {}
+    /** The fields of the call by which a standby's leader says that the writer lacks records. */
+    record Report(UUID link, int generation, List<Comparison> logs) {}
 
     record Comparison(PartitionId partition, int sourceEpoch, int lackedEpoch) {}
 
@@ -101,7 +102,10 @@ class ComparisonsIT {
                 .id();
         var offsets = new PartitionId(Shadow.OFFSETS.pointId(), 0);
 
-        send(sandbox.east().direct(), new ReportComparisons(link, 0, List.of(new Comparison(offsets, 0, 0))));
+        byte[] report = Packet.write(new Report(link, 0, List.of(new Comparison(offsets, 0, 0))));
+        assertThat(send(sandbox.east().direct(), new Envelope("ReportComparisons", report, 30_000, null, null))
+                        .error())
+                .isNull();
 
         eventually()
                 .untilAsserted(
@@ -114,9 +118,12 @@ class ComparisonsIT {
     }
 
     private static <R> R send(String address, Call<R> call) {
+        return send(address, Envelope.of(call, Duration.ofSeconds(30), null)).open(call);
+    }
+
+    private static Reply send(String address, Envelope call) {
         try (Connections connections = new Connections(Dialer.of(Map::of))) {
-            return Carrier.send(connections, Endpoint.parse(address), Envelope.of(call, Duration.ofSeconds(30), null))
-                    .open(call);
+            return Carrier.send(connections, Endpoint.parse(address), call);
         }
     }
 }

@@ -50,7 +50,7 @@ class DeletedTopicsIT {
     static void start(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) {
         sandbox = Sandbox.up(
                 dir,
-                new SandboxOptions()
+                SandboxOptions.asynchronous()
                         .withoutLink()
                         .logDirs(2)
                         .agentSetting("mirror.interval.ms", "20")
@@ -235,7 +235,9 @@ class DeletedTopicsIT {
         east.twinlog("link", "accept-restore");
         eventually()
                 .untilAsserted(
-                        () -> assertThat(west.reported("deletion", newer)).containsExactly("0-50"));
+                        () -> assertThat(west.reported("truncation", newer)).containsExactly("0-50"));
+        assertThat(west.quarantined(newer)).containsExactly("0-50");
+        assertThat(west.reported("deletion", newer)).isEmpty();
     }
 
     private static void delete(Site site, String topic) {

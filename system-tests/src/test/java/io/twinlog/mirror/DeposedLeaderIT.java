@@ -21,7 +21,7 @@ class DeposedLeaderIT {
 
     @Test
     void itDoesNotCallTheWriterShort(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) throws Exception {
-        SandboxOptions options = new SandboxOptions()
+        SandboxOptions options = SandboxOptions.asynchronous()
                 .brokers(2)
                 .combined()
                 .setting("auto.leader.rebalance.enable", "false")

@@ -33,7 +33,7 @@ class OlderKafkaIT {
     void aFailoverAbortsAndClampsAndTheRejoinLeavesNoSuffixOnAnyReplica(
             @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder) {
         SandboxOptions options =
-                new SandboxOptions().kafkaLibs(Sandbox.EAST, KAFKA_4_3).kafkaLibs(Sandbox.WEST, KAFKA_4_3);
+                SandboxOptions.asynchronous().kafkaLibs(Sandbox.EAST, KAFKA_4_3).kafkaLibs(Sandbox.WEST, KAFKA_4_3);
         try (Sandbox sandbox = Sandbox.up(folder, options)) {
             Site east = new Site(sandbox, Sandbox.EAST);
             Site west = new Site(sandbox, Sandbox.WEST);
@@ -82,7 +82,7 @@ class OlderKafkaIT {
 
     @Test
     void aStandbyThatCannotApplyASubnetsDenialSaysSo(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder) {
-        SandboxOptions options = new SandboxOptions()
+        SandboxOptions options = SandboxOptions.asynchronous()
                 .brokers(1)
                 .internalPartitions(1)
                 .kafkaLibs(Sandbox.WEST, KAFKA_4_3)

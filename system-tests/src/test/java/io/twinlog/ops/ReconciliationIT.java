@@ -49,7 +49,7 @@ class ReconciliationIT {
 
     @BeforeAll
     static void loseRecords(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) throws IOException {
-        sandbox = Sandbox.up(dir, new SandboxOptions().heap("1g"));
+        sandbox = Sandbox.up(dir, SandboxOptions.asynchronous().heap("1g"));
         east = new Applications(sandbox, sandbox.east().direct());
         west = new Applications(sandbox, sandbox.west().direct());
         Stream.of("debits", "credits", "bulk", "saved", "unsynced", "results")

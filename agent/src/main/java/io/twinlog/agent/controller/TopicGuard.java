@@ -8,6 +8,7 @@ import io.twinlog.core.sync.Names;
 import io.twinlog.core.sync.TopicSettings;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.kafka.common.Uuid;
@@ -18,6 +19,7 @@ import org.apache.kafka.common.metadata.PartitionRecord;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.ApiError;
 import org.apache.kafka.server.common.ApiMessageAndVersion;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,15 +30,32 @@ import org.slf4j.LoggerFactory;
 public final class TopicGuard {
     private static final Logger LOG = LoggerFactory.getLogger(TopicGuard.class);
     private static final String CREATE = "create";
+    private static final Set<String> NOT_REPEATABLE = Set.of("createTopics", "createPartitions", "deleteTopics");
 
     private final MetadataLog log;
     private final PassedLeases leases;
     private final RefusedChanges refused;
 
+    /** Of the operation that is being planned. */
+    private @Nullable ApiError toBeRepeated;
+
     TopicGuard(MetadataLog log, PassedLeases leases, RefusedChanges refused) {
         this.refused = refused;
         this.log = log;
         this.leases = leases;
+    }
+
+    /**
+     * A broker forwards the whole request again if one part lacked the lease, so no other part may have taken effect. Its
+     * client would be told that its new topics exist already.
+     */
+    List<ApiMessageAndVersion> review(String operation, List<ApiMessageAndVersion> records) {
+        ApiError repeated = toBeRepeated;
+        toBeRepeated = null;
+        if (repeated != null && !records.isEmpty() && NOT_REPEATABLE.contains(operation)) {
+            throw repeated.exception();
+        }
+        return records;
     }
 
     Optional<ApiError> create(String topic) {
@@ -128,7 +147,10 @@ public final class TopicGuard {
                 }
             }
         } catch (RuntimeException e) {
-            records.subList(from, records.size()).clear();
+            // Kafka's list gives no view that can be changed.
+            while (records.size() > from) {
+                records.remove(records.size() - 1);
+            }
             throw failed(e).exception();
         }
     }
@@ -151,8 +173,16 @@ public final class TopicGuard {
         return owner(topic)
                 .filter(link -> !leases.holds(link))
                 .flatMap(link -> link.phase().takesWrites()
-                        ? Optional.of(leases.refusal(link, what))
+                        ? Optional.of(lacksLease(link, what))
                         : refuseOnStandby(link, verb + " " + topic));
+    }
+
+    private ApiError lacksLease(Link link, String what) {
+        ApiError refusal = leases.refusal(link, what);
+        if (refusal.is(Errors.NOT_CONTROLLER)) {
+            toBeRepeated = refusal;
+        }
+        return refusal;
     }
 
     private Optional<ApiError> refuseOnStandby(Link link, String change) {

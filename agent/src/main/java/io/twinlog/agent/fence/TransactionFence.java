@@ -3,7 +3,6 @@ package io.twinlog.agent.fence;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.broker.TransactionOwners;
-import io.twinlog.agent.producers.Owners;
 import io.twinlog.core.link.Internal;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.Phase;
@@ -153,7 +152,7 @@ final class TransactionFence {
             return topics.stream().anyMatch(link.spec()::coversTopic);
         }
         // Under a link of all topics, whatever an ID does next is most likely the link's.
-        boolean goesByOwner = request.header().apiKey() == ApiKeys.END_TXN || !Owners.hasAllTopics(link);
+        boolean goesByOwner = request.header().apiKey() == ApiKeys.END_TXN || !TransactionOwners.hasAllTopics(link);
         if (goesByOwner
                 && link.phase() != Phase.PROMOTING
                 && !broker.service(TransactionOwners.class)
@@ -162,7 +161,7 @@ final class TransactionFence {
             return false;
         }
         // An ID that names no topic yet may be another's, so a partial link delays it only for the moment of a flip.
-        return Owners.hasAllTopics(link)
+        return TransactionOwners.hasAllTopics(link)
                 || link.phase() == Phase.FENCED
                 || link.phase() == Phase.PROMOTING
                 || (request.body().data() instanceof EndTxnRequestData end

@@ -16,10 +16,10 @@ import io.twinlog.core.call.Steps;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.Mark;
 import io.twinlog.core.link.PartitionId;
+import io.twinlog.core.point.Marks;
 import io.twinlog.core.report.Event;
 import io.twinlog.core.report.Suffix;
 import io.twinlog.core.sync.Digest;
-import io.twinlog.core.sync.Leaving;
 import io.twinlog.core.sync.Names;
 import io.twinlog.core.sync.Successors;
 import io.twinlog.core.sync.TopicSpec;
@@ -33,6 +33,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.image.TopicImage;
@@ -84,6 +85,7 @@ final class DeletedCopies {
                                 held,
                                 null,
                                 marks(link, copy),
+                                false,
                                 false)));
             }
         }
@@ -96,7 +98,7 @@ final class DeletedCopies {
     }
 
     /** Blocks. On the writer, in place of a deletion. Returns the topics that are gone from the link. */
-    List<TopicSpec> keepOwn(Link link, List<TopicSpec> topics, Leaving.Outcome outcome) {
+    List<TopicSpec> keepOwn(Link link, List<TopicSpec> topics, Marks allEnds, Predicate<TopicSpec> whole) {
         Steps.Reconciled contents = look(link, topics);
         long now = System.currentTimeMillis();
         List<Kept> kept = new ArrayList<>();
@@ -108,8 +110,9 @@ final class DeletedCopies {
                 continue;
             }
             Map<Integer, Mark> ends = new HashMap<>();
-            outcome.ends().byPartition().forEach((partition, end) -> {
-                if (outcome.whole() && partition.topic().equals(topic.id())) {
+            boolean atRest = whole.test(topic);
+            allEnds.byPartition().forEach((partition, end) -> {
+                if (atRest && partition.topic().equals(topic.id())) {
                     ends.put(partition.index(), end);
                 }
             });
@@ -118,8 +121,8 @@ final class DeletedCopies {
                     .filter(successor -> metadata.topic(successor).isEmpty())
                     .reduce((one, later) -> later)
                     .orElseThrow(() -> new Refusal("it has been set aside too often"));
-            kept.add(
-                    new Kept(id, link.name(), topic.name(), topic.id(), now, topic.settings(), held, null, ends, true));
+            kept.add(new Kept(
+                    id, link.name(), topic.name(), topic.id(), now, topic.settings(), held, null, ends, true, false));
         }
         Map<String, String> refused = kept.isEmpty() ? Map.of() : keep(link, kept, now);
         if (!refused.isEmpty()) {

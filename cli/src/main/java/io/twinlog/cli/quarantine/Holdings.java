@@ -131,6 +131,9 @@ final class Holdings {
                         found.put(producer.id(), producer.transactionalId());
                         found.put(producer.previousId(), producer.transactionalId());
                     });
+            ranges().stream()
+                    .flatMap(saved -> Stream.ofNullable(saved.abortedHere()))
+                    .forEach(found::putAll);
             names = found;
         }
         return names;

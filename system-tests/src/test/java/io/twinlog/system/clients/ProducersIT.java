@@ -88,7 +88,7 @@ class ProducersIT {
     void start(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) {
         sandbox = Sandbox.up(
                 dir,
-                new SandboxOptions()
+                SandboxOptions.asynchronous()
                         .withoutLink()
                         .setting("authorizer.class.name", "org.apache.kafka.metadata.authorizer.StandardAuthorizer")
                         .setting("allow.everyone.if.no.acl.found", "true"));
