@@ -32,6 +32,7 @@ def check():
         until(lambda: member.poll(0.1) or member.assignment(), "bob's group has a member")
         member.commit(offsets=[TopicPartition("pay.orders", 0, 0)], asynchronous=False)
         new.cut_over()
+        member.close()
         new.topic("pay.later")
         until(lambda: new.shows("pay.orders", "eve"), "eve's grant applies")
         need_all(
