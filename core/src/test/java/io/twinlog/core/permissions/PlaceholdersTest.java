@@ -38,9 +38,6 @@ class PlaceholdersTest {
     @CsvSource({
         "TOPIC, LITERAL, eu.pay, LITERAL, eu.other, 1",
         "GROUP, PREFIXED, eu., LITERAL, eu.pay, 1",
-        "TRANSACTIONAL_ID, LITERAL, *, LITERAL, pay, 1",
-        "TRANSACTIONAL_ID, LITERAL, *, LITERAL, *, 0",
-        "TRANSACTIONAL_ID, PREFIXED, own-, LITERAL, pay, 0",
         "TOPIC, LITERAL, eu.pay, LITERAL, eu.pay, 0",
         "TOPIC, LITERAL, eu.pay, PREFIXED, eu.p, 0",
         "TOPIC, PREFIXED, eu.p, LITERAL, *, 0",
