@@ -21,7 +21,9 @@ def check():
         old.write("orders", ["later"])
         until(lambda: new.read("orders") == ["first", "later"], "the copy follows the source")
         kept = any(b"only-copy" in file.read_bytes() for file in Path(new.folder).glob("data/*/*.log"))
-        need(kept or "orders" in str(new.migrate("status")[1]["problems"]), "a dropped record is neither kept nor named")
+        need(
+            kept or "orders" in str(new.migrate("status")[1]["problems"]), "a dropped record is neither kept nor named"
+        )
         return "the dropped record is kept or named"
 
 

@@ -3,11 +3,12 @@ must lose it too, or `check` must name it."""
 
 import time
 
+from confluent_kafka.admin import AclBindingFilter
+
 from lib import admin, main, need, pair
 from nodes import checked
 from stock import AUTHORIZER, acl, acls
 from synchronous import await_zero_loss
-from confluent_kafka.admin import AclBindingFilter
 
 GRANT = "allow mighty read topic pay"
 

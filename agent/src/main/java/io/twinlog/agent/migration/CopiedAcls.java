@@ -1,6 +1,5 @@
 package io.twinlog.agent.migration;
 
-import java.util.HashMap;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.controller.AccessCodec;
@@ -14,6 +13,7 @@ import io.twinlog.core.migration.Migration;
 import io.twinlog.core.permissions.Permission;
 import io.twinlog.core.sync.AccessEntry;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -83,10 +83,13 @@ final class CopiedAcls {
 
     /** This cluster's own groups may read a copy too. Until this driver has asked the source, an earlier one's ACLs tell. */
     private MigratedAccess.Split groups(Migration migration) {
-        Predicate<String> named = MigratedAccess.namedGroups(
-                entries(broker.view().image(), id -> MigrationStore.isAddedBy(migration.spec().id(), id)));
+        Predicate<String> named = MigratedAccess.namedGroups(entries(
+                broker.view().image(),
+                id -> MigrationStore.isAddedBy(migration.spec().id(), id)));
         MigratedAccess.Split groups = offsets.groups(migration.topics().keySet());
-        groups.migrated().stream().filter(group -> !copiedGroups.getOrDefault(group, named.test(group))).forEach(groups.own()::add);
+        groups.migrated().stream()
+                .filter(group -> !copiedGroups.getOrDefault(group, named.test(group)))
+                .forEach(groups.own()::add);
         groups.migrated().removeAll(groups.own());
         return groups;
     }

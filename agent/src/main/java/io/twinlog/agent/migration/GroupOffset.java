@@ -1,10 +1,10 @@
 package io.twinlog.agent.migration;
 
-import java.util.Map;
-import java.util.stream.Collectors;
-import java.util.Set;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponseGroup;
 
@@ -29,9 +29,12 @@ record GroupOffset(String topic, int partition, long offset, int leaderEpoch, St
 
     /** By group, of its offsets for these topics. They are stored, so the formula must not change. */
     static Map<String, Integer> digests(Map<String, List<GroupOffset>> groups, Set<String> topics) {
-        return groups.entrySet().stream().collect(Collectors.toMap(Map.Entry::getKey, group -> group.getValue().stream()
-                .filter(one -> topics.contains(one.topic()))
-                .mapToInt(one -> (one.name() + ":" + one.offset()).hashCode())
-                .sum()));
+        return groups.entrySet().stream()
+                .collect(Collectors.toMap(
+                        Map.Entry::getKey,
+                        group -> group.getValue().stream()
+                                .filter(one -> topics.contains(one.topic()))
+                                .mapToInt(one -> (one.name() + ":" + one.offset()).hashCode())
+                                .sum()));
     }
 }

@@ -187,7 +187,8 @@ final class MigrationDriver {
         });
         Positions seen = outcome.grown().with(new Positions(grown));
         List<MigrationCalls.Growth> strays = strays(migration, outcome.strays());
-        Migration next = migration.opened(new Migration.Outcome(outcome.cuts(), outcome.pauseMs(), seen, strays, outcome.offsets()));
+        Migration next = migration.opened(
+                new Migration.Outcome(outcome.cuts(), outcome.pauseMs(), seen, strays, outcome.offsets()));
         // A source that goes on growing must not fill the metadata log.
         if (seen.byPartition().size() > outcome.grown().byPartition().size()
                 || strays.size() > outcome.strays().size()) {
@@ -231,9 +232,11 @@ final class MigrationDriver {
             return List.of();
         }
         Set<String> topics = migration.topics().keySet();
-        var groups = new SourceGroups(cluster).read(migration.spec().choice().groups(), Set.of(), topics::contains, false);
+        var groups =
+                new SourceGroups(cluster).read(migration.spec().choice().groups(), Set.of(), topics::contains, false);
         return GroupOffset.digests(groups, topics).entrySet().stream()
-                .filter(now -> now.getValue() != 0 && !now.getValue().equals(atCut.getOrDefault(now.getKey(), now.getValue())))
+                .filter(now ->
+                        now.getValue() != 0 && !now.getValue().equals(atCut.getOrDefault(now.getKey(), now.getValue())))
                 .map(Map.Entry::getKey)
                 .toList();
     }

@@ -44,11 +44,12 @@ final class MigrationStatus {
             if (measure && step == Step.OPEN) {
                 migration = driver.watch(stored);
                 unfenced = driver.unfenced(stored);
- List<String> committing = driver.committing(stored);
- if (!committing.isEmpty()) {
-   problems.add("The source's offsets of " + Names.some(committing) + " have changed since the cut-over, and are not copied;"
-     + " stop those groups there, and set their offsets here before they start.");
- }
+                List<String> committing = driver.committing(stored);
+                if (!committing.isEmpty()) {
+                    problems.add("The source's offsets of " + Names.some(committing)
+                            + " have changed since the cut-over, and are not copied;"
+                            + " stop those groups there, and set their offsets here before they start.");
+                }
             } else if (measure && step != Step.ABORTED) {
                 lag = driver.lag(stored);
             }

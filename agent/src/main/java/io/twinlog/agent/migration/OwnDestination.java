@@ -139,8 +139,8 @@ record OwnDestination(
 
     private void spread(Migration migration, Map<String, List<GroupOffset>> groups, boolean renew) {
         Set<String> live = offsets.spread(migration, groups, renew);
- groups.keySet().removeAll(live);
- acls.offsetsTaken(groups);
+        groups.keySet().removeAll(live);
+        acls.offsetsTaken(groups);
         if (!live.isEmpty()) {
             throw new Refusal("These groups have members on this cluster, so their offsets cannot be copied: "
                     + Names.some(live) + "; stop those members until the cut-over has ended.");

@@ -83,7 +83,11 @@ public final class Permissions implements Component {
 
     /** On any broker. Blocks until the link's other cluster has merged this one's permissions afresh. */
     public void awaitMergeBy(Link link) {
-        broker.network().await(Address.peer(link.spec()), new NewPasswords.ReachPermissions(broker.clusterId(), UUID.randomUUID()), CALL_TIMEOUT);
+        broker.network()
+                .await(
+                        Address.peer(link.spec()),
+                        new NewPasswords.ReachPermissions(broker.clusterId(), UUID.randomUUID()),
+                        CALL_TIMEOUT);
     }
 
     /** After {@link #reach}: what this cluster lacks all the same, since Kafka refused it or a denial before it. */

@@ -1,6 +1,5 @@
 package io.twinlog.core.migration;
 
-import java.util.TreeMap;
 import io.twinlog.core.Futures;
 import io.twinlog.core.NoAnswer;
 import io.twinlog.core.Refusal;
@@ -13,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -262,8 +262,8 @@ public final class Cutover {
     private Migration compare(Migration now, Order order) {
         Map<PartitionId, SourceRange> ranges = source.ranges(now);
         Map<String, Integer> offsets = new TreeMap<>();
- try {
- offsets.putAll(destination.takeOffsets(now, true));
+        try {
+            offsets.putAll(destination.takeOffsets(now, true));
         } catch (NoAnswer notYet) {
             awaitOffsetHolders(now, order);
             throw notYet;
@@ -275,7 +275,7 @@ public final class Cutover {
         source.prove(now);
         requireStill(now, ranges);
         offsets.keySet().removeAll(Objects.requireNonNull(order.fence()).groups());
- long pauseMs = Math.max(0, wallMillis.getAsLong() - order.fencedAtMs());
+        long pauseMs = Math.max(0, wallMillis.getAsLong() - order.fencedAtMs());
         return now.opened(new Migration.Outcome(SourceRange.ends(ranges), pauseMs, Positions.NONE, List.of(), offsets));
     }
 

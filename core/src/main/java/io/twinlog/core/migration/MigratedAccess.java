@@ -102,7 +102,8 @@ public final class MigratedAccess {
 
     /** Tells whether one of these ACLs applies to a group by its name or a prefix. */
     public static Predicate<String> namedGroups(Set<AccessEntry> acls) {
-        return MigratedNames.guardedBy("GROUP", acls.stream().filter(acl -> !"".equals(acl.prefix())).toList());
+        return MigratedNames.guardedBy(
+                "GROUP", acls.stream().filter(acl -> !"".equals(acl.prefix())).toList());
     }
 
     private boolean takesTopic(String topic) {
@@ -144,10 +145,14 @@ public final class MigratedAccess {
             });
         }
         if (plan.acls().size() > chosen.size() + MOST_EXTRA_ACLS) {
- say(plan.unplaced(), "For the migrated names alone, the source's %s would take " + plan.acls().size()
-   + " ACLs; add them here yourself, or choose the names by prefixes that this cluster does not use.", cut);
- }
- if (!isClusterOpen()) {
+            say(
+                    plan.unplaced(),
+                    "For the migrated names alone, the source's %s would take "
+                            + plan.acls().size()
+                            + " ACLs; add them here yourself, or choose the names by prefixes that this cluster does not use.",
+                    cut);
+        }
+        if (!isClusterOpen()) {
             chosen.stream().filter(MigratedAccess::isOnCluster).forEach(plan.acls()::add);
         }
         say(

@@ -163,7 +163,12 @@ public record Migration(
      * @param strays what it has taken in chosen topics that it has made since
      * @param offsets a digest of the last offsets of each group that the fence leaves out
      */
-    public record Outcome(Positions cuts, long pauseMs, Positions grown, List<MigrationCalls.Growth> strays, Map<String, Integer> offsets) {
+    public record Outcome(
+            Positions cuts,
+            long pauseMs,
+            Positions grown,
+            List<MigrationCalls.Growth> strays,
+            Map<String, Integer> offsets) {
         public Outcome {
             strays = Objects.requireNonNullElse(strays, List.of());
             offsets = Objects.requireNonNullElse(offsets, Map.of());

@@ -1,8 +1,8 @@
 package io.twinlog.core.permissions;
 
-import java.util.HashSet;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.sync.AccessEntry;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -43,20 +43,26 @@ public final class Placeholders {
      * The standby's own ACLs on linked names that the writer leaves open. After a flip they would close those
      * names to everybody else.
      */
-    public static List<AccessEntry> closedOnStandbyAlone(MergePlan plan, Map<String, Permission> local, Map<String, Permission> peer, List<AccessEntry> withheld) {
+    public static List<AccessEntry> closedOnStandbyAlone(
+            MergePlan plan, Map<String, Permission> local, Map<String, Permission> peer, List<AccessEntry> withheld) {
         Set<List<String>> closed = peer.values().stream()
                 .filter(theirs -> theirs.kind() == AccessEntry.Kind.ACL
                         && theirs.exists()
                         && !plan.covering(theirs.entry()).isEmpty())
-                .map(theirs -> names(theirs.entry())).collect(Collectors.toCollection(HashSet::new));
-        withheld.stream().filter(denial -> !denial.spans()).map(Placeholders::names).forEach(closed::add);
- return Stream.concat(local.values().stream().filter(own -> stays(plan, own)),
+                .map(theirs -> names(theirs.entry()))
+                .collect(Collectors.toCollection(HashSet::new));
+        withheld.stream()
+                .filter(denial -> !denial.spans())
+                .map(Placeholders::names)
+                .forEach(closed::add);
+        return Stream.concat(
+                        local.values().stream().filter(own -> stays(plan, own)),
                         plan.onlyOnStandby(local, peer).stream()
                                 .filter(own -> !own.entry().denies()))
                 .map(Permission::entry)
                 .filter(acl -> acl.kind() == AccessEntry.Kind.ACL
                         // Other ACLs on transactional IDs may be those of the standby's own applications.
-  && (List.of("TOPIC", "GROUP").contains(acl.key().get(3)) || "".equals(acl.prefix())))
+                        && (List.of("TOPIC", "GROUP").contains(acl.key().get(3)) || "".equals(acl.prefix())))
                 .filter(acl -> {
                     List<Link> covering = plan.covering(beside(acl.key()));
                     return !covering.isEmpty() && covering.stream().allMatch(plan::mirrors);

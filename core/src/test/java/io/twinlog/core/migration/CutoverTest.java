@@ -315,8 +315,8 @@ class CutoverTest {
 
         @Override
         public Map<String, Integer> takeOffsets(Migration migration, boolean last) {
- meanwhile();
- return Map.of();
+            meanwhile();
+            return Map.of();
         }
     }
 }

@@ -1,6 +1,5 @@
 package io.twinlog.core.migration;
 
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.core.link.NameFilter;
@@ -11,6 +10,7 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -77,9 +77,15 @@ class MigratedAccessTest {
         Set<String> many = IntStream.range(0, 30_000).mapToObj(n -> "g" + n).collect(Collectors.toSet());
         var split = new MigratedAccess.Split(many, Set.of("own"));
         var here = new MigratedAccess.Here(split, split, List.of(), Set.of(), Set.of(), Set.of(), false);
-        var wildcard = new AccessEntry(AccessEntry.Kind.ACL, List.of("User:alice", "ALLOW", "READ", "GROUP", "LITERAL", "*", "*"), "", false);
+        var wildcard = new AccessEntry(
+                AccessEntry.Kind.ACL, List.of("User:alice", "ALLOW", "READ", "GROUP", "LITERAL", "*", "*"), "", false);
 
-        assertThat(new MigratedAccess(choice, here).plan(Set.of(wildcard), () -> Optional.of(false)).unplaced()).singleElement().asString().contains("30000 ACLs");
+        assertThat(new MigratedAccess(choice, here)
+                        .plan(Set.of(wildcard), () -> Optional.of(false))
+                        .unplaced())
+                .singleElement()
+                .asString()
+                .contains("30000 ACLs");
     }
 
     private static List<Boolean> access(Set<AccessEntry> acls, boolean open, String type, String name) {

@@ -49,7 +49,8 @@ class PlaceholdersTest {
         assertThat(Placeholders.closedOnStandbyAlone(
                         PLAN,
                         grant(STAYING, type, pattern, name),
-                        grant("User:shop", type, writersPattern, writersName), List.of()))
+                        grant("User:shop", type, writersPattern, writersName),
+                        List.of()))
                 .hasSize(expected);
     }
 
