@@ -13,7 +13,7 @@ Those that remain are staged by the test that is named.
 | A suspended virtual machine can wake with a lease that has ended | Mended where the wall clock is right on waking. Otherwise a known issue | `SuspendedWriterTest` |
 | An old writer's direct listeners serve the lost suffix until the rejoin | On a synchronous link the suffix lies above the watermark. Otherwise a known issue | `limits_of_a_lossy_failover.py` |
 | `lost` can miss a backup from the writer's last three seconds, and takes another producer's equal record for a resend | Mended: [complete only on proof](complete-only-on-proof.md), and [guessed fates](bugs/guessed-fates.md) | There |
-| Share groups get acknowledged records again, with their delivery counts reset, at any flip | A known issue. Their contract allows it | `share_acknowledgements.py` |
+| Share groups get acknowledged records again, with their delivery counts reset, at any flip | A known issue, [since fixed](bugs/share-acknowledgements-repeat.md) | `share_acknowledgements.py` |
 | A client with the name of a member that is led back is given that member's old end | A known issue, after a failover that lost something | `OwedResetsTest` |
 | A standby's loss of power sets exactly-once groups back, and stops them | By design, and [now reported](bugs/results-lost-with-power.md) | There |
 | A version 1 commit that survived can be answered "fenced" | A known issue, after a failover that lost something | `UnluckyProducersIT` |

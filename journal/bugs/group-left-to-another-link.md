@@ -1,7 +1,7 @@
 # Deleting a link left its group to another link, which overwrote its offsets
 
-IDs: a lead after clients-1
-State: fixed
+IDs: a lead after clients-1, 0.5.0 K158
+State: fixed; open for a deletion without the other cluster
 Found by: a model reading the fix of [a group that two links match](group-of-two-links.md), and one that staged it
 
 ## How it showed
@@ -15,10 +15,11 @@ The group passed to the link that sorts next. Only taking a group was refused, a
 ## Fix
 
 `link delete` and `link alter` refuse to leave an existing group to a link that this cluster does not write. A deletion that does without the other cluster, as with `--vouch-peer-dead`, is not checked.
+Marking such a group as local would not be enough, by reading: a copy replaces a local group that the writer has too. It needs a mark of its own, which holds until the other cluster commits.
 
 ## Test
 
-`cases/groups/groups_across_links.py`.
+`cases/groups/groups_across_links.py`. `inherited_group.py` is the expected failure.
 
 ## Cost
 

@@ -1,5 +1,6 @@
 # A lossless failover leaves a hanging transaction open, and may report it as aborted
 
+IDs: 0.5.0 K42, K43, K169
 State: fixed; open for two kinds of commit whose marker the writer itself had lost
 Found by: a model's independent check of 238cfea3
 
@@ -41,7 +42,9 @@ Both take a writer that has lost an acknowledged marker: by an unclean election,
 | The next transaction has only added the partition | This one could be mended, if every abort marker waited for the judgement. That would let one silent coordinator hold them all. Not built |
 
 Writing the marker again on the writer, as soon as the loss is known, would prevent the last two unless the producer is quicker. That needs its writes held from the election on, and was not built.
-Offsets that hang stay open, as they were on the old writer.
+
+Offsets that hung used to stay open. `OwnerlessOffsets` now ends them within two sweeps, 15 s apart: with a commit if version 2 shows one, and otherwise with an abort that the history names.
+Their producer can add no offsets in between. If its next transaction came before the first sweep, that takes them in.
 
 ## Test
 

@@ -1,5 +1,6 @@
 # A producer that changed links just after a switchover lost a commit
 
+IDs: 0.5.0 K145
 State: fixed
 Found by: a model reading the design of [stale shadows](../stale-shadows.md)
 
@@ -26,4 +27,5 @@ That takes a lossy failover of one link, and a lossless one of the other after t
 ## Test
 
 `links/id_changes_links_at_a_switchover.py`. Without its aborting switchover, which the earlier build refuses to fail over from, it failed there with the commit above.
-Not staged: version 2, and an entry that was still open at the handover, which can only have ended if the link degraded.
+It also has a commit and an open transaction of version 2, which needed no further fix.
+Not staged: an entry that was still open at the handover, which can only have ended if the link degraded.

@@ -1,7 +1,7 @@
 # A flip ends a transaction that holds only an unlinked topic's offsets
 
-IDs: bflip3-1
-State: open; the refusal of a switchover for it is fixed
+IDs: bflip3-1, 0.5.0 K60
+State: fixed
 Found by: a model testing the fixes of the flips
 
 ## How it showed
@@ -15,11 +15,11 @@ Both clusters must agree on whose a transaction is, so that is stored when it be
 
 ## Fix
 
-Such a transaction no longer holds up a switchover, and the rejoin aborts its offsets, which used to stay open. None was tried for the rest: the owner would have to be stored again once the offsets' topics are known.
+Such a transaction no longer holds up a switchover, and the rejoin aborts its offsets, which used to stay open. Since 0.5.1 [the owner is stored again](../one-owner.md) once the offsets' topics are known, and the flip leaves it alone.
 
 ## Test
 
-`cases/links/split_transaction.py` ends with it, and is expected to fail there.
+`cases/links/split_transaction.py` ends with it.
 
 ## Cost
 

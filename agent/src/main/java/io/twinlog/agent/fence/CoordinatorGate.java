@@ -1,5 +1,6 @@
 package io.twinlog.agent.fence;
 
+import io.twinlog.core.Futures;
 import io.twinlog.agent.broker.Requests;
 import io.twinlog.agent.broker.Withdrawals;
 import io.twinlog.agent.network.Pipelining;
@@ -52,7 +53,7 @@ final class CoordinatorGate {
 
     private boolean refuseInDoubt(Request request) {
         Statement expected = statements.expected(request);
-        boolean refused = expected != null && isInDoubt(expected);
+        boolean refused = expected != null && isInDoubt(expected) && !statements.isAnothers(expected);
         if (refused) {
             requests.fail(request, Errors.COORDINATOR_LOAD_IN_PROGRESS.exception());
         }
@@ -94,6 +95,9 @@ final class CoordinatorGate {
         for (Link link : statement.links()) {
             waits.add(crossed(statement, link, sharesItsAnswer(statement) ? BYSTANDERS_LIMIT : LIMIT));
         }
+        if (!statement.oneOf().isEmpty()) {
+            waits.add(crossedOnce(statement));
+        }
         for (Link link : statement.possibleLinks()) {
             if (!statement.links().contains(link)) {
                 waits.add(crossed(statement, link, BYSTANDERS_LIMIT).thenApply(either -> true));
@@ -102,6 +106,16 @@ final class CoordinatorGate {
         return waits.stream()
                 .reduce((one, other) -> one.thenCombine(other, Boolean::logicalAnd))
                 .orElseGet(() -> CompletableFuture.completedFuture(true));
+    }
+
+    private CompletableFuture<Boolean> crossedOnce(Statement statement) {
+        CompletableFuture<Boolean> once = new CompletableFuture<>();
+        Futures.all(statement.oneOf().stream()
+                        .filter(link -> !logs.isInDoubt(link, statement.log(), statement.partition()))
+                        .map(link -> crossed(statement, link, LIMIT).thenApply(crossed -> crossed && once.complete(true)))
+                        .toList())
+                .thenRun(() -> once.complete(false));
+        return once;
     }
 
     /** Brokers send one request at a time for all their transactions, so the next may be a bystander's too. */

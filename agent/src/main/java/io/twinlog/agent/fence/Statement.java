@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param withdraw replaces it with an error; null if it is the whole answer
  * @param transactionalId null unless it rests on that ID's entry alone
  * @param held false if it goes to a broker that holds the client's answer itself; see {@link AddedWrites}
+ * @param oneOf unless it is empty, the standby of at least one of these must have it
  */
 record Statement(
         Shadow log,
@@ -23,17 +24,22 @@ record Statement(
         List<Link> possibleLinks,
         @Nullable Consumer<Errors> withdraw,
         @Nullable String transactionalId,
-        boolean held) {
+        boolean held,
+        List<Link> oneOf) {
     Statement(
             Shadow log,
             int partition,
             List<Link> links,
             List<Link> possibleLinks,
             @Nullable Consumer<Errors> withdraw) {
-        this(log, partition, links, possibleLinks, withdraw, null, true);
+        this(log, partition, links, possibleLinks, withdraw, null, true, List.of());
     }
 
     Statement awaitedElsewhere() {
-        return new Statement(log, partition, links, possibleLinks, withdraw, transactionalId, false);
+        return new Statement(log, partition, links, possibleLinks, withdraw, transactionalId, false, oneOf);
+    }
+
+    Statement awaitingOneOf(List<Link> any) {
+        return new Statement(log, partition, links, possibleLinks, withdraw, transactionalId, held, any);
     }
 }

@@ -331,10 +331,11 @@ final class Statements {
                 asked.id(),
                 () -> Stream.concat(asked.topics().stream(), topicsOfTransaction.apply(asked.id()).stream()));
         if (request.header().apiKey() == ApiKeys.INIT_PRODUCER_ID) {
+            Statement start = ofId(asked.id(), owners.orElse(List.of()), inOffice(), null);
             // Of several links, none may hold up another's producers.
-            List<Link> links =
-                    owners.orElseGet(() -> inOffice().size() == 1 && hasFenced(asked.id()) ? inOffice() : List.of());
-            return ofId(asked.id(), links, inOffice(), null);
+            return owners.isEmpty() && hasFenced(asked.id())
+                    ? start.awaitingOneOf(inOffice().stream().filter(link -> link.spec().synchronous()).toList())
+                    : start;
         }
         List<Link> links = owners.orElseGet(() -> request.body().data() instanceof AddOffsetsToTxnRequestData add
                 ? linksOfGroup(add.groupId()).stream()
@@ -354,7 +355,7 @@ final class Statements {
 
     private Statement ofId(String id, List<Link> links, List<Link> possible, @Nullable Consumer<Errors> withdraw) {
         int partition = broker.requests().apis().txnCoordinator().partitionFor(id);
-        return new Statement(Shadow.TRANSACTIONS, partition, links, possible, withdraw, id, true);
+        return new Statement(Shadow.TRANSACTIONS, partition, links, possible, withdraw, id, true, List.of());
     }
 
     /** Empty if nothing tells whose an ID's transaction is. */

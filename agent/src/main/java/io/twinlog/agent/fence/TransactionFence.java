@@ -52,7 +52,7 @@ final class TransactionFence {
 
     private boolean refuse(Request request) {
         Link closed = closedLink(request);
-        if (closed == null) {
+        if (closed == null || isMisdirected(request, closed)) {
             if (request.header().apiKey() == ApiKeys.END_TXN) {
                 ending.set(request);
             }
@@ -65,6 +65,15 @@ final class TransactionFence {
         broker.requests()
                 .fail(request, (isFinal ? Errors.POLICY_VIOLATION : Errors.COORDINATOR_LOAD_IN_PROGRESS).exception());
         return true;
+    }
+
+    private boolean isMisdirected(Request request, Link closed) {
+        TransactionRequest asked = TransactionRequest.of(request);
+        return asked != null
+                && asked.topics().isEmpty()
+                && listeners.followed(request) == null
+                && !closed.spec().coversAll()
+                && isElsewhere(broker, asked.id());
     }
 
     /**
@@ -90,6 +99,12 @@ final class TransactionFence {
 
     static Optional<TransactionMetadata> entry(Broker broker, String transactionalId) {
         return broker.requests().apis().txnCoordinator().transactionManager().getTransactionMetadata(transactionalId);
+    }
+
+    /** Only its coordinator knows an ID's owner. A refusal on a guess would keep the client from hearing that it must look for that. */
+    static boolean isElsewhere(Broker broker, String transactionalId) {
+        var state = broker.requests().apis().txnCoordinator().transactionManager().getTransactionState(transactionalId);
+        return state.swap().contains(Errors.NOT_COORDINATOR);
     }
 
     /** The topics in an ID's transaction. */

@@ -210,6 +210,13 @@ class CoordinatorGateTest implements CoordinatorLogs {
     }
 
     @Test
+    void aFormerCoordinatorLetsKafkaSendProducersOnWhileALinkIsInDoubt() {
+        doubted = true;
+        writer.resign();
+        assertThat(isIntercepted(end("linked"))).isFalse();
+    }
+
+    @Test
     void theGateAsksOnlyAfterTheHolds() {
         CompletableFuture<Void> note = new CompletableFuture<>();
         broker.requests().hold(ApiKeys.JOIN_GROUP, (request, response) -> note);

@@ -1,0 +1,27 @@
+# A Flink sink's checkpointed records were lost with the old writer's disks
+
+IDs: 0.5.0 apps-2
+State: fixed
+Found by: a model testing applications and frameworks
+
+## How it showed
+
+After a lossless failover the old region came back on empty disks. 50 of 100 inputs had no result, and neither quarantine had them, although they were in the new writer's log.
+
+## Cause
+
+Only the old writer saved an aborted transaction's records, at its rejoin.
+
+## Fix
+
+After a lossless failover each leader of the new writer saves the transactions that began before its cut and were aborted after it (`AbortedParts`). It reads them from the log's own index, so a later leader finds the same. Until then no replica of that log compacts or expires; that hold is not staged.
+A replay takes a transaction for whole only if the failover's report lists no other part. Copies carry their originals' names, so the old writer's later replay writes nothing twice.
+A lossy failover saves nothing more than before: the new writer cannot tell whether it has all of a transaction.
+
+## Test
+
+`cases/replay/from_the_survivor.py`. By hand, with Flink 2.2.1 and a wiped region, each of 100 inputs had one result.
+
+## Cost
+
+Compaction and retention of a partition wait until its old transactions have ended and are saved. The records stay in quarantine until they are purged.
