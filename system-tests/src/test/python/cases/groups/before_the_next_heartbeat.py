@@ -115,4 +115,5 @@ main(
     check,
     known="^(paused, and threw No current assignment|after its seek librdkafka|with the default client ID)",
     race=True,
+    mode="async",
 )

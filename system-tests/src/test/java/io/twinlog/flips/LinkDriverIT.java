@@ -46,7 +46,7 @@ class LinkDriverIT {
 
     @BeforeAll
     static void start() {
-        sandbox = Sandbox.up(dir, new SandboxOptions().rttMs(20));
+        sandbox = Sandbox.up(dir, SandboxOptions.asynchronous().rttMs(20));
         on(Sandbox.EAST).createTopic(PARTITIONS, 3);
     }
 

@@ -46,7 +46,7 @@ class OneWriterIT {
 
     @BeforeAll
     static void start() {
-        sandbox = Sandbox.up(dir, new SandboxOptions().brokers(1).combined());
+        sandbox = Sandbox.up(dir, SandboxOptions.asynchronous().brokers(1).combined());
         on(Sandbox.EAST).createTopic(1, 1);
     }
 

@@ -70,7 +70,7 @@ class GroupRacesIT {
     void start(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) {
         sandbox = Sandbox.up(
                 dir,
-                new SandboxOptions()
+                SandboxOptions.asynchronous()
                         .internalPartitions(1)
                         .jvmOption(Breakpoint.OPTION)
                         .setting("auto.leader.rebalance.enable", "false")

@@ -29,7 +29,7 @@ class LossIT {
         Random random = new Random(21);
         List<Long> excessMs = new ArrayList<>();
         try (Sandbox sandbox =
-                Sandbox.up(folder, new SandboxOptions().brokers(1).rttMs(20))) {
+                Sandbox.up(folder, SandboxOptions.asynchronous().brokers(1).rttMs(20))) {
             Clients.direct(sandbox, Sandbox.EAST)
                     .admin(admin -> admin.createTopics(AcknowledgedWrites.TOPICS.stream()
                                     .map(name -> new NewTopic(name, AcknowledgedWrites.PARTITIONS, (short) 1))

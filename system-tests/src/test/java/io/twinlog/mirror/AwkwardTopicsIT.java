@@ -53,7 +53,7 @@ class AwkwardTopicsIT {
     static void start(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir, @TempDir Path libs) throws IOException {
         sandbox = Sandbox.up(
                 dir,
-                new SandboxOptions()
+                SandboxOptions.asynchronous()
                         .withoutLink()
                         .brokers(1)
                         .heap("768m")

@@ -62,7 +62,7 @@ class FailoverAbortsIT {
     void start(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) {
         sandbox = Sandbox.up(
                 dir,
-                new SandboxOptions()
+                SandboxOptions.asynchronous()
                         .brokers(1)
                         .combined()
                         .setting("transactional.id.expiration.ms", Long.toString(EXPIRATION.toMillis()))

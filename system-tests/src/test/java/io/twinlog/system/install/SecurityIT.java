@@ -124,7 +124,7 @@ class SecurityIT {
 
     @BeforeAll
     static void start(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) throws Exception {
-        SandboxOptions options = new SandboxOptions()
+        SandboxOptions options = SandboxOptions.asynchronous()
                 .secured()
                 .withoutLink()
                 .setting("listener.name.peer.connections.max.reauth.ms", "3000")
