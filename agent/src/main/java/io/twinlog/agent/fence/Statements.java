@@ -125,6 +125,12 @@ final class Statements {
         return asked == null ? null : ofProducer(request, asked);
     }
 
+    /** Whether it is of a transactional ID that another broker coordinates. */
+    boolean isAnothers(Statement statement) {
+        String id = statement.transactionalId();
+        return id != null && TransactionFence.isElsewhere(broker, id);
+    }
+
     List<Statement> in(Request request, AbstractResponse response) {
         Statement whole = expected(request);
         if (whole == null) {
