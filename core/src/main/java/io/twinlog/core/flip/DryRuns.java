@@ -1,5 +1,6 @@
 package io.twinlog.core.flip;
 
+import io.twinlog.core.NoAnswer;
 import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Done;
 import io.twinlog.core.call.Operator;
@@ -9,7 +10,9 @@ import io.twinlog.core.link.Link;
 import io.twinlog.core.link.Order;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.report.FlipReport;
+import io.twinlog.core.sync.Names;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -74,6 +77,13 @@ final class DryRuns {
     }
 
     static CompletableFuture<Operator.Progress> rejoin(Site site, Link link, Order order, Link writer) {
+        List<String> unseen = site.cluster.leaderless().stream()
+                .filter(name -> link.spec().coversTopic(name.substring(0, name.lastIndexOf('-'))))
+                .toList();
+        if (!unseen.isEmpty()) {
+            throw new NoAnswer("no broker leads " + Names.some(unseen)
+                    + ", so what a rejoin drops is not known; start the brokers that hold them");
+        }
         return site.call(Address.DRIVER, new Steps.ReconcileTopics(link.at(), true), Site.LONG)
                 .thenCombine(
                         Rounds.askAll(site, new Steps.ReconcilePartitions(link.at(), true), Site.LONG),

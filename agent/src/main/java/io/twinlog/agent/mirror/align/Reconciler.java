@@ -15,6 +15,7 @@ import io.twinlog.agent.mirror.writer.Restores;
 import io.twinlog.agent.mirror.writer.SourceLogs;
 import io.twinlog.agent.records.ProducerNotes;
 import io.twinlog.core.Futures;
+import io.twinlog.core.NoAnswer;
 import io.twinlog.core.call.Steps;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.PartitionId;
@@ -149,6 +150,12 @@ public final class Reconciler {
                 }
             }
         });
+        for (Leader leader : leaders) {
+            if (!done.contains(leader.id()) && sources.has(leader.name(), leader.id())) {
+                throw new NoAnswer(
+                        "the writer has yet to open " + leader.name() + ", so what a rejoin drops is not known");
+            }
+        }
         return new Steps.Reconciled(done, suffixes, undone);
     }
 }
