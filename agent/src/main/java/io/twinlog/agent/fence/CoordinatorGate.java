@@ -1,9 +1,9 @@
 package io.twinlog.agent.fence;
 
-import io.twinlog.core.Futures;
 import io.twinlog.agent.broker.Requests;
 import io.twinlog.agent.broker.Withdrawals;
 import io.twinlog.agent.network.Pipelining;
+import io.twinlog.core.Futures;
 import io.twinlog.core.call.Loop;
 import io.twinlog.core.link.Link;
 import java.time.Duration;
@@ -112,7 +112,8 @@ final class CoordinatorGate {
         CompletableFuture<Boolean> once = new CompletableFuture<>();
         Futures.all(statement.oneOf().stream()
                         .filter(link -> !logs.isInDoubt(link, statement.log(), statement.partition()))
-                        .map(link -> crossed(statement, link, LIMIT).thenApply(crossed -> crossed && once.complete(true)))
+                        .map(link ->
+                                crossed(statement, link, LIMIT).thenApply(crossed -> crossed && once.complete(true)))
                         .toList())
                 .thenRun(() -> once.complete(false));
         return once;

@@ -340,7 +340,9 @@ final class Statements {
             Statement start = ofId(asked.id(), owners.orElse(List.of()), inOffice(), null);
             // Of several links, none may hold up another's producers.
             return owners.isEmpty() && hasFenced(asked.id())
-                    ? start.awaitingOneOf(inOffice().stream().filter(link -> link.spec().synchronous()).toList())
+                    ? start.awaitingOneOf(inOffice().stream()
+                            .filter(link -> link.spec().synchronous())
+                            .toList())
                     : start;
         }
         List<Link> links = owners.orElseGet(() -> request.body().data() instanceof AddOffsetsToTxnRequestData add

@@ -103,7 +103,8 @@ final class TransactionFence {
 
     /** Only its coordinator knows an ID's owner. A refusal on a guess would keep the client from hearing that it must look for that. */
     static boolean isElsewhere(Broker broker, String transactionalId) {
-        var state = broker.requests().apis().txnCoordinator().transactionManager().getTransactionState(transactionalId);
+        var state =
+                broker.requests().apis().txnCoordinator().transactionManager().getTransactionState(transactionalId);
         return state.swap().contains(Errors.NOT_COORDINATOR);
     }
 
