@@ -1,5 +1,9 @@
 package io.twinlog.agent.broker;
 
+import org.apache.kafka.raft.RaftClient;
+
+import org.apache.kafka.image.ClusterImage;
+
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -26,11 +30,14 @@ public final class NodeReleases {
 
     /** By node, such as "broker 101". */
     public static Map<String, String> of(Broker broker) {
-        MetadataImage image = broker.view().image();
+        return of(broker.view().image().cluster(), broker.server().raftManager().client());
+    }
+
+    static Map<String, String> of(ClusterImage nodes, RaftClient<?> quorum) {
         Map<String, String> releases = new LinkedHashMap<>();
-        new TreeMap<>(image.cluster().brokers())
+        new TreeMap<>(nodes.brokers())
                 .forEach((id, node) -> releases.put("broker " + id, name(node.supportedFeatures())));
-        broker.controllers(image).stream()
+        AgentFeature.voters(nodes.controllers().values(), quorum).stream()
                 .sorted(Comparator.comparingInt(ControllerRegistration::id))
                 .forEach(node -> releases.put("controller " + node.id(), name(node.supportedFeatures())));
         return releases;

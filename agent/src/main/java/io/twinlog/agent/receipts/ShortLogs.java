@@ -1,5 +1,7 @@
 package io.twinlog.agent.receipts;
 
+import java.util.stream.IntStream;
+
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Doubts;
 import io.twinlog.agent.broker.LinkView;
@@ -30,7 +32,7 @@ final class ShortLogs {
             }
             for (var partition : topic.partitions().entrySet()) {
                 TopicPartition name = new TopicPartition(topic.name(), partition.getKey());
-                if (!isLed(name, partition.getValue())) {
+                if (!isLed(name, partition.getValue()) && !stoppedInOrder(partition.getValue())) {
                     return Optional.of(name + " has no leader, and may return without records that the standby holds");
                 }
                 if (doubts.isInDoubt(link, Shadow.sharedId(topic.name(), LinkView.id(topic.id()), name.partition()))) {
@@ -39,6 +41,13 @@ final class ShortLogs {
             }
         }
         return Optional.empty();
+    }
+
+    /** Kafka syncs its logs at an orderly stop, and keeps that mark until the broker registers again. */
+    private boolean stoppedInOrder(PartitionRegistration state) {
+        return IntStream.concat(IntStream.of(state.isr), IntStream.of(state.elr))
+                .mapToObj(broker.view().image().cluster()::broker)
+                .anyMatch(replica -> replica != null && replica.inControlledShutdown());
     }
 
     /** This broker doubts its own log only as Kafka applies the election, which is after the view shows it. */

@@ -202,7 +202,7 @@ final class AutoFailover {
         }
         return loss(sight)
                 .or(() -> failover.objection(sight.witness()))
-                .or(() -> Unattended.objection(job.contacts, sight.witness()));
+                .or(() -> Unattended.objection(job.contacts));
     }
 
     private CompletableFuture<Duration> withhold(String writer, String reason) {

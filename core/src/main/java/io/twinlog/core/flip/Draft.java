@@ -117,6 +117,11 @@ final class Draft {
         return this;
     }
 
+    /** A writer that holds begins anew, so that the standby must catch up before it is level. */
+    Draft levelAgain() {
+        return protection.degraded() ? this : raiseTerm().protection(new Protection(Protection.Stage.RETURNING, term));
+    }
+
     Draft arming(Arming next) {
         arming = next;
         return this;

@@ -23,6 +23,9 @@ final class PolicyChanges {
     /** Outlasts the longest pause between two tries to return. */
     private static final Duration RETURNING = Duration.ofSeconds(45);
 
+    /** For how long a command that needs the standby waits for a silent one. */
+    private static final Duration SILENCE = Duration.ofSeconds(8);
+
     private final Site site;
     private final Pilots pilots;
 
@@ -48,7 +51,7 @@ final class PolicyChanges {
         FailoverPolicy before = atRest(link).spec().failover();
         FailoverPolicy next = call.appliedTo(before);
         boolean premature = next.waitsForEver()
-                && before.degrades()
+                && !before.waitsForEver()
                 && link.state().protection().degraded();
         return (premature ? storeOnceHolding(link, call, orderedBy) : store(link, next, orderedBy))
                 .thenCompose(now -> awaitCopy(now, call));
@@ -58,34 +61,36 @@ final class PolicyChanges {
     private CompletableFuture<Link> storeOnceHolding(Link link, SetFailoverPolicy call, String orderedBy) {
         UUID id = link.spec().id();
         Contacts contacts = pilots.contacts(link);
-        BooleanSupplier hopeless = () -> link.spec().paused()
-                || link.state().disarmed()
-                || contacts.peerLine.fails()
-                || (contacts.peerLine.answers() && !contacts.hasLiveStandby());
-        if (hopeless.getAsBoolean()) {
-            throw stillDegraded(link, "The failover policy was not changed");
-        }
-        FailoverPolicy rest = new SetFailoverPolicy(
-                        null, call.automatic(), call.maxLossMs(), call.leaseMs(), call.mode(), null)
-                .appliedTo(link.spec().failover());
-        return store(link, rest, orderedBy)
+        FailoverPolicy before = link.spec().failover();
+        FailoverPolicy next = call.appliedTo(before);
+        long meanwhileMs = before.degrades() ? before.degradeAfterMs() : FailoverPolicy.SHORTEST_DEGRADE_AFTER_MS;
+        FailoverPolicy rest = degradingAfter(meanwhileMs, next);
+        return site.await(contacts::hasLiveStandby, SILENCE)
+                .thenCompose(answers -> {
+                    if (!answers || link.spec().paused() || link.state().disarmed()) {
+                        throw stillDegraded(link, "The failover policy was not changed");
+                    }
+                    return store(link, rest, orderedBy);
+                })
                 .thenCompose(stored -> site.await(
-                        () -> hopeless.getAsBoolean()
-                                || !site.sees(id, state -> state.protection().stage() != Stage.HOLDING),
-                        RETURNING))
+                        () -> !site.sees(id, state -> state.protection().stage() != Stage.HOLDING), RETURNING))
                 .thenCompose(waited -> {
                     Link now = atRest(site.named(link.name()));
                     if (now.state().protection().degraded()) {
-                        throw stillDegraded(link, "--degrade-after was not changed");
+                        throw stillDegraded(link, "All but --degrade-after never is stored");
                     }
-                    return store(now, call.appliedTo(now.spec().failover()), orderedBy);
+                    return store(now, degradingAfter(FailoverPolicy.NEVER, now.spec().failover()), orderedBy);
                 });
+    }
+
+    private static FailoverPolicy degradingAfter(long millis, FailoverPolicy policy) {
+        return new SetFailoverPolicy(null, null, null, null, null, millis).appliedTo(policy);
     }
 
     private static Refusal stillDegraded(Link link, String outcome) {
         return new Refusal(
                 outcome + ", since link '" + link.name() + "' does not wait for its standby now, and 'never' "
-                        + "would not make it. Repeat the command once 'twinlog status' shows zero-loss.");
+                        + "would not make it. Set it once 'twinlog status' shows zero-loss.");
     }
 
     private static Link atRest(Link link) {
@@ -131,7 +136,7 @@ final class PolicyChanges {
                 ? armed || site.stamp(link) > 0
                 : armed && (call.automatic() != null || call.maxLossMs() != null);
         return pilots.contacts(link)
-                .awaitRevision(link.state().agreement().revision(), Site.QUICK.multipliedBy(2))
+                .awaitRevision(link.state().agreement().revision(), required ? SILENCE : Site.QUICK.multipliedBy(2))
                 .thenApply(copied -> {
                     if (!copied && required) {
                         throw new Refusal("The change is stored here, but the standby has not heard of it, and goes by "

@@ -118,6 +118,10 @@ final class Specs {
                 && !own.equals(seenFrom(theirs, own.peerClusterId(), own.peerBootstrap(), own.witness()));
     }
 
+    static boolean gainsPrincipals(LinkSpec from, LinkSpec to) {
+        return !to.principals().isWithin(from.principals());
+    }
+
     static boolean sameMembers(LinkSpec one, LinkSpec other) {
         return one.topics().equals(other.topics()) && one.groups().equals(other.groups());
     }

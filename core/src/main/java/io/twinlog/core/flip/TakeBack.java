@@ -62,7 +62,7 @@ final class TakeBack {
                 Unattended.WINDOW.toMillis(), 2 * PeerSilence.limit(switchover).toMillis());
         return look().thenApply(look -> {
             long sinceHandoverMs = Objects.requireNonNullElse(job.timeline.sinceHandoverMs(), Long.MAX_VALUE);
-            boolean recent = Math.min(sinceHandoverMs, job.contacts.peerBoundAgoMs()) <= windowMs;
+            boolean recent = Math.min(sinceHandoverMs, job.contacts.sightings.agoMs()) <= windowMs;
             return new Hold.Look(look.witness(), look.due() && recent);
         });
     }

@@ -22,8 +22,8 @@ final class Unattended {
     private Unattended() {}
 
     /** On the standby: why it is too late to fail over by itself. */
-    static Optional<String> objection(Contacts contacts, Standing witness) {
-        return Math.min(witness.quietMs(), contacts.peerBoundAgoMs()) <= WINDOW.toMillis()
+    static Optional<String> objection(Contacts contacts) {
+        return contacts.sightings.agoMs() <= WINDOW.toMillis()
                 ? Optional.empty()
                 : Optional.of("the writer has been silent for over " + WINDOW.toSeconds()
                         + " s, and may have been told to continue alone");

@@ -1,5 +1,13 @@
 package io.twinlog.core.sim;
 
+import io.twinlog.core.call.LeaseCalls;
+
+import io.twinlog.core.link.Link;
+
+import io.twinlog.core.link.Protection;
+
+import io.twinlog.core.link.NameFilter;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.core.Call;
@@ -63,6 +71,23 @@ class NamedCausesTest extends SynchronousStories {
     }
 
     @Test
+    void aStandbyLevelsAgainForNewPrincipals() {
+        ask(world.east, principals(SimOperator.topics(1)));
+        protect(FailoverPolicy.NEVER);
+        int since = world.west.link().state().protection().sinceTerm();
+
+        ask(world.east, principals(SimOperator.topics(0)));
+
+        assertThat(world.east.brokers).noneMatch(SimBroker::mayPass);
+        assertThat(world.west.link().state().protection()).isNotEqualTo(new Protection(Stage.LEVEL, since));
+        awaitZeroLoss();
+    }
+
+    private static Operator.AlterLink principals(NameFilter names) {
+        return new Operator.AlterLink(null, null, null, names, null, null, null, null, null, null);
+    }
+
+    @Test
     void neverIsStoredOnlyOnAWriterThatWaits() {
         assertThat(ask(world.east, NEVER)).isInstanceOf(Operator.LinkInfo.class);
         assertThat(world.east.brokers).noneMatch(SimBroker::mayPass);
@@ -123,6 +148,26 @@ class NamedCausesTest extends SynchronousStories {
         world.witnesses.get(World.FIRST_WITNESS).hidesLongSilences = true;
         outage(60_000, ALONE);
         expectBroken(Promises.Invariant.ONE_WRITER);
+    }
+
+    @Test
+    void anOldRequestThatAWokenWitnessGrantsIsNoSignOfTheWriter() {
+        failOverAutomatically();
+        Link writer = world.east.link();
+        var old = new LeaseCalls.AskWitness(
+                LeaseCalls.Seat.of(writer), world.west.clusterId, writer.state().ticket(), 4000, true);
+        world.clock.after(60_000, () -> world.witnessOf(writer).serve(old));
+
+        outage(60_000, ALONE);
+    }
+
+    @Test
+    void aLinkThatOnceHadNeverGetsItBackOnlyIfItWaits() {
+        protect(FailoverPolicy.NEVER);
+        ask(world.east, new SetFailoverPolicy(null, null, null, null, LinkMode.ASYNC, null));
+        ask(world.east, new Operator.AlterLink(null, null, null, null, null, null, null, null, null, true));
+
+        assertThat(refusal(world.east, NEVER)).contains("does not wait for its standby now");
     }
 
     @Test
