@@ -1,5 +1,5 @@
-"""The broker that holds a share group's state is down, so nobody knows how far the group has come. A switchover must wait
-for that and give up. Once the broker is back, the next one must carry the group's start offset over."""
+"""The broker that holds a share group's state is down, so nobody knows how far the group has come. A switchover must give up
+without sitting out its timeout. Once the broker is back, the next one must carry the group's start offset over."""
 
 from confluent_kafka.admin import NewTopic
 
@@ -35,7 +35,7 @@ def check():
         driver = Log(p, "east")
         refused = attempt("switchover", "--bootstrap-server", p.west, "--timeout", "10s")
         need(refused.returncode != 0, "the switchover did not wait for the share group")
-        driver.wait_for("the switchover timed out")
+        driver.wait_for("a share group's state has no leader")
 
         p.act("start", f"east/{leaves['id']}")
         p.settle()

@@ -1,5 +1,11 @@
 package io.twinlog.core.beat;
 
+import java.util.stream.Collectors;
+
+import java.util.Comparator;
+
+import java.util.List;
+
 import io.twinlog.core.Call;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Positions;
@@ -25,17 +31,33 @@ public record Backlog(@Nullable Long lagMs, Positions written, Positions copied)
         return lagMs != null && lagMs <= ms;
     }
 
-    /** In records, over the partitions that both have. */
+    /**
+     * In records, for the topic that needs longest among those that moved. Only partitions that are still behind the earlier
+     * ends count, since the others stop with their writes, and another topic's records may have any size.
+     */
     public CatchUp since(Backlog earlier, Duration passed) {
+        List<PartitionId> both = written.byPartition().keySet().stream()
+                .filter(partition -> earlier.written.get(partition) != null)
+                .toList();
+        return both.stream()
+                .filter(partition -> end(copied, partition) < end(earlier.written, partition))
+                .collect(Collectors.groupingBy(PartitionId::topic))
+                .values()
+                .stream()
+                .map(ofTopic -> sum(ofTopic, earlier, passed))
+                .filter(pace -> pace.copiedPerS() > 0)
+                .max(Comparator.comparingDouble(pace -> pace.backlog() / pace.copiedPerS()))
+                .orElseGet(() -> sum(both, earlier, passed));
+    }
+
+    private CatchUp sum(List<PartitionId> partitions, Backlog earlier, Duration passed) {
         long lacked = 0;
         long wrote = 0;
         long gained = 0;
-        for (PartitionId partition : written.byPartition().keySet()) {
-            if (earlier.written.get(partition) != null) {
-                lacked += end(written, partition) - end(copied, partition);
-                wrote += end(written, partition) - end(earlier.written, partition);
-                gained += end(copied, partition) - end(earlier.copied, partition);
-            }
+        for (PartitionId partition : partitions) {
+            lacked += end(written, partition) - end(copied, partition);
+            wrote += end(written, partition) - end(earlier.written, partition);
+            gained += end(copied, partition) - end(earlier.copied, partition);
         }
         double seconds = passed.toNanos() / 1e9;
         return CatchUp.of(lacked, wrote / seconds, gained / seconds);

@@ -30,6 +30,9 @@ final class Approach {
     /** On a full line, records arrive in lumps. */
     private static final Duration BEFORE_A_REFUSAL = Duration.ofSeconds(6);
 
+    /** Most of it under the brake. */
+    private static final Duration BEFORE_GIVING_UP = Duration.ofSeconds(18);
+
     /** Leaves a quarter of a minute for the checks, the pause and the clients. */
     private static final Duration LONGEST = Duration.ofSeconds(45);
 
@@ -58,12 +61,14 @@ final class Approach {
     /** Whether the producers must be slowed first. Refused if the pause would be too long even then. */
     CompletableFuture<Boolean> isNeeded() {
         return sample().thenCompose(measured -> {
+            // A copy that has yet to get its first lump may be the one that needs longest.
+            boolean known = !last.isStuckSince(first) || hasMeasured(BEFORE_A_REFUSAL);
             if (isClose()
                     || last.lagMs() == null
-                    || ((isWaitedFor() || lacksLittle()) && objection().isEmpty())) {
+                    || ((isWaitedFor() || (known && lacksLittle())) && objection().isEmpty())) {
                 return completedFuture(false);
             }
-            if (hasMeasured(MEASURING) && (slowingHelps() || objection().isEmpty())) {
+            if (known && hasMeasured(MEASURING) && (slowingHelps() || objection().isEmpty())) {
                 return completedFuture(slowingHelps());
             }
             if (hasMeasured(BEFORE_A_REFUSAL)) {
@@ -81,7 +86,7 @@ final class Approach {
         double gainPerS = pace.copiedPerS() - pace.writtenPerS() / 2;
         return gainPerS > 0
                 && !lacksLittle()
-                && fitsPause(pace.backlog() - gainPerS * (deadlineNanos - site.loop.nanos()) / 1e9)
+                && fitsPauseInTime(gainPerS)
                 && link.spec().throttleBytesPerSecond() == 0
                 && site.cluster.protocolWith(link) >= ProtocolVersion.FIFTH;
     }
@@ -95,12 +100,21 @@ final class Approach {
                     if (isClose() || !site.sees(link.spec().id(), state -> state.phase() == link.phase())) {
                         return completedFuture(Done.DONE);
                     }
-                    if (deadlineNanos - site.loop.nanos() > 0) {
+                    if (deadlineNanos - site.loop.nanos() > 0 && !slowsInVain()) {
                         return run();
                     }
                     checkPause();
                     return completedFuture(Done.DONE);
                 });
+    }
+
+    /** The brake does not halve very large requests, and the line may have narrowed. */
+    private boolean slowsInVain() {
+        return hasMeasured(BEFORE_GIVING_UP) && !fitsPauseInTime(pace.copiedPerS() - pace.writtenPerS());
+    }
+
+    private boolean fitsPauseInTime(double gainPerS) {
+        return fitsPause(pace.backlog() - gainPerS * (deadlineNanos - site.loop.nanos()) / 1e9);
     }
 
     private CompletableFuture<Done> sample() {

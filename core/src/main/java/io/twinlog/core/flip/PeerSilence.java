@@ -10,7 +10,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Tells a switchover's old writer that the other cluster is gone, so that writes need not pause for the whole timeout.
- * A slow one is not: an answer of any broker counts, even one that took seconds.
+ * A slow one is not: an answer of any broker counts, even one that took seconds. But without a controller it cannot open.
  */
 final class PeerSilence {
     private static final Logger LOG = LoggerFactory.getLogger(Driver.class);
@@ -58,7 +58,7 @@ final class PeerSilence {
         unanswered = unanswered.plus(GREET_EVERY);
         // Unlike the drivers' own calls, this one does not wait for a driver's thread.
         job.call(Address.peer(job.link.spec()), new AskVersion(), Duration.ofMillis(SHORTEST_MS))
-                .thenRun(() -> unanswered = Duration.ZERO);
+                .thenRun(() -> unanswered = job.contacts.peerLacksController() ? unanswered : Duration.ZERO);
         job.sleep(GREET_EVERY).thenRun(this::greet);
     }
 }

@@ -49,6 +49,18 @@ class OverloadTest extends Stories {
     }
 
     @Test
+    void aBrakeThatDoesNotHelpIsSoonGivenUp() {
+        load.fallBehind(16_000, 0.9);
+        int generation = ((Operator.Progress) ask(world.west, SWITCHOVER)).generation();
+        load.fallBehind(0, 0.5);
+
+        List<Object> outcome = follow(world.west, Kind.SWITCHOVER, generation);
+        world.clock.runFor(20_000);
+
+        assertThat(outcome).singleElement().asString().contains("writes would pause");
+    }
+
+    @Test
     void anApproachThatFailsPausesNoWriteAndLetsTheProducersGo() {
         long version = world.east.link().state().version();
         load.fallBehind(16_000, 0.9);

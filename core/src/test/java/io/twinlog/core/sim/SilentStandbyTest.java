@@ -55,6 +55,16 @@ class SilentStandbyTest extends Stories {
     }
 
     @Test
+    void aStandbyThatLosesItsControllerIsNotWaitedForEither() {
+        long paused = fence(30_000);
+        world.west.changeController(60_000);
+
+        runUntil(() -> world.east.link().phase() == Phase.WRITING);
+
+        assertThat(world.clock.millis() - paused).isLessThan(10_000);
+    }
+
+    @Test
     void aStandbyThatOnlyCrawlsBecomesTheWriter() {
         fence(30_000);
         for (int stall = 0; stall < 2; stall++) {
