@@ -1,5 +1,5 @@
 """A degraded link's line carries only four fifths of what is written, so its standby would fall behind for ever. The writer
-must slow its producer, with Kafka's own throttle, until it can wait for the standby again."""
+must slow its producer until it can wait for the standby again."""
 
 import os
 import threading

@@ -1,5 +1,9 @@
 package io.twinlog.agent.receipts;
 
+import io.twinlog.agent.log.LocalMarks;
+
+import java.util.concurrent.TimeUnit;
+
 import io.twinlog.agent.broker.Protections.Holding;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.receipts.Lateness;
@@ -16,7 +20,10 @@ import org.jspecify.annotations.Nullable;
 
 /** What one link's standby holds of one log, in one generation and one leader epoch of this broker, and who waits for more. */
 final class Ledger {
+    private static final long MOVING_NANOS = TimeUnit.SECONDS.toNanos(1);
+
     final Partition partition;
+    final LogBytes bytes;
 
     private final Link first;
     private final int leaderEpoch;
@@ -28,6 +35,7 @@ final class Ledger {
     private volatile long passable = Long.MAX_VALUE;
     private volatile boolean lagsBehind;
     private final AtomicBoolean handedOver = new AtomicBoolean();
+    private final AtomicBoolean queued = new AtomicBoolean();
     private Progress.@Nullable Sender observedSender;
     private boolean abandoned;
     private boolean inVain;
@@ -40,6 +48,7 @@ final class Ledger {
         this.first = link;
         this.partition = partition;
         this.leaderEpoch = leaderEpoch;
+        bytes = new LogBytes(partition);
         lateness = new Lateness(partition.leaderEpochStartOffsetOpt().contains(0L), nowNanos);
     }
 
@@ -73,6 +82,15 @@ final class Ledger {
         }
         sender = from;
         receipt = Math.max(receipt, end);
+    }
+
+    /** Its copy's leader says that the copy lacks only what a full line is still bringing. */
+    void waitsForLine(Progress.Sender from, long nowNanos) {
+        var log = partition.log();
+        if (from.equals(sender) && log.isDefined() && LocalMarks.of(log.get()) > receipt) {
+            progress.moved(from, from, nowNanos);
+            queued.set(true);
+        }
     }
 
     /** The end of the records that clients may be told of. */
@@ -131,6 +149,9 @@ final class Ledger {
         if (handedOver.getAndSet(false)) {
             lateness.copyHandedOver(nowNanos);
         }
+        if (queued.getAndSet(false)) {
+            lateness.waitsForLine(nowNanos);
+        }
         Progress.Sender leader = sender;
         if (observedSender != null && !observedSender.equals(leader)) {
             lateness.copyTakenOver();
@@ -151,7 +172,7 @@ final class Ledger {
         String limit =
                 switch (overdue.limit()) {
                     case NO_PROGRESS -> "which made no progress for";
-                    case LONGEST_WAIT -> "and no record may wait over";
+                    case STUCK -> "whose copy stood still for";
                 };
         String heard = last == null ? "" : " (last heard %d ms ago)".formatted(last.silentMillis(nowNanos));
         return "%s waited %d ms for %s, %s %d ms%s"
@@ -175,6 +196,18 @@ final class Ledger {
     }
 
     /** Likewise. */
+    void measured(boolean close) {
+        lateness.measured(close);
+    }
+
+    /** For the same thread. */
+    boolean isBeingCopied(long nowNanos) {
+        return receipt != Lateness.NO_RECEIPT
+                && !lateness.isOverdue()
+                && nowNanos - progress.movedNanos(sender) < MOVING_NANOS;
+    }
+
+    /** For the same thread, before it observes. */
     void standbyMakesLogs(long nowNanos) {
         lateness.standbyMakesLogs(nowNanos);
     }

@@ -1,5 +1,7 @@
 package io.twinlog.agent.receipts;
 
+import java.util.stream.Stream;
+
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Component;
 import io.twinlog.agent.broker.Doubts;
@@ -56,6 +58,7 @@ public final class ReceiptKeeper implements Component, Receipts {
     private final StoredDeletions deletions;
     private final SlowMetadata metadata;
     private final Brakes brakes;
+    private final PacedWrites paced;
     private final ShortLogs shortLogs;
     private final BoundedWatermarks watermarks;
     private final AtomicBoolean leadersChanged = new AtomicBoolean(true);
@@ -81,7 +84,8 @@ public final class ReceiptKeeper implements Component, Receipts {
         watermarks = new BoundedWatermarks(broker, protections, leases, mirror, ledgers, ticker::wake);
         broker.calls().serve(SendReceipts.class, Access.NODE, (call, caller) -> receive(call, caller.context()));
         broker.provide(Receipts.class, this);
-        brakes = new Brakes(broker, ledgers, loop);
+        brakes = new Brakes(broker, loop);
+        paced = new PacedWrites(broker, protections, leases, ledgers, ticker::wake);
         shortLogs = new ShortLogs(broker, doubts);
         broker.health().register(this::report);
         metadata = new SlowMetadata(loop::nanos);
@@ -96,7 +100,6 @@ public final class ReceiptKeeper implements Component, Receipts {
                 watermarks::holds,
                 () -> broker.links().stream().anyMatch(link -> link.spec().coversAll()));
         protections.onChange(ticker::wake);
-        brakes.start();
         ticker.wake();
     }
 
@@ -197,12 +200,16 @@ public final class ReceiptKeeper implements Component, Receipts {
                         .filter(partition -> receive(link, partition, receipt, sender))
                         .ifPresent(received::add));
         watermarks.raise(received);
-        call.handedOver()
-                .forEach(id -> name(view, link, id)
-                        .flatMap(name -> Logs.partition(broker, name))
-                        .map(partition -> ledgers.find(link, partition))
-                        .ifPresent(Ledger::copyHandedOver));
+        ledgersOf(view, link, call.handedOver()).forEach(Ledger::copyHandedOver);
+        ledgersOf(view, link, call.queued()).forEach(ledger -> ledger.waitsForLine(sender, awakeNanos));
         return Done.DONE;
+    }
+
+    private Stream<Ledger> ledgersOf(LinkView view, Link link, List<PartitionId> ids) {
+        return ids.stream().flatMap(id -> name(view, link, id)
+                .flatMap(name -> Logs.partition(broker, name))
+                .map(partition -> ledgers.find(link, partition))
+                .stream());
     }
 
     /** @param from null for a call that came on no connection */
@@ -263,7 +270,7 @@ public final class ReceiptKeeper implements Component, Receipts {
         }
         overdue.forEach((link, ledger) -> protections.late(link, ledger.whyOverdue(awakeNanos)));
         overdueLinks = overdue.keySet().stream().map(Link::name).toList();
-        return waits;
+        return paced.review(awakeNanos) || waits;
     }
 
     private boolean keepsLedgers(Link link) {

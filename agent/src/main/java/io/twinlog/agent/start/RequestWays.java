@@ -15,7 +15,7 @@ final class RequestWays {
 
             // Records, and where to find them.
             Way.of(ApiKeys.PRODUCE)
-                    .before("FinalRefusals", "TransactionFence", "SequenceGaps", "SharedProducers", "AddedWrites")
+                    .before("PacedWrites", "FinalRefusals", "TransactionFence", "SequenceGaps", "SharedProducers", "AddedWrites")
                     .gate("AddedWrites")
                     .after(
                             "Brakes",

@@ -16,8 +16,11 @@ import java.util.concurrent.CompletableFuture;
 
 /** The writer's half of ending a degraded period: every broker holds its answers again. {@link Levelling} follows. */
 final class Returning {
-    /** A standby that is further behind would only be late again. */
-    private static final long NEAR_MS = 5000;
+    /** Clients would not wait longer. Each broker also judges whether its own backlog is as small as the line allows. */
+    private static final long NEAR_MS = 30_000;
+
+    /** No broker judges that behind a throttle. */
+    private static final long THROTTLED_NEAR_MS = 5000;
 
     private final Job job;
     private final Link link;
@@ -69,7 +72,8 @@ final class Returning {
                 "it or the witness has an earlier release");
         return job.call(Address.peer(link.spec()), new KeptUntil.AskKeptUntil(link.name()), Site.QUICK)
                 .thenCompose(kept -> {
-                    require(kept.ageMs() != null && kept.ageMs() <= NEAR_MS, "it is catching up");
+                    long nearMs = link.spec().throttleBytesPerSecond() > 0 ? THROTTLED_NEAR_MS : NEAR_MS;
+                    require(kept.ageMs() != null && kept.ageMs() <= nearMs, "it is catching up");
                     return Rounds.askAll(
                             job.site, new DriverCalls.AskLogs(link.spec().id()), Site.QUICK);
                 })

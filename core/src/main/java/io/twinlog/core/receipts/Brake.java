@@ -5,6 +5,9 @@ import java.util.concurrent.TimeUnit;
 
 /** Holds one link's producers on one broker to half of the bytes a second that they wrote before, and never to less. */
 public final class Brake {
+    /** Of one order, so that it ends by itself if its driver dies. */
+    public static final Duration LONGEST = Duration.ofSeconds(60);
+
     /** A client makes up for a shorter one with larger requests, but may hear of a flip that much later. */
     private static final long LONGEST_THROTTLE_NANOS = TimeUnit.SECONDS.toNanos(5);
 
@@ -34,7 +37,7 @@ public final class Brake {
             nanosAByte = recentBytes < 1 ? 0 : 2 * MEMORY_NANOS / recentBytes;
             paidNanos = nowNanos;
         }
-        endNanos = nowNanos + Math.min(time.toNanos(), CatchUp.LONGEST.toNanos());
+        endNanos = nowNanos + Math.min(time.toNanos(), LONGEST.toNanos());
     }
 
     public synchronized boolean isOn(long nowNanos) {

@@ -27,7 +27,7 @@ public final class Lateness {
     /** While the link is degraded, the records of a log that is not late wait for two of these at most. */
     private static final long STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-    /** However the receipt moves, no record waits longer than so many times the patience, or the time below. */
+    /** Beside others that move, one copy may stand still for so many times the patience, or the time below. */
     private static final int LONGEST_WAIT = 4;
 
     /** Among thousands of busy logs one waits 3 to 5 s now and then, most of all after a flip. */
@@ -42,8 +42,8 @@ public final class Lateness {
     public enum Limit {
         /** Neither this receipt nor any other from its copy's leader has moved for the patience. */
         NO_PROGRESS,
-        /** A record has waited several times as long. */
-        LONGEST_WAIT
+        /** This copy has stood still for several times as long. */
+        STUCK
     }
 
     /** @param waited by the oldest record */
@@ -56,6 +56,7 @@ public final class Lateness {
     private long graceEndNanos;
     private long excusedReceipt = NO_RECEIPT;
     private long movedNanos;
+    private long copyMovedNanos;
     private long handoverEndNanos;
     private long laggedNanos;
     private long steppedNanos;
@@ -65,6 +66,8 @@ public final class Lateness {
     private boolean lags;
     private boolean late;
     private boolean takenOver;
+    private boolean close;
+    private boolean far;
 
     public Lateness(boolean newPartition, long nowNanos) {
         this.newPartition = newPartition;
@@ -86,7 +89,7 @@ public final class Lateness {
         }
     }
 
-    /** The copy has a new leader by a clean election, who gets as long as one here. No record waits longer for that. */
+    /** The copy has a new leader by a clean election, who gets as long as one here. No copy stands still longer for that. */
     public void copyHandedOver(long nowNanos) {
         handoverEndNanos = nowNanos + NEW_LEADER_NANOS;
     }
@@ -94,6 +97,20 @@ public final class Lateness {
     /** The copy has a new leader, who need not make up for the last one's lateness. */
     public void copyTakenOver() {
         takenOver = true;
+    }
+
+    /** Bytes are arriving on the copy's connection, so it is slow and not lost. */
+    public void waitsForLine(long nowNanos) {
+        copyMovedNanos = nowNanos;
+    }
+
+    /**
+     * For the next look: whether {@link Pushback} finds its backlog small. The time waited cannot tell, since a full line is
+     * slow with a small one, and a large one may have come in a moment.
+     */
+    public void measured(boolean isClose) {
+        close = isClose;
+        far = !isClose;
     }
 
     /** The last {@link Progress} of the copy's leader. */
@@ -119,24 +136,27 @@ public final class Lateness {
         boolean excused = receipt <= excusedReceipt && graceEndNanos - nowNanos > 0;
         long still = Math.min(waited, nowNanos - movedNanos);
         boolean stalled = still > limit && nowNanos - handoverEndNanos >= 0;
-        overdue = excused ? null : judge(stalled, waited, patience);
+        overdue = excused ? null : judge(stalled, waited, patience, nowNanos);
         // Its first receipt may be far behind, and holding it again would then only stall it.
         boolean unknown = degraded && receipt == NO_RECEIPT && !waiting.isEmpty() && !newPartition;
         // At any moment some log of a large cluster is slow, so only one that has been late must do better than that.
         long bearable = late ? limit : longestWait(limit) / LONGEST_WAIT;
-        lags = unknown || (!excused && (still > limit / 2 || waited > bearable));
+        boolean flows = close && nowNanos - copyMovedNanos <= bearable;
+        lags = unknown || far || (!excused && (still > limit / 2 || (waited > bearable && !flows)));
+        close = false;
+        far = false;
         laggedNanos = lags ? nowNanos : laggedNanos;
         late = overdue != null || unknown || (late && (takenOver ? lags : nowNanos - laggedNanos < RECOVERY_NANOS));
         takenOver &= late;
     }
 
-    private @Nullable Overdue judge(boolean stalled, long waitedNanos, Duration patience) {
+    private @Nullable Overdue judge(boolean stalled, long waitedNanos, Duration patience, long nowNanos) {
         if (stalled) {
             return new Overdue(Limit.NO_PROGRESS, patience, Duration.ofNanos(waitedNanos));
         }
         long longest = longestWait(patience.toNanos());
-        return waitedNanos > longest
-                ? new Overdue(Limit.LONGEST_WAIT, Duration.ofNanos(longest), Duration.ofNanos(waitedNanos))
+        return Math.min(waitedNanos, nowNanos - copyMovedNanos) > longest
+                ? new Overdue(Limit.STUCK, Duration.ofNanos(longest), Duration.ofNanos(waitedNanos))
                 : null;
     }
 
@@ -148,7 +168,10 @@ public final class Lateness {
         if (awaited <= Math.max(0, received) || (receipt == NO_RECEIPT && received != NO_RECEIPT)) {
             waiting.clear();
         }
-        movedNanos = received != receipt || waiting.isEmpty() ? nowNanos : movedNanos;
+        if (received != receipt || waiting.isEmpty()) {
+            movedNanos = nowNanos;
+            copyMovedNanos = nowNanos;
+        }
         receipt = received;
         while (!waiting.isEmpty() && waiting.getFirst().end() <= received) {
             waiting.removeFirst();
@@ -159,7 +182,7 @@ public final class Lateness {
         }
         boolean joins = last != null && nowNanos - last.nanos() < limit / SAMPLES_A_PATIENCE;
         waiting.add(new Sample(awaited, joins ? waiting.removeLast().nanos() : nowNanos));
-        // With so many, the next oldest is overdue too.
+        // With so many, the next oldest is beyond every limit too.
         if (waiting.size() > (longestWait(limit) / limit + 2) * SAMPLES_A_PATIENCE) {
             waiting.removeFirst();
         }

@@ -1,5 +1,7 @@
 package io.twinlog.core.receipts;
 
+import java.util.Objects;
+
 import io.twinlog.core.Call;
 import io.twinlog.core.call.Done;
 import io.twinlog.core.link.PartitionId;
@@ -12,10 +14,15 @@ import java.util.UUID;
  * From a broker of the standby to the one that leads these partitions on the writer. Nothing waits for its answer.
  *
  * @param handedOver the copies that it has just ceased to lead, whose next leader must align before it gives a receipt
+ * @param queued the copies that lack only what a full line is still bringing; none before release 0.5.1
  */
-public record SendReceipts(UUID linkId, int generation, List<Rows> rows, List<PartitionId> handedOver)
+public record SendReceipts(UUID linkId, int generation, List<Rows> rows, List<PartitionId> handedOver, List<PartitionId> queued)
         implements Call<Done> {
     private static final int WIDTH = 2;
+
+    public SendReceipts {
+        queued = Objects.requireNonNullElse(queued, List.of());
+    }
 
     public static SendReceipts of(
             UUID linkId, int generation, Map<PartitionId, Receipt> receipts, List<PartitionId> handedOver) {
@@ -23,7 +30,12 @@ public record SendReceipts(UUID linkId, int generation, List<Rows> rows, List<Pa
                 linkId,
                 generation,
                 Rows.pack(receipts, each -> List.of((long) each.sourceEpoch(), each.end())),
-                handedOver);
+                handedOver,
+                List.of());
+    }
+
+    public SendReceipts withQueued(List<PartitionId> copies) {
+        return new SendReceipts(linkId, generation, rows, handedOver, copies);
     }
 
     public Map<PartitionId, Receipt> unpack() {

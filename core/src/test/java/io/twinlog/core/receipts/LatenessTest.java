@@ -46,15 +46,38 @@ class LatenessTest {
     }
 
     @Test
-    void aReceiptThatCrawlsIsOverdueOnceARecordHasWaitedTenSeconds() {
-        // At half the pace, the oldest record has waited half of the time.
-        assertThat(until(lateness::isOverdue, time -> time / 2)).isBetween(19_700L, 20_100L);
+    void aReceiptThatCrawlsIsNeverOverdue() {
+        assertThat(until(lateness::isOverdue, time -> time / 100)).isEqualTo(NEVER);
     }
 
     @Test
-    void orFourTimesALongPatience() {
+    void aCopyThatIsStuckBesideOthersIsOverdueAfterFourTimesALongPatience() {
         patience = Duration.ofSeconds(5);
-        assertThat(until(lateness::isOverdue, time -> time / 2)).isBetween(38_500L, 40_100L);
+        assertThat(until(lateness::isOverdue, stillBesideOthers(false))).isBetween(20_000L, 20_100L);
+    }
+
+    @Test
+    void aCopyThatWaitsForAFullLineIsNotStuck() {
+        assertThat(until(lateness::isOverdue, stillBesideOthers(true))).isEqualTo(NEVER);
+        assertThat(until(lateness::isOverdue, stillBesideOthers(false))).isBetween(10_000L, 10_100L);
+    }
+
+    @Test
+    void aLargeBacklogLagsHoweverYoungItIs() {
+        lateness.measured(false);
+        look(1_000_000, 1);
+
+        assertThat(lateness.lagsBehind()).isTrue();
+    }
+
+    private LongUnaryOperator stillBesideOthers(boolean queued) {
+        return time -> {
+            lateness.othersMoved(TimeUnit.MILLISECONDS.toNanos(time));
+            if (queued) {
+                lateness.waitsForLine(TimeUnit.MILLISECONDS.toNanos(time));
+            }
+            return 0;
+        };
     }
 
     @Test

@@ -1,5 +1,9 @@
 package io.twinlog.core.receipts;
 
+import java.util.Map;
+
+import java.util.Set;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -12,11 +16,12 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /**
- * Simulates 48 brokers of a writer. Any log can degrade their link, and it returns only while none lags. Each gets a record a
- * millisecond, or half of that while its broker slows the producers. Times are in ms.
+ * Simulates 48 brokers of a writer. Any log can degrade their link, and it returns only while none lags. Each gets a record of 1 KB a
+ * millisecond, unless its broker holds its last write back. Times are in ms.
  */
 class ManyBrokersTest {
     private static final int STEP = 100;
+    private static final int RECORD = 1000;
     private static final long NEVER = -1;
 
     private final SplittableRandom random = new SplittableRandom(1);
@@ -24,45 +29,49 @@ class ManyBrokersTest {
     private final List<Log> logs =
             brokers.stream().flatMap(broker -> broker.led.stream()).toList();
     private boolean degraded;
-    private boolean letsGoAlone;
+    private boolean pushesBack = true;
     private int stallEveryMs = Integer.MAX_VALUE;
     private int longestStallMs;
     private long now;
 
     private final class Log {
         final Lateness lateness = new Lateness(false, 0);
+        final Flow flow = new Flow(0, 0, 0);
         long end;
+        long seenEnd;
         long receipt;
         long stillUntil;
         double copiedPerMs = 20;
+        boolean held;
 
-        void step(boolean slowed) {
+        Flow.Look step() {
             if (now >= stillUntil) {
-                receipt = Math.min(end, receipt + (long) (copiedPerMs * STEP));
+                receipt = Math.min(seenEnd, receipt + (long) (copiedPerMs * STEP));
             }
-            end += slowed ? STEP / 2 : STEP;
             lateness.othersMoved(nanos());
             lateness.observe(end, receipt, degraded, Duration.ofSeconds(1), nanos());
-        }
-
-        Overload.Position position() {
-            return new Overload.Position(end, receipt, lateness.lagsBehind());
+            long appended = (end - seenEnd) * RECORD;
+            seenEnd = end;
+            return flow.look(end, appended, receipt, 0);
         }
     }
 
     private final class Broker {
         final List<Log> led = Stream.generate(Log::new).limit(8).toList();
-        final Overload<Log> overload = new Overload<>(0);
-        final long looksAt = STEP * random.nextLong(Overload.PERIOD.toMillis() / STEP);
-        boolean slows;
+        final Pushback<Log, Log> pushback = new Pushback<>(0);
 
         void step() {
-            boolean slowed = slows && !(letsGoAlone && led.stream().noneMatch(log -> log.lateness.lagsBehind()));
-            led.forEach(log -> log.step(slowed));
-            if (now % Overload.PERIOD.toMillis() == looksAt) {
-                var positions = led.stream().collect(Collectors.toMap(log -> log, Log::position));
-                slows = overload.look(positions, nanos()).verdict() == Overload.Verdict.SLOWS;
+            for (Log log : led) {
+                if (!log.held) {
+                    log.held = pushesBack && !pushback.admits(log, Map.of(log, STEP * RECORD));
+                    log.end += log.held ? 0 : STEP;
+                }
             }
+            for (Log admitted : pushback.review(led.stream().collect(Collectors.toMap(log -> log, Log::step)), Set.of(), nanos())) {
+                admitted.held = false;
+                admitted.end += STEP;
+            }
+            led.forEach(log -> log.lateness.measured(pushback.isClose(log)));
         }
     }
 
@@ -96,7 +105,7 @@ class ManyBrokersTest {
     private void giveEachBrokerAHotLog() {
         for (Broker broker : brokers) {
             broker.led.get(0).copiedPerMs = random.nextDouble(0.7, 0.95);
-            broker.led.get(0).end = random.nextInt(4000);
+            broker.led.get(0).end = random.nextInt(20_000);
         }
     }
 
@@ -116,11 +125,11 @@ class ManyBrokersTest {
     }
 
     @Test
-    void aLogThatLagsForAMomentSlowsNobody() {
+    void aLogThatLagsForAMomentSlowsNoOther() {
         degraded = true;
         stallEveryMs = 5000;
         longestStallMs = 5500;
-        assertThat(until(() -> brokers.stream().anyMatch(broker -> broker.slows)))
+        assertThat(until(() -> logs.stream().anyMatch(log -> log.held && now > log.stillUntil + 1000)))
                 .isEqualTo(NEVER);
     }
 
@@ -131,8 +140,8 @@ class ManyBrokersTest {
     }
 
     @Test
-    void itWouldNotIfEachBrokerLetGoOnceItHadCaughtUp() {
-        letsGoAlone = true;
+    void itWouldNotIfNoWriteWereHeldBack() {
+        pushesBack = false;
         giveEachBrokerAHotLog();
         assertThat(untilItReturns()).isEqualTo(NEVER);
     }

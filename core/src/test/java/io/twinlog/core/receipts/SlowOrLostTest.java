@@ -97,7 +97,7 @@ class SlowOrLostTest {
     void oneCopyThatNeverMovesAgainCostsTen() {
         assertThat(run(5000)).isEmpty();
         logs.get(0).stillUntil = Long.MAX_VALUE;
-        assertThat(run(60_000)).contains(Limit.LONGEST_WAIT);
+        assertThat(run(60_000)).contains(Limit.STUCK);
         assertThat(now).isBetween(14_750L, 15_050L);
     }
 
@@ -105,7 +105,7 @@ class SlowOrLostTest {
     void afterThatALostBrokerStillCostsOne() {
         assertThat(run(5000)).isEmpty();
         logs.get(0).stillUntil = 15_100;
-        assertThat(run(60_000)).contains(Limit.LONGEST_WAIT);
+        assertThat(run(60_000)).contains(Limit.STUCK);
         assertThat(now).isBetween(14_750L, 15_050L);
 
         logs.get(0).stillUntil = 0;

@@ -81,6 +81,7 @@ public final class Feed {
     private volatile @Nullable KafkaConnection connected;
     private volatile boolean stopped;
     private volatile long heardNanos = System.nanoTime();
+    private volatile long fullNanos = System.nanoTime() - SILENT_NANOS;
     private volatile long preparedUntilNanos = System.nanoTime();
     private volatile boolean prompt;
     private volatile boolean backlog;
@@ -192,6 +193,11 @@ public final class Feed {
     /** Whether the bytes of an answer are coming in, however slowly. */
     boolean isReceiving() {
         return receiving;
+    }
+
+    /** Whether it has since then got a part of an answer, or one that had queued or had no room for all. */
+    boolean wasFullSince(long nanos) {
+        return fullNanos - nanos > 0;
     }
 
     private void run() {
@@ -324,6 +330,9 @@ public final class Feed {
             // One batch may take a slow line any time, so only silence counts.
             long silentNanos = Math.min(now - heardNanos, now - connection.heardNanos());
             receiving = silentNanos < SILENT_NANOS;
+            if (silentNanos < Math.min(2 * REVIEW_NANOS, now - heardNanos)) {
+                fullNanos = now;
+            }
             if (!congested && now - heardNanos > CONGESTED_NANOS && silentNanos < now - heardNanos) {
                 congested = true;
                 owner.unsettle();
@@ -356,6 +365,9 @@ public final class Feed {
             owner.unsettle();
         }
         backlog = leftBehind;
+        if (leftBehind || (answerBytes > 0 && delayNanos > REVIEW_NANOS)) {
+            fullNanos = System.nanoTime();
+        }
         size.answered(answerBytes, delayNanos);
         window.answered(answerBytes, leftBehind, heardNanos);
         long needed = bufferUse.answered(answerBytes, heardNanos);

@@ -1,5 +1,7 @@
 package io.twinlog.agent.mirror.copy;
 
+import java.util.ArrayList;
+
 import io.twinlog.agent.call.Threads;
 import io.twinlog.client.Carrier;
 import io.twinlog.client.Dialer;
@@ -41,8 +43,10 @@ final class ReceiptLine {
 
     private static final Duration DRAIN = Duration.ofMillis(1);
     private static final long LOOK_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
-    private static final long REST_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
     private static final long REDIAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    /** Well within the half second after which a degraded writer takes a log for lagging. */
+    private static final long QUEUED_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
     /** All are sent again this often, which also finds a connection whose other end has gone. */
     private static final long REPEAT_NANOS = TimeUnit.SECONDS.toNanos(2);
@@ -61,6 +65,7 @@ final class ReceiptLine {
     private final Set<PartitionId> handedOver = ConcurrentHashMap.newKeySet();
     private volatile boolean stopped;
     private long repeatedNanos = System.nanoTime();
+    private long queuedNanos = System.nanoTime();
     private ReceiptPace pace = new ReceiptPace();
 
     private record Sent(SendReceipts call, long nanos) {}
@@ -128,7 +133,7 @@ final class ReceiptLine {
                 pause(pace.gapNanos() - (System.nanoTime() - toldNanos));
             } else if (changed.isEmpty() && handedOver.isEmpty() && !stopped) {
                 // An answer that lay unread would pass for a late one.
-                LockSupport.parkNanos(inFlight.isEmpty() ? REST_NANOS : LOOK_NANOS);
+                LockSupport.parkNanos(inFlight.isEmpty() ? QUEUED_NANOS : LOOK_NANOS);
             }
         }
         // A socket that is closed with answers unread may drop what it has yet to send.
@@ -141,13 +146,31 @@ final class ReceiptLine {
         Map<PartitionId, Receipt> news = news();
         List<PartitionId> left = List.copyOf(handedOver);
         left.forEach(handedOver::remove);
-        if (news.isEmpty() && left.isEmpty()) {
+        List<PartitionId> queued = queued();
+        if (news.isEmpty() && left.isEmpty() && queued.isEmpty()) {
             return false;
         }
-        SendReceipts call = SendReceipts.of(link.spec().id(), link.generation(), news, left);
+        SendReceipts call = SendReceipts.of(link.spec().id(), link.generation(), news, left).withQueued(queued);
         connection.send(Carrier.request(Envelope.of(call, TIMEOUT, link.spec().peerClusterId())), TIMEOUT);
         inFlight.add(new Sent(call, System.nanoTime()));
         return true;
+    }
+
+    /** One answer can take a full line longer than the writer's patience, and a copy's turn many times that. */
+    private List<PartitionId> queued() {
+        long since = queuedNanos;
+        if (System.nanoTime() - since < QUEUED_NANOS) {
+            return List.of();
+        }
+        queuedNanos = System.nanoTime();
+        List<PartitionId> queued = new ArrayList<>();
+        sent.forEach((copy, receipt) -> {
+            Tap tap = copy.tap();
+            if (tap != null && tap.feed().wasFullSince(since) && receipt != null && receipt.end() == copy.end()) {
+                queued.add(copy.sharedId());
+            }
+        });
+        return queued;
     }
 
     private Map<PartitionId, Receipt> news() {

@@ -1,0 +1,87 @@
+"""A line that is too narrow slows the producers, and costs no protection: not for one batch that outlasts `--degrade-after`,
+nor for a burst. Once the link has been degraded, it returns although the producer offers several times the line's rate."""
+
+import os
+import time
+from pathlib import Path
+
+from confluent_kafka import Producer
+
+from lib import QUIET, main, need, pair, say
+from nodes import nodes
+from synchronous import make_synchronous
+
+MB, RECORD = 1_000_000, 10_000
+
+
+class Flood:
+    """A producer with librdkafka's defaults, which is not idempotent and has no limit on its requests."""
+
+    def __init__(self, p):
+        self.producer, self.acknowledged, self.errors = Producer({"bootstrap.servers": p.east, **QUIET}), 0, []
+
+    def offer(self, total, size=RECORD):
+        for _ in range(total // size):
+            self.producer.produce("t", os.urandom(size), on_delivery=self.answered)
+
+    def answered(self, error, sent):
+        self.errors += [error] if error else []
+        self.acknowledged += len(sent)
+
+    def is_waiting(self):
+        waiting = self.producer.flush(0.2)
+        need(not self.errors, f"writes failed: {self.errors[:1]}")
+        return waiting
+
+
+def stages(p):
+    log = Path(nodes(p, "east")[0]["dir"], "node.log").read_text()
+    return [line.split("protection=")[1] for line in log.splitlines() if "protection=" in line]
+
+
+def stored(p, cluster="east"):
+    return sum(file.stat().st_size for file in Path(nodes(p, cluster)[0]["log_dir"]).glob("t-0/*.log"))
+
+
+def stays_protected(p, flood, rate, total, size):
+    p.act("slow", "east", "--to", "west", "--rate", rate)
+    known, end = len(stages(p)), time.monotonic() + 120
+    flood.offer(total, size)
+    while flood.is_waiting():
+        need(time.monotonic() < end, "the writes were not acknowledged")
+        in_log = stored(p)
+        flood.is_waiting()
+        need(in_log - flood.acknowledged < 15 * MB, f"{in_log - flood.acknowledged} bytes await a receipt")
+    degraded = [stage for stage in stages(p)[known:] if stage.startswith("DEGRADED")]
+    need(not degraded, f"a standby that received bytes all the time degraded the link: {degraded}")
+
+
+def returns(p, flood):
+    p.act("pause", "west")
+    flood.offer(50 * MB)
+    need(flood.producer.flush(90) == 0, "the link did not degrade without its standby")
+    p.act("resume", "west")
+    began = time.monotonic()
+    while not stages(p)[-1].startswith("HOLDING"):
+        need(time.monotonic() - began < 240, "the link did not return")
+        if flood.is_waiting() * RECORD < MB:
+            flood.offer(3 * MB)
+        time.sleep(0.3)
+    lacked = stored(p) - stored(p, "west")
+    need(lacked < 25 * MB, f"writes wait again behind a backlog of {lacked} bytes")
+    say(f"it returned after {time.monotonic() - began:.0f} s")
+
+
+def check():
+    with pair("--combined", "--mode", "sync") as p:
+        p.topics(t=1)
+        make_synchronous(p, "5s")
+        flood = Flood(p)
+        stays_protected(p, flood, "2MB", 40 * MB, RECORD)
+        stays_protected(p, flood, "100KB", 900_000, 900_000)
+        p.act("slow", "east", "--to", "west", "--rate", "2MB")
+        returns(p, flood)
+        return "the link stayed protected on a full line, and returned under its load"
+
+
+main(check)
