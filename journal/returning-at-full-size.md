@@ -1,5 +1,7 @@
 # Staying level among 48 brokers, and returning
 
+The brake and the longest wait [were replaced later](pushing-back.md).
+
 ## The problem
 
 At 2 x 48 and 2 GB/s a default link [degraded with no fault](bugs/degrades-at-full-size.md), and [did not return](bugs/no-return-at-full-rate.md). [The rules](slow-or-lost.md) had been simulated for one broker only.

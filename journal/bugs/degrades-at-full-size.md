@@ -1,6 +1,7 @@
 # At full size a synchronous link degrades with no fault
 
-State: open, and partly mended
+State: open at full size, and mended where one machine shows it
+IDs: 0.5.0 K105, 0.5.0 K179
 Found by: a model running [a drill on separate machines](../synchronous-on-separate-machines.md)
 
 ## How it showed
@@ -17,6 +18,9 @@ The link now degrades for [a broker that makes no progress](../slow-or-lost.md).
 A load that starts at full rate on cold brokers still degraded it twice of two times, and steady running at 2 GB/s did after 251 s.
 A record [may now wait 10 s](../returning-at-full-size.md). At 100 MB/s the link stayed level through its start and four switchovers. A cold start at 2 GB/s still degraded it, after 4 s.
 
+Now [a copy that moves never degrades the link](../pushing-back.md), and producers wait instead. That has not run at full size. A broker that stands still for a second, as cold ones did, still degrades it.
+Kafka's small default for `replica.socket.receive.buffer.bytes` should now cost rate and not protection, but one machine never showed that form.
+
 ## Test
 
-`SlowOrLostTest`, `ManyBrokersTest` and `logs/one_slow_copy.py` show the mended part. One machine cannot run the rest.
+`SlowOrLostTest`, `ManyBrokersTest`, `logs/one_slow_copy.py` and `logs/slow_is_not_lost.py` show the mended part. One machine cannot run the rest.

@@ -1,6 +1,7 @@
 # At the full rate a degraded link does not return
 
-State: open
+State: open at full size, and mended where one machine shows it
+IDs: 0.5.0 K106, 0.5.0 K180
 Found by: a model running [drills at 2 GB/s](../rate-on-separate-machines.md#3-on-2-x-48-at-2-gbs-at-2ae0623f)
 
 ## How it showed
@@ -16,8 +17,10 @@ A return needs all 48 brokers to have no late log at one moment, but each brakes
 ## Fix
 
 The brake now [stays on until the link returns](../returning-at-full-size.md), and the return asks less. That was [not enough](../returning-at-full-size.md#at-full-size-it-was-not-enough): in the one run since, the link had not returned after 280 s.
-With `--degrade-after 10s` from the start, one earlier run never degraded. Try one brake for the whole link, and several connections for one partition.
+With `--degrade-after 10s` from the start, one earlier run never degraded.
+
+Narrow connections show the same on 2 x 3 brokers. [Writes to a log with a backlog now get half of what is copied](../pushing-back.md), so it shrinks under any load. That has not run at full size.
 
 ## Test
 
-`ManyBrokersTest` simulates the mended part. One machine cannot run the rest.
+`logs/slow_is_not_lost.py`, `PushbackTest` and `ManyBrokersTest` show the mended part. One machine cannot run the rest.

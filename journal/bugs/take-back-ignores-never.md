@@ -1,0 +1,21 @@
+# A failed switchover let a writer with `never` go on alone
+
+State: fixed
+IDs: core-2
+Found by: a model testing the core
+
+## How it showed
+
+The standby died just after the handover. The old writer took the link back, and acknowledged a write 7 s later. `never` was also accepted on a paused link, or with the standby down, and changed nothing.
+
+## Cause
+
+A take-back begins an unarmed generation, like any failover. Setting the policy did not look at the state.
+
+## Fix
+
+Under `never` only an operator's `failover` takes a link back. [The setting is stored only on a writer that waits](../only-a-named-cause-degrades.md#never), or with a new link.
+
+## Test
+
+`NamedCausesTest` and `cases/links/never_means_never.py`.
