@@ -1,18 +1,15 @@
 package io.twinlog.agent.broker;
 
-import org.apache.kafka.raft.RaftClient;
-
-import org.apache.kafka.image.ClusterImage;
-
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.apache.kafka.image.MetadataImage;
+import org.apache.kafka.image.ClusterImage;
 import org.apache.kafka.metadata.ControllerRegistration;
 import org.apache.kafka.metadata.VersionRange;
+import org.apache.kafka.raft.RaftClient;
 
 /**
  * Each node's release of Twinlog. A node registers it as the highest level of a feature that is never set, 1.2.3 as

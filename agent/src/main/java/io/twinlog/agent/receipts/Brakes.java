@@ -4,17 +4,13 @@ import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.call.Access;
 import io.twinlog.agent.fence.Acknowledgements;
-import io.twinlog.agent.log.LocalMarks;
 import io.twinlog.core.call.Done;
 import io.twinlog.core.call.Loop;
-import io.twinlog.core.link.Arming;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.Phase;
 import io.twinlog.core.receipts.Brake;
-import io.twinlog.core.receipts.CatchUp;
 import io.twinlog.core.receipts.SlowProducers;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
@@ -25,8 +21,6 @@ import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.ProduceResponse;
 import org.apache.kafka.network.Request;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Slows a link's producers as Kafka's quotas do, for a switchover. No answer is held. */
 final class Brakes {
@@ -64,7 +58,8 @@ final class Brakes {
 
     /** Lets go at once of a link that no longer takes writes, so that its producers hear of that. */
     void linksChanged(LinkView view) {
-        links.keySet().retainAll(view.links().stream().map(link -> link.spec().id()).toList());
+        links.keySet()
+                .retainAll(view.links().stream().map(link -> link.spec().id()).toList());
         for (Link link : view.links()) {
             OfLink known = links.get(link.spec().id());
             if (known != null && link.phase() != Phase.WRITING) {

@@ -1,10 +1,7 @@
 package io.twinlog.agent.receipts;
 
-import io.twinlog.agent.log.LocalMarks;
-
-import java.util.concurrent.TimeUnit;
-
 import io.twinlog.agent.broker.Protections.Holding;
+import io.twinlog.agent.log.LocalMarks;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.receipts.Lateness;
 import io.twinlog.core.receipts.Progress;
@@ -12,6 +9,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import kafka.cluster.Partition;
 import org.apache.kafka.common.TopicPartition;

@@ -1,7 +1,5 @@
 package io.twinlog.agent.receipts;
 
-import org.jspecify.annotations.Nullable;
-
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Health;
 import io.twinlog.agent.broker.Leases;
@@ -11,6 +9,7 @@ import io.twinlog.agent.broker.Protections.Holding;
 import io.twinlog.agent.fence.Acknowledgements;
 import io.twinlog.agent.network.Pipelining;
 import io.twinlog.core.call.Loop;
+import io.twinlog.core.link.Internal;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.Phase;
 import io.twinlog.core.receipts.Flow;
@@ -18,21 +17,21 @@ import io.twinlog.core.receipts.Pushback;
 import io.twinlog.core.report.Problem;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.Collections;
 import java.util.WeakHashMap;
-import io.twinlog.core.link.Internal;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.requests.ProduceRequest;
 import org.apache.kafka.network.Request;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -58,6 +57,7 @@ final class PacedWrites {
 
     /** Weak, since an earlier interceptor may answer one. */
     private final Map<Request, String> resumed = Collections.synchronizedMap(new WeakHashMap<>());
+
     private final AtomicLong heldBytes = new AtomicLong();
 
     private @Nullable Loop resumer;
@@ -84,9 +84,8 @@ final class PacedWrites {
 
     /** Otherwise a write goes to Kafka at once: it is either refused there, or waits for nobody. */
     private boolean paces(Link link) {
-        boolean mayReturn = !link.spec().paused()
-                && !link.state().disarmed()
-                && link.spec().throttleBytesPerSecond() == 0;
+        boolean mayReturn =
+                !link.spec().paused() && !link.state().disarmed() && link.spec().throttleBytesPerSecond() == 0;
         return link.spec().synchronous()
                 && link.phase() == Phase.WRITING
                 && (mayReturn || !link.state().protection().degraded())
@@ -160,7 +159,8 @@ final class PacedWrites {
         Set<TopicPartition> unpaced = new HashSet<>();
         List<Ledger> busy = new ArrayList<>();
         for (Ledger ledger : ledgers.all()) {
-            Flow.Look look = ledger.linkName().equals(link.name()) ? ledger.bytes.look(ledger.receipt()) : Flow.Look.IDLE;
+            Flow.Look look =
+                    ledger.linkName().equals(link.name()) ? ledger.bytes.look(ledger.receipt()) : Flow.Look.IDLE;
             TopicPartition name = ledger.partition.topicPartition();
             if (!look.equals(Flow.Look.IDLE) && !Internal.isInternal(name.topic())) {
                 if (degraded && !ledger.isBeingCopied(awakeNanos)) {
@@ -192,10 +192,14 @@ final class PacedWrites {
     private void drop(Request request, Duration after) {
         heldBytes.addAndGet(-request.sizeInBytes());
         produce(request).clearPartitionRecords();
-        resumer().schedule(
-                after,
-                () -> Pipelining.turnOf(request)
-                        .thenRun(() -> broker.requests().apis().requestChannel().closeConnection(request, Map.of())));
+        resumer()
+                .schedule(
+                        after,
+                        () -> Pipelining.turnOf(request)
+                                .thenRun(() -> broker.requests()
+                                        .apis()
+                                        .requestChannel()
+                                        .closeConnection(request, Map.of())));
     }
 
     /** A thread of its own, since Kafka's queue of requests may block it. */
@@ -217,11 +221,12 @@ final class PacedWrites {
         OfLink known = links.get(link.name());
         if (known != null && known.slows()) {
             report.problems()
-                    .add(new Problem(
-                            "producers-slowed",
-                            false,
-                            "Producers are held back, so that the standby can catch up or keep up.",
-                            "Widen the line, or run 'twinlog link alter --mode async' to give up the protection instead."));
+                    .add(
+                            new Problem(
+                                    "producers-slowed",
+                                    false,
+                                    "Producers are held back, so that the standby can catch up or keep up.",
+                                    "Widen the line, or run 'twinlog link alter --mode async' to give up the protection instead."));
         }
     }
 

@@ -1,7 +1,5 @@
 package io.twinlog.agent.receipts;
 
-import java.util.stream.Stream;
-
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Component;
 import io.twinlog.agent.broker.Doubts;
@@ -36,6 +34,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
 import kafka.cluster.Partition;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.requests.RequestContext;
@@ -206,10 +205,11 @@ public final class ReceiptKeeper implements Component, Receipts {
     }
 
     private Stream<Ledger> ledgersOf(LinkView view, Link link, List<PartitionId> ids) {
-        return ids.stream().flatMap(id -> name(view, link, id)
-                .flatMap(name -> Logs.partition(broker, name))
-                .map(partition -> ledgers.find(link, partition))
-                .stream());
+        return ids.stream()
+                .flatMap(id -> name(view, link, id)
+                        .flatMap(name -> Logs.partition(broker, name))
+                        .map(partition -> ledgers.find(link, partition))
+                        .stream());
     }
 
     /** @param from null for a call that came on no connection */

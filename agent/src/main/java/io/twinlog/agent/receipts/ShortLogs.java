@@ -1,7 +1,5 @@
 package io.twinlog.agent.receipts;
 
-import java.util.stream.IntStream;
-
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Doubts;
 import io.twinlog.agent.broker.LinkView;
@@ -9,6 +7,7 @@ import io.twinlog.agent.log.Logs;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.Shadow;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import kafka.cluster.Partition;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.image.TopicImage;

@@ -15,7 +15,13 @@ final class RequestWays {
 
             // Records, and where to find them.
             Way.of(ApiKeys.PRODUCE)
-                    .before("PacedWrites", "FinalRefusals", "TransactionFence", "SequenceGaps", "SharedProducers", "AddedWrites")
+                    .before(
+                            "PacedWrites",
+                            "FinalRefusals",
+                            "TransactionFence",
+                            "SequenceGaps",
+                            "SharedProducers",
+                            "AddedWrites")
                     .gate("AddedWrites")
                     .after(
                             "Brakes",

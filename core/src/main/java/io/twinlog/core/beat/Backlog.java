@@ -1,17 +1,14 @@
 package io.twinlog.core.beat;
 
-import java.util.stream.Collectors;
-
-import java.util.Comparator;
-
-import java.util.List;
-
 import io.twinlog.core.Call;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Positions;
 import io.twinlog.core.receipts.CatchUp;
 import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Objects;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**

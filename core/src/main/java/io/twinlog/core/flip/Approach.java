@@ -65,10 +65,13 @@ final class Approach {
             boolean known = !last.isStuckSince(first) || hasMeasured(BEFORE_A_REFUSAL);
             if (isClose()
                     || last.lagMs() == null
-                    || ((isWaitedFor() || (known && lacksLittle())) && objection().isEmpty())) {
+                    || ((isWaitedFor() || (known && lacksLittle()))
+                            && objection().isEmpty())) {
                 return completedFuture(false);
             }
-            if (known && hasMeasured(MEASURING) && (slowingHelps() || objection().isEmpty())) {
+            if (known
+                    && hasMeasured(MEASURING)
+                    && (slowingHelps() || objection().isEmpty())) {
                 return completedFuture(slowingHelps());
             }
             if (hasMeasured(BEFORE_A_REFUSAL)) {

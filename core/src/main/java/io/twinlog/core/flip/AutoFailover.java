@@ -200,9 +200,7 @@ final class AutoFailover {
         if (writer != null && !writer.state().inOffice() && !job.contacts.hasSealed(link, sight.witness())) {
             return Optional.of("the other cluster answers, and is not the writer");
         }
-        return loss(sight)
-                .or(() -> failover.objection(sight.witness()))
-                .or(() -> Unattended.objection(job.contacts));
+        return loss(sight).or(() -> failover.objection(sight.witness())).or(() -> Unattended.objection(job.contacts));
     }
 
     private CompletableFuture<Duration> withhold(String writer, String reason) {

@@ -16,7 +16,6 @@ import io.twinlog.core.link.Protection.Stage;
 import java.time.Duration;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 
 /** Changes a link's {@link FailoverPolicy}. The writer decides, like any shared setting. */
 final class PolicyChanges {
@@ -79,7 +78,8 @@ final class PolicyChanges {
                     if (now.state().protection().degraded()) {
                         throw stillDegraded(link, "All but --degrade-after never is stored");
                     }
-                    return store(now, degradingAfter(FailoverPolicy.NEVER, now.spec().failover()), orderedBy);
+                    return store(
+                            now, degradingAfter(FailoverPolicy.NEVER, now.spec().failover()), orderedBy);
                 });
     }
 

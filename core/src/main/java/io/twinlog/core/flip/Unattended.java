@@ -1,7 +1,6 @@
 package io.twinlog.core.flip;
 
 import io.twinlog.core.Refusal;
-import io.twinlog.core.call.LeaseCalls.Standing;
 import io.twinlog.core.link.FailoverPolicy;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkState;

@@ -148,7 +148,9 @@ public final class Pushback<L, W> {
         long gained = 0;
         for (var each : logs.entrySet()) {
             Amounts log = each.getValue();
-            gained += log.backlog ? looks.getOrDefault(each.getKey(), Flow.Look.IDLE).crossed() : 0;
+            gained += log.backlog
+                    ? looks.getOrDefault(each.getKey(), Flow.Look.IDLE).crossed()
+                    : 0;
             log.backlog = log.room(ownSpare) < 0 && !hasRoom(log);
             if (log.backlog) {
                 behind.backlog = true;

@@ -1,13 +1,12 @@
 package io.twinlog.core.receipts;
 
-import java.util.Objects;
-
 import io.twinlog.core.Call;
 import io.twinlog.core.call.Done;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Rows;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.UUID;
 
 /**
@@ -16,7 +15,8 @@ import java.util.UUID;
  * @param handedOver the copies that it has just ceased to lead, whose next leader must align before it gives a receipt
  * @param queued the copies that lack only what a full line is still bringing; none before release 0.5.1
  */
-public record SendReceipts(UUID linkId, int generation, List<Rows> rows, List<PartitionId> handedOver, List<PartitionId> queued)
+public record SendReceipts(
+        UUID linkId, int generation, List<Rows> rows, List<PartitionId> handedOver, List<PartitionId> queued)
         implements Call<Done> {
     private static final int WIDTH = 2;
 

@@ -3,11 +3,8 @@ package io.twinlog.core.receipts;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
-import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Simulates a broker before a switchover. Each of its producers writes a unit as soon as it has its last answer, which takes

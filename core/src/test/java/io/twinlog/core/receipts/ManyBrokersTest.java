@@ -1,13 +1,11 @@
 package io.twinlog.core.receipts;
 
-import java.util.Map;
-
-import java.util.Set;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -67,7 +65,8 @@ class ManyBrokersTest {
                     log.end += log.held ? 0 : STEP;
                 }
             }
-            for (Log admitted : pushback.review(led.stream().collect(Collectors.toMap(log -> log, Log::step)), Set.of(), nanos())) {
+            for (Log admitted :
+                    pushback.review(led.stream().collect(Collectors.toMap(log -> log, Log::step)), Set.of(), nanos())) {
                 admitted.held = false;
                 admitted.end += STEP;
             }

@@ -90,7 +90,8 @@ class PushbackTest {
     private void copy() {
         long left = bytesASecond * STEP_MS / 1000;
         for (int round = 0; round < 3; round++) {
-            List<Log> behind = logs.stream().filter(log -> log.receipt < log.seenEnd).toList();
+            List<Log> behind =
+                    logs.stream().filter(log -> log.receipt < log.seenEnd).toList();
             long share = left / Math.max(1, behind.size());
             for (Log log : behind) {
                 long bytes = Math.min(share, log.seenEnd - log.receipt);

@@ -1,23 +1,19 @@
 package io.twinlog.core.sim;
 
-import io.twinlog.core.call.LeaseCalls;
-
-import io.twinlog.core.link.Link;
-
-import io.twinlog.core.link.Protection;
-
-import io.twinlog.core.link.NameFilter;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.core.Call;
+import io.twinlog.core.call.LeaseCalls;
 import io.twinlog.core.call.LinkChecks;
 import io.twinlog.core.call.Operator;
 import io.twinlog.core.call.SetFailoverPolicy;
 import io.twinlog.core.link.FailoverPolicy;
 import io.twinlog.core.link.FailoverPolicy.Mode;
+import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkMode;
+import io.twinlog.core.link.NameFilter;
 import io.twinlog.core.link.Phase;
+import io.twinlog.core.link.Protection;
 import io.twinlog.core.link.Protection.Stage;
 import io.twinlog.core.report.FlipReport.Kind;
 import java.util.List;

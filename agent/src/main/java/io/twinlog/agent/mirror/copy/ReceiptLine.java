@@ -1,7 +1,5 @@
 package io.twinlog.agent.mirror.copy;
 
-import java.util.ArrayList;
-
 import io.twinlog.agent.call.Threads;
 import io.twinlog.client.Carrier;
 import io.twinlog.client.Dialer;
@@ -18,6 +16,7 @@ import io.twinlog.core.receipts.ReceiptPace;
 import io.twinlog.core.receipts.SendReceipts;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -150,7 +149,8 @@ final class ReceiptLine {
         if (news.isEmpty() && left.isEmpty() && queued.isEmpty()) {
             return false;
         }
-        SendReceipts call = SendReceipts.of(link.spec().id(), link.generation(), news, left).withQueued(queued);
+        SendReceipts call =
+                SendReceipts.of(link.spec().id(), link.generation(), news, left).withQueued(queued);
         connection.send(Carrier.request(Envelope.of(call, TIMEOUT, link.spec().peerClusterId())), TIMEOUT);
         inFlight.add(new Sent(call, System.nanoTime()));
         return true;
