@@ -6,9 +6,10 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.apache.kafka.image.MetadataImage;
+import org.apache.kafka.image.ClusterImage;
 import org.apache.kafka.metadata.ControllerRegistration;
 import org.apache.kafka.metadata.VersionRange;
+import org.apache.kafka.raft.RaftClient;
 
 /**
  * Each node's release of Twinlog. A node registers it as the highest level of a feature that is never set, 1.2.3 as
@@ -26,11 +27,14 @@ public final class NodeReleases {
 
     /** By node, such as "broker 101". */
     public static Map<String, String> of(Broker broker) {
-        MetadataImage image = broker.view().image();
+        return of(broker.view().image().cluster(), broker.server().raftManager().client());
+    }
+
+    static Map<String, String> of(ClusterImage nodes, RaftClient<?> quorum) {
         Map<String, String> releases = new LinkedHashMap<>();
-        new TreeMap<>(image.cluster().brokers())
+        new TreeMap<>(nodes.brokers())
                 .forEach((id, node) -> releases.put("broker " + id, name(node.supportedFeatures())));
-        broker.controllers(image).stream()
+        AgentFeature.voters(nodes.controllers().values(), quorum).stream()
                 .sorted(Comparator.comparingInt(ControllerRegistration::id))
                 .forEach(node -> releases.put("controller " + node.id(), name(node.supportedFeatures())));
         return releases;

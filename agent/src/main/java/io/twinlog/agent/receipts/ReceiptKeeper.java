@@ -34,6 +34,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
 import kafka.cluster.Partition;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.requests.RequestContext;
@@ -56,6 +57,7 @@ public final class ReceiptKeeper implements Component, Receipts {
     private final StoredDeletions deletions;
     private final SlowMetadata metadata;
     private final Brakes brakes;
+    private final PacedWrites paced;
     private final ShortLogs shortLogs;
     private final BoundedWatermarks watermarks;
     private final AtomicBoolean leadersChanged = new AtomicBoolean(true);
@@ -81,7 +83,8 @@ public final class ReceiptKeeper implements Component, Receipts {
         watermarks = new BoundedWatermarks(broker, protections, leases, mirror, ledgers, ticker::wake);
         broker.calls().serve(SendReceipts.class, Access.NODE, (call, caller) -> receive(call, caller.context()));
         broker.provide(Receipts.class, this);
-        brakes = new Brakes(broker, ledgers, loop);
+        brakes = new Brakes(broker, loop);
+        paced = new PacedWrites(broker, protections, leases, ledgers, ticker::wake);
         shortLogs = new ShortLogs(broker, doubts);
         broker.health().register(this::report);
         metadata = new SlowMetadata(loop::nanos);
@@ -96,7 +99,6 @@ public final class ReceiptKeeper implements Component, Receipts {
                 watermarks::holds,
                 () -> broker.links().stream().anyMatch(link -> link.spec().coversAll()));
         protections.onChange(ticker::wake);
-        brakes.start();
         ticker.wake();
     }
 
@@ -178,7 +180,7 @@ public final class ReceiptKeeper implements Component, Receipts {
                         true,
                         "Writes and commits wait for a standby that is late. The link does not degrade, since " + why
                                 + ".",
-                        "Bring the standby back, or run 'twinlog link disarm' to go on without it.")));
+                        "Bring the standby back, or run 'twinlog link alter --mode async' to go on without it.")));
     }
 
     private Done receive(SendReceipts call, @Nullable RequestContext from) {
@@ -197,12 +199,17 @@ public final class ReceiptKeeper implements Component, Receipts {
                         .filter(partition -> receive(link, partition, receipt, sender))
                         .ifPresent(received::add));
         watermarks.raise(received);
-        call.handedOver()
-                .forEach(id -> name(view, link, id)
+        ledgersOf(view, link, call.handedOver()).forEach(Ledger::copyHandedOver);
+        ledgersOf(view, link, call.queued()).forEach(ledger -> ledger.waitsForLine(sender, awakeNanos));
+        return Done.DONE;
+    }
+
+    private Stream<Ledger> ledgersOf(LinkView view, Link link, List<PartitionId> ids) {
+        return ids.stream()
+                .flatMap(id -> name(view, link, id)
                         .flatMap(name -> Logs.partition(broker, name))
                         .map(partition -> ledgers.find(link, partition))
-                        .ifPresent(Ledger::copyHandedOver));
-        return Done.DONE;
+                        .stream());
     }
 
     /** @param from null for a call that came on no connection */
@@ -263,7 +270,7 @@ public final class ReceiptKeeper implements Component, Receipts {
         }
         overdue.forEach((link, ledger) -> protections.late(link, ledger.whyOverdue(awakeNanos)));
         overdueLinks = overdue.keySet().stream().map(Link::name).toList();
-        return waits;
+        return paced.review(awakeNanos) || waits;
     }
 
     private boolean keepsLedgers(Link link) {
