@@ -45,3 +45,6 @@ A standby of 0.5.0 does not keep to its 30 s. The first form took any grant for 
 ## Checks
 
 The simulation's `ONLY_A_NAMED_CAUSE_DEGRADES` held for 3,000 seeds. `DOUBT_STAYS_LOCAL` and `CHANGE_IGNORES_NEVER` break it. `NamedCausesTest` brings the standby back at each 2.5 s of an outage, and gets two writers once the witness hides how long it was.
+
+New timings brought seed 2231 to a mistake of the simulation's own. Both clusters were restored and the witness restarted, so nobody could know that the standby was a backup. `SimPermissions` expected that the writer could,
+since it compared the stamp of the writer's earlier generation with the standby's. It now compares the generations too.

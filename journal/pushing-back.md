@@ -24,7 +24,7 @@ A limit on the age of the oldest record would come too late: one connection appe
 Writes beyond that wait in turn for credit, which is half of what the logs with a backlog get across. So a backlog shrinks under any load, and nobody is slowed while the standby copies twice as fast as they write.
 The credit is pooled, since one log's turn on a full line can be many seconds away. Beyond two minutes of backlog it is nine tenths, since halving production for hours is an outage too.
 
-The same rule serves a level link, a degraded one, a first copy and a rejoin. `Overload`, with its six verdicts and its rests, is gone.
+The same rule serves a level link, a degraded one and a rejoin. A new link is spared until it first holds, as the manual promised of a first copy, so one whose line is too narrow from the start never does. `Overload`, with its six verdicts and its rests, is gone.
 
 ## What counts as progress
 
@@ -37,12 +37,12 @@ So a standby's broker that is alive and stands still for a second, as cold ones 
 
 ## Runs
 
-All on 2 x 3 brokers and 60 ms, but for the last, on a machine with a load of 100 to 200. One run each.
+All on 2 x 3 brokers and 60 ms, but for the last, on a machine with a load of 100 to 200. One run each. Only the second was repeated after [the last mend](#what-went-wrong).
 
 | Case | 0.5.0 (b2c90192) | Now |
 |---|---|---|
 | One partition is offered 1.5 times its connection | Degraded within 45 s | Level for the 75 s, at 0.98 of 1 MB/s, with 5 MB awaiting receipts |
-| Three hot partitions, from 12 s behind | No return in 130 s | Level at the third look, after about 20 s |
+| Three hot partitions, from 12 s behind | No return in 130 s | Level at the fourth look, 27 s after the first. The hottest got 0.2 to 0.5 MB/s meanwhile |
 | A burst of 60 MB on 12 MB/s | Degraded | Level; acknowledged in 7.4 s |
 | A rejoin with 33 s of backlog, under 1.1 times the line | Not ended after 124 s | **Not ended after 120 s.** [It stays open](bugs/rejoin-starves-under-load.md) |
 | 100 MB at once on 1 MB/s, with `never` | 25 MB acknowledged, 351 MB in the log | All in 108 s, and 100 MB in the log |
@@ -60,4 +60,5 @@ The scripts passed all the same; their rate of 0.0 MB/s gave it away, which I fi
 - Credit comes in the lumps in which a backlog crosses. In a traced run they were up to 2 s apart.
 - Other topics on a held write's connection wait too.
 - A held write keeps its bytes in the heap. Beyond an eighth of it, or two thirds of the write's timeout, it is dropped and its connection closed.
+- Ninety producers with a timeout of 6 s sent 144 MB at once over 3 MB/s. Nothing failed or was lost, and the idempotent ones had no duplicate. Four of the 45 others had some; that was not traced.
 - Producers no longer show this as `produce-throttle-time`. `check` has `producers-slowed`.

@@ -1,6 +1,6 @@
 """One broker of the writer loses power and the tail of a log, and the line is cut. A client writes to a sound partition on the
 other broker, both while the first is down and after its return. That must not degrade the link, since only the standby has
-the lost records, and the failover that keeps them must stay lossless."""
+the lost records, and the failover that keeps them must stay lossless. A broker that stops in order has lost nothing."""
 
 from confluent_kafka.admin import NewTopic
 
@@ -15,6 +15,15 @@ def check():
         sound, struck = nodes(p, "east")
         for name, node in (("other", sound), ("pay", struck)):
             create_topic(admin(p.east), NewTopic(name, 1, replica_assignment=[[node["id"]]]))
+        write(p.east, "other", ["before"])
+        await_zero_loss(p)
+        p.act("stop", f"east/{struck['id']}")
+        p.lag()
+        need(acknowledged(p.east, "other", 60), "a broker that stopped in order kept the link from degrading")
+        p.act("heal", "east")
+        p.act("start", f"east/{struck['id']}")
+        await_zero_loss(p)
+
         # A slow machine must not degrade the link before the fault.
         make_synchronous(p, "never")
         paid = named("p", 0, 100)

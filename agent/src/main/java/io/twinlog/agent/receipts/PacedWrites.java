@@ -1,5 +1,7 @@
 package io.twinlog.agent.receipts;
 
+import io.twinlog.core.link.Protection;
+
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Health;
 import io.twinlog.agent.broker.Leases;
@@ -109,14 +111,18 @@ final class PacedWrites {
         // A request that has waited comes here again, and goes on with the links after the one that admitted it.
         String passed = resumed.remove(request);
         for (String name : new TreeSet<>(byLink.keySet()).tailSet(passed == null ? "" : passed, false)) {
-            if (!links.computeIfAbsent(name, first -> new OfLink())
-                    .pushback
-                    .admits(request, byLink.getOrDefault(name, Map.of()))) {
+            OfLink known = links.computeIfAbsent(name, first -> new OfLink());
+            if (!isInFirstCopy(view, view.link(name)) && !known.pushback.admits(request, byLink.getOrDefault(name, Map.of()))) {
                 began(name, request);
                 return true;
             }
         }
         return false;
+    }
+
+    /** Making a link must not slow production. Its backlog is still measured, to know when it may begin to hold. */
+    private static boolean isInFirstCopy(LinkView view, @Nullable Link link) {
+        return link != null && link.state().protection().equals(Protection.NONE) && view.cuts(link).isEmpty();
     }
 
     private void began(String link, Request request) {

@@ -86,7 +86,9 @@ final class SimPermissions {
                 && cluster.peer().brokers.stream()
                         .allMatch(broker ->
                                 era.equals(Era.of(broker.view.link())) && SimStamps.of(broker.view) > stamp + 1)
-                && SimStamps.of(cluster.peer().image) > stamp + 1;
+                && SimStamps.of(cluster.peer().image) > stamp + 1
+                // A writer that was restored as well may have gone back to another generation's stamps.
+                && cluster.peer().link().generation() >= era.generation();
         stale = exposed ? cluster : null;
     }
 
