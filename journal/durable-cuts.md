@@ -21,6 +21,9 @@ The partitions reopened, [used those offsets again](bugs/lost-below-the-cut.md),
 A broker that has made a cut is waited for until Kafka fences it. Any other is skipped once it is silent. One whose disks hang holds the failover until it is stopped, and the command says so.
 A time limit would have opened logs that are on no disk.
 
+The first form never synced a broker that it had skipped. A model that tested it made that one the last known leader at a loss of power, and the two synced replicas truncated from 200 records to its 90.
+Such a broker now syncs by itself. And a closed leader below its cut serves no follower, since Kafka may elect one that never woke.
+
 A writer also syncs, with nothing waiting for it, when it degrades, stops being armed, or loses its link. A switchover does not: its old writer is a standby at once, and a log in doubt is compared with that.
 
 A leader whose log ends below its cut, and has no record of the new generation, stores `SHORT` and withdraws the verdict. No standby can vouch for it. An old writer that has those records keeps them through its rejoin, until the operator has chosen.
@@ -33,7 +36,7 @@ A log below its cut waits for `link accept-restore`, and so does the rejoin.
 
 ## Checks
 
-The protocol's simulation has the invariant `CUT_IS_DURABLE`, and breaks it if a slow broker is taken to have synced. `flips/power_fails_after_the_failover.py` and `replay/lost_below_the_cut.py` run on processes.
+The protocol's simulation has the invariant `CUT_IS_DURABLE`, and breaks it if a slow broker is taken to have synced. `flips/power_fails_after_the_failover.py`, `flips/broker_misses_the_sync.py` and `replay/lost_below_the_cut.py` run on processes.
 
 ## Left
 

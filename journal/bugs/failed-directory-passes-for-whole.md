@@ -1,6 +1,6 @@
 # A log directory that failed and came back short passed for whole
 
-IDs: auto-4
+IDs: auto-4, cutsa-3
 State: fixed
 Found by: a model testing automatic failover in release 0.5.0
 
@@ -19,19 +19,17 @@ A failure of any directory now counts at the next start as a loss of power does.
 | Sign | Covers |
 |---|---|
 | Another directory shows a clean stop | A broker that went on and was stopped, also under an earlier release |
-| `twinlog-failed` on the other directories | One that went on and was killed |
-| `twinlog-failed-RUN` in `java.io.tmpdir`, written by a hook before Kafka acts | One that halts at once, since the directory was its last or held the metadata log |
+| `twinlog-failed-RUN` in `java.io.tmpdir`, written by a hook before Kafka acts | One that is killed afterwards, or halts at once |
+| An unclean stop, and that folder has lost its files since | The same in a new container |
 
-The finder also proposed to compare mount IDs. They are used again after an unmount, and change at each start of a container, so every crash there would have closed the writer's logs. That was not built.
+The first fix lacked the third. A model that tested it had an offset used again, with one directory and a new temporary folder.
+
+The finder also proposed to compare mount IDs. They are used again after an unmount, so that was not built.
 
 ## Cost
 
-After a disk's failure, the logs that only that broker can lead wait for the standby's comparison.
+After a disk's failure, the logs that only that broker can lead wait for the standby's comparison. Where `java.io.tmpdir` does not outlast the process, every crash counts as a loss of power.
 
 ## Test
 
-`logs/failed_directory.py` has the last two signs, and fails on 0.5.0 with offset 10 used again. `DisksTest` has all three.
-
-## Left
-
-A broker that halts with its last directory, and comes back on the same machine with an empty temporary folder, has no sign. The standby's comparison still finds that loss.
+`logs/failed_directory.py` has the second sign, and fails on 0.5.0 with offset 10 used again. `DisksTest` has all three.

@@ -1,6 +1,6 @@
 # A new writer lost what the failover kept, and `lost` said 0
 
-IDs: 0.5.0 K1, 0.5.0 K150, suspects-7, suspects-8
+IDs: 0.5.0 K1, 0.5.0 K150, suspects-7, suspects-8, cutsa-2
 State: fixed
 Found by: a model attacking the rules on real processes, at 19e095a5
 

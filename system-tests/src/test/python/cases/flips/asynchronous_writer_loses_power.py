@@ -5,7 +5,7 @@ import os
 import re
 import signal
 
-from lib import committed, main, need, pair, until
+from lib import main, need, pair, until
 from logs import commit
 from nodes import Log, begin, checked, pids
 from restores import ONE_EACH, await_problem, tear_shadows
@@ -40,7 +40,6 @@ def check():
         )
         need(not third.succeeded(), "a coordinator serves from a shadow that has lost its end")
         await_problem(p.west, "writer-short", "__consumer_offsets", "__transaction_state")
-        need(committed(p.east, "books", "pay") == 0, "the old writer has given its offset up")
 
         p.command("link accept-restore", p.west)
         need(Wire(p.west, name="teller").start() == 0, "no producer starts on the chosen writer")

@@ -1,9 +1,8 @@
 """The new writer loses power just after a lossless failover, and must have all that was confirmed. It must also sync
 that when it is disarmed, and when it degrades."""
 
-from pathlib import Path
-
 from books import come_back, fail_over
+from files import synced
 from lib import committed, main, named, need, pair, read, until, write
 from logs import commit
 from nodes import nodes
@@ -18,14 +17,9 @@ def write_round(servers, number):
         write(servers, "pay", named("p", number * EACH, (number + 1) * EACH), partition, **{"batch.num.messages": 1})
 
 
-def synced(p):
-    """How far the new writer has synced each partition."""
-    lines = Path(nodes(p, "west")[0]["log_dir"], "recovery-point-offset-checkpoint").read_text().splitlines()
-    return [int(line.split()[2]) for line in lines if line.startswith("pay ")]
-
-
 def check():
     with pair("--mode", "sync", "--combined") as p:
+        disk = nodes(p, "west")[0]["log_dir"]
         p.topics(pay=PARTS)
         zombie, successor = Wire(p.east, name="teller"), Wire(p.east, name="teller")
         need(zombie.start() == successor.start() == 0, "inconclusive: no start")
@@ -36,7 +30,7 @@ def check():
         await_zero_loss(p)
         need(fail_over(p, "east")["lossless"], "inconclusive: the failover was not lossless")
         p.act("power-loss", "west")
-        need(synced(p) == [EACH] * PARTS, f"the new writer opened with {synced(p)} of {EACH} records synced")
+        need(synced(disk, "pay") == [EACH] * PARTS, f"the new writer opened with {synced(disk, "pay")} of {EACH} records synced")
         p.act("start", "west")
         until(lambda: p.command("status", p.west)["takes_writes"], "the new writer")
         for partition in range(PARTS):
@@ -52,7 +46,7 @@ def check():
         await_zero_loss(p)
         write_round(p.west, 1)
         p.command("link disarm", p.west)
-        until(lambda: synced(p) == [2 * EACH] * PARTS, "a sync after the disarming")
+        until(lambda: synced(disk, "pay") == [2 * EACH] * PARTS, "a sync after the disarming")
         p.command("link arm", p.west)
 
         await_zero_loss(p)
@@ -60,7 +54,7 @@ def check():
         await_zero_loss(p)
         p.act("kill", "east")
         write(p.west, "pay", ["alone"])
-        until(lambda: min(synced(p)) >= 3 * EACH, "a sync after the degrading")
+        until(lambda: min(synced(disk, "pay")) >= 3 * EACH, "a sync after the degrading")
         return "all that was confirmed was synced"
 
 

@@ -46,3 +46,9 @@ def lose_tail(folder, kept):
     """As a loss of power does to a crashed broker's last segment, which Kafka has not synced."""
     name = max(name for name in glob.glob(f"{folder}/*.log") if os.path.getsize(name))
     os.truncate(name, int(os.path.getsize(name) * kept))
+
+
+def synced(log_dir, topic):
+    """How far a broker has synced each partition of a topic."""
+    with open(f"{log_dir}/recovery-point-offset-checkpoint") as lines:
+        return [int(line.split()[2]) for line in lines if line.startswith(f"{topic} ")]

@@ -31,18 +31,21 @@ final class Disks implements LastRun {
     private final List<Path> all;
     private final String boot;
     private final Path aside;
+private final String asideId;
     private final UUID thisRun = UUID.randomUUID();
     private final List<Path> earlierSigns = new ArrayList<>();
-    private volatile boolean failed;
-    private boolean failureStored;
+    private boolean failed;
     private final List<Path> used = new ArrayList<>();
     private final @Nullable Flaw flaw;
     private volatile boolean unnoted;
     private boolean stoppedCleanly = true;
     private boolean copied;
 
-    /** @param changed see {@link Disks#changed} */
-    record Begun(Run run, String changed) {}
+    /**
+ * @param changed see {@link Disks#changed}
+ * @param aside see {@link Disks#identify}; null before release 0.5.1
+ */
+ record Begun(Run run, String changed, @Nullable String aside) {}
 
     /**
      * Before Kafka loads the logs, which removes its sign of a clean stop.
@@ -51,6 +54,7 @@ final class Disks implements LastRun {
      */
     Disks(List<Path> all, String boot, Path aside) {
         this.aside = aside;
+asideId = identify(aside);
         this.all = all;
         this.boot = boot;
         flaw = Custody.flawOf(all.stream().map(this::inspect).toList());
@@ -96,10 +100,9 @@ final class Disks implements LastRun {
         try {
             Begun last = Files.exists(disk.resolve(RUN))
                     ? Json.read(Files.readString(disk.resolve(RUN)), Begun.class)
-                    : new Begun(Run.earlier(all.size()), changed(disk));
+                    : new Begun(Run.earlier(all.size()), changed(disk), null);
             earlierSigns.add(signAside(last.run().id()));
-            if (Files.exists(disk.resolve(FAILED))
-                    || Files.exists(signAside(last.run().id()))) {
+            if ( Files.exists(signAside(last.run().id()))) {
                 stoppedCleanly = false;
                 return new Custody.Disk(last.run(), true, false);
             }
@@ -109,12 +112,12 @@ final class Disks implements LastRun {
                 return new Custody.Disk(last.run(), false, false);
             }
             stoppedCleanly = false;
-            // A clean stop leaves its sign on every disk that has not failed.
+            // A clean stop leaves its sign on every disk that has not failed. A new folder aside may have lost one.
             return new Custody.Disk(
                     last.run(),
                     !hasBoot
                             || !Files.readString(disk.resolve(BOOT)).equals(boot)
-                            || all.stream().anyMatch(Disks::showsCleanStop),
+                            || all.stream().anyMatch(Disks::showsCleanStop) || (last.aside() != null && !last.aside().equals(asideId)),
                     !last.changed().equals(changed(disk)));
         } catch (IOException | RuntimeException e) {
             LOG.warn("Cannot tell whether {} has lost power", disk, e);
@@ -138,11 +141,15 @@ final class Disks implements LastRun {
         }
     }
 
-    /** Blocks, and is for one thread. The other disks keep that sign too, for a broker that comes back in a new container. */
-    void storeFailure() {
-        if (failed && !failureStored) {
-            store(FAILED, true);
-            failureStored = true;
+/** The same for as long as the folder keeps its files. */
+    private static String identify(Path folder) {
+        Path mark = folder.resolve("twinlog-started");
+        try {
+            mark.toFile().createNewFile();
+            return Files.getLastModifiedTime(mark).toString();
+        } catch (IOException e) {
+            LOG.warn("Cannot write in {}, so every crash will count as a loss of power", folder, e);
+            return UUID.randomUUID().toString();
         }
     }
 
@@ -178,10 +185,10 @@ final class Disks implements LastRun {
         }
         Run run = new Run(thisRun, all.size());
         for (Path disk : all) {
-            write(disk.resolve(RUN), Json.write(new Begun(run, changed(disk))));
+            write(disk.resolve(RUN), Json.write(new Begun(run, changed(disk), asideId)));
             write(disk.resolve(BOOT), boot);
         }
-        store(FAILED, null);
+        
         earlierSigns.forEach(sign -> write(sign, ""));
     }
 

@@ -87,7 +87,6 @@ public final class RecordKeeper implements Component, History {
         reboots.start();
         RecordHooks.testimonies = testimonies;
         RecordHooks.disks = disks;
-        broker.threads().repeat("failed-disks", Duration.ofMillis(250), disks::storeFailure);
         broker.threads().repeat("reboots", Testimonies.EVERY, reboots::tend);
         Passes passes = new Passes(broker);
         broker.service(Protections.class)

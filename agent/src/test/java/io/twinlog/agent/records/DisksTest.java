@@ -70,14 +70,11 @@ class DisksTest {
 
         assertThat(start("boot", first, second).doubt()).isEqualTo(Flaw.POWER);
         assertThat(start("boot", first, second).doubt()).isNull();
-        assertThat(aside).isEmptyDirectory();
+        assertThat(aside).isDirectoryNotContaining("glob:**/twinlog-failed*");
     }
 
     @Test
-    void aFailureIsAFlawInANewContainerToo() {
-        Disks failing = start("boot", first, second);
-        failing.noteFailure();
-        failing.storeFailure();
+    void aCrashIsAFlawInANewContainerSinceItMayHaveBeenAFailure() {
         aside = spare;
 
         assertThat(start("boot", first, second).doubt()).isEqualTo(Flaw.POWER);

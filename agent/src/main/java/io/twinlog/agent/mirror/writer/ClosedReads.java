@@ -33,7 +33,7 @@ public final class ClosedReads {
     /** Throws an error that the reader retries. Cheap. */
     public void admit(TopicPartition name, FetchParams reader) {
         if (doubts.isAnyInDoubt()
-                && (reader.isFromFollower() ? wouldLoseDoubt(name) : !reader.isFromFuture() && isClosed(name))) {
+                && (reader.isFromFollower() ? wouldLoseDoubt(name) || wouldLoseCut(name) : !reader.isFromFuture() && isClosed(name))) {
             throw new NotLeaderOrFollowerException(name + " may lack records that the standby holds.");
         }
     }
@@ -45,6 +45,11 @@ public final class ClosedReads {
         return id != null
                 && WrittenLogs.linksOf(view, name.topic()).stream()
                         .anyMatch(link -> standings.closesUnstored(link, id));
+    }
+
+    /** Kafka elects the last known leader, though another replica may have all that the cut kept. That one would truncate. */
+    private boolean wouldLoseCut(TopicPartition name) {
+        return isClosed(name) && doubts.endsBelowCut(name);
     }
 
     private boolean isClosed(TopicPartition name) {

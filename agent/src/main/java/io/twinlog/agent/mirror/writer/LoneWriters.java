@@ -1,5 +1,15 @@
 package io.twinlog.agent.mirror.writer;
 
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Objects;
+import java.util.List;
+import io.twinlog.core.link.Positions;
+import io.twinlog.core.link.Position;
+import io.twinlog.core.link.Cuts;
+import io.twinlog.agent.broker.Component;
+import org.apache.kafka.image.MetadataDelta;
+import java.time.Duration;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.call.Access;
@@ -24,17 +34,23 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Syncs a link's logs whenever this cluster comes to hold, or may soon hold, the only copy of what two regions had confirmed. */
-public final class LoneWriters {
+public final class LoneWriters implements Component {
     private static final Logger LOG = LoggerFactory.getLogger(LoneWriters.class);
 
-    private final Broker broker;
+    private static final Duration EVERY = Duration.ofMillis(200);
+
+private final Broker broker;
     /** The latest of each link. */
     private final Map<String, Round> rounds = new HashMap<>();
 
-    private record Round(UUID id, CompletableFuture<Done> synced) {}
+    
+private final AtomicBoolean changed = new AtomicBoolean(true);
+
+private record Round(UUID id, CompletableFuture<Done> synced) {}
 
     public LoneWriters(Broker broker) {
         this.broker = broker;
+
         broker.calls()
                 .serveAsync(
                         Steps.SyncLogs.class, Access.NODE, (call, caller) -> once(broker.awaitLink(call.link()), call));
@@ -49,13 +65,39 @@ public final class LoneWriters {
         return round.synced();
     }
 
-    /** Nothing waits for these, since the standby had those records a moment ago. */
-    public void see(LinkView previous, LinkView view) {
-        for (Link before : previous.links()) {
+    @Override
+public void start() { broker.threads().repeat("missed-syncs", EVERY, this::syncMissedCuts); }
+
+/** Nothing waits for these syncs, since the standby had those records a moment ago. */
+@Override
+public void afterMetadata(LinkView previous, LinkView view, MetadataDelta delta) {
+ if (delta.topicsDelta() != null || !view.links().equals(previous.links())) { changed.set(true); }
+for (Link before : previous.links()) {
             if (losesStandby(before, view.link(before.name()))) {
                 sync(previous, before, null);
             }
         }
+    }
+
+    /** A failover does not wait for a broker that is silent or down. Its replicas may reach the cuts only as they join the ISR. */
+private void syncMissedCuts() {
+  if (changed.getAndSet(false)) {
+    LinkView view = broker.view();
+    List<UnifiedLog> missed = view.links().stream().flatMap(link -> missed(view, link)).toList();
+    if (!missed.isEmpty()) { SyncedLogs.sync(broker, missed.stream()); }
+  }
+}
+
+private Stream<UnifiedLog> missed(LinkView view, Link link) {
+  return view.cuts(link).filter(cuts -> cuts.lossy() || cuts.keepsAll() || cuts.takenBack()).stream()
+    .flatMap(cuts -> replicas(view, link).filter(log -> {
+        Position cut = cuts.positions().get(LinkView.id(log));
+        return cut != null && log.recoveryPoint() < Math.min(cut.offset(), log.logEndOffset());
+    }));
+}
+
+private Stream<UnifiedLog> replicas(LinkView view, Link link) {
+        return SyncedLogs.replicas(broker, view.topics(link).stream().map(TopicImage::name));
     }
 
     private static boolean losesStandby(Link before, @Nullable Link after) {
@@ -70,8 +112,7 @@ public final class LoneWriters {
     }
 
     private CompletableFuture<Done> sync(LinkView view, Link link, @Nullable Set<PartitionId> only) {
-        Stream<UnifiedLog> topics = SyncedLogs.replicas(
-                        broker, view.topics(link).stream().map(TopicImage::name))
+        Stream<UnifiedLog> topics = replicas(view, link)
                 .filter(log -> only == null || only.contains(LinkView.id(log)));
         Stream<UnifiedLog> coordinators = SyncedLogs.replicas(
                 broker,
