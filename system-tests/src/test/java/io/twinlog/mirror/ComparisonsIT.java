@@ -1,5 +1,6 @@
 package io.twinlog.mirror;
 
+import io.twinlog.core.link.Link;
 import static io.twinlog.mirror.Site.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -41,6 +42,7 @@ class ComparisonsIT {
     private static Sandbox sandbox;
     private static Site east;
     private static Site west;
+private static Link link;
 
     /** The fields of the call by which a standby's leader says that the writer lacks records. */
     record Report(UUID link, int generation, List<Comparison> logs) {}
@@ -59,6 +61,7 @@ class ComparisonsIT {
                         .jvmOption(Breakpoint.OPTION));
         east = new Site(sandbox, Sandbox.EAST);
         west = new Site(sandbox, Sandbox.WEST);
+link = send(sandbox.east().direct(), new Operator.DescribeLink(null)).link();
     }
 
     @AfterAll
@@ -80,7 +83,7 @@ class ComparisonsIT {
                 new Breakpoint(sandbox, west.broker(201), "io.twinlog.agent.mirror.copy.Sources", "describe")) {
             send(
                     sandbox.west().controllers().get(0).address(Node.CONTROLLER),
-                    new Store.BumpEpochs(List.of(new Store.Bump(copy, EpochBands.firstEpoch(1)))));
+                    new Store.BumpEpochs(List.of(new Store.Bump(copy, EpochBands.firstEpoch(link.generation() + 1)))));
             asking.await();
             asking.letOthersPass();
             east.twinlog("link", "alter", "--mode", "sync");
@@ -96,13 +99,9 @@ class ComparisonsIT {
     @Test
     void aSoundCoordinatorsLogThatWasClosedOpensAgain() {
         eventually().until(ComparisonsIT::isLevel);
-        UUID link = send(sandbox.east().direct(), new Operator.DescribeLink(null))
-                .link()
-                .spec()
-                .id();
         var offsets = new PartitionId(Shadow.OFFSETS.pointId(), 0);
 
-        byte[] report = Packet.write(new Report(link, 0, List.of(new Comparison(offsets, 0, 0))));
+        byte[] report = Packet.write(new Report(link.spec().id(), link.generation(), List.of(new Comparison(offsets, 0, 0))));
         assertThat(send(sandbox.east().direct(), new Envelope("ReportComparisons", report, 30_000, null, null))
                         .error())
                 .isNull();
