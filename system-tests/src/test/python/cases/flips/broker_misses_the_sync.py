@@ -1,10 +1,10 @@
 """A broker of the standby is frozen during a lossless failover. It must sync its replica once it is back. If it loses those
 records all the same and Kafka elects it, the whole replica must keep them, and open with them when it is elected."""
 
-from files import batches, lose_tail, synced
-from lib import main, named, need, pair, read, until, write
 from confluent_kafka import ElectionType, TopicPartition
-from lib import admin
+
+from files import batches, lose_tail, synced
+from lib import admin, main, named, need, pair, read, until, write
 from logs import state
 from nodes import acknowledged, nodes
 from restores import await_problem

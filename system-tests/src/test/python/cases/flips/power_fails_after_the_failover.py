@@ -30,7 +30,10 @@ def check():
         await_zero_loss(p)
         need(fail_over(p, "east")["lossless"], "inconclusive: the failover was not lossless")
         p.act("power-loss", "west")
-        need(synced(disk, "pay") == [EACH] * PARTS, f"the new writer opened with {synced(disk, 'pay')} of {EACH} records synced")
+        need(
+            synced(disk, "pay") == [EACH] * PARTS,
+            f"the new writer opened with {synced(disk, 'pay')} of {EACH} records synced",
+        )
         p.act("start", "west")
         until(lambda: p.command("status", p.west)["takes_writes"], "the new writer")
         for partition in range(PARTS):

@@ -51,7 +51,8 @@ class LostRegionIT {
 
     @BeforeAll
     static void start() {
-        sandbox = Sandbox.up(dir, SandboxOptions.asynchronous().brokers(1).combined().withoutLink());
+        sandbox = Sandbox.up(
+                dir, SandboxOptions.asynchronous().brokers(1).combined().withoutLink());
         on(EAST).createTopic(1, 1);
         on(EAST).awaitAccepted();
         sandbox.backup(EAST);

@@ -1,6 +1,5 @@
 package io.twinlog.mirror;
 
-import io.twinlog.core.link.Link;
 import static io.twinlog.mirror.Site.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -14,6 +13,7 @@ import io.twinlog.core.call.Operator;
 import io.twinlog.core.call.Reply;
 import io.twinlog.core.call.Store;
 import io.twinlog.core.link.EpochBands;
+import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkMode;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Shadow;
@@ -42,7 +42,7 @@ class ComparisonsIT {
     private static Sandbox sandbox;
     private static Site east;
     private static Site west;
-private static Link link;
+    private static Link link;
 
     /** The fields of the call by which a standby's leader says that the writer lacks records. */
     record Report(UUID link, int generation, List<Comparison> logs) {}
@@ -61,7 +61,7 @@ private static Link link;
                         .jvmOption(Breakpoint.OPTION));
         east = new Site(sandbox, Sandbox.EAST);
         west = new Site(sandbox, Sandbox.WEST);
-link = send(sandbox.east().direct(), new Operator.DescribeLink(null)).link();
+        link = send(sandbox.east().direct(), new Operator.DescribeLink(null)).link();
     }
 
     @AfterAll
@@ -101,7 +101,8 @@ link = send(sandbox.east().direct(), new Operator.DescribeLink(null)).link();
         eventually().until(ComparisonsIT::isLevel);
         var offsets = new PartitionId(Shadow.OFFSETS.pointId(), 0);
 
-        byte[] report = Packet.write(new Report(link.spec().id(), link.generation(), List.of(new Comparison(offsets, 0, 0))));
+        byte[] report =
+                Packet.write(new Report(link.spec().id(), link.generation(), List.of(new Comparison(offsets, 0, 0))));
         assertThat(send(sandbox.east().direct(), new Envelope("ReportComparisons", report, 30_000, null, null))
                         .error())
                 .isNull();

@@ -31,7 +31,7 @@ final class Disks implements LastRun {
     private final List<Path> all;
     private final String boot;
     private final Path aside;
-private final String asideId;
+    private final String asideId;
     private final UUID thisRun = UUID.randomUUID();
     private final List<Path> earlierSigns = new ArrayList<>();
     private boolean failed;
@@ -42,10 +42,10 @@ private final String asideId;
     private boolean copied;
 
     /**
- * @param changed see {@link Disks#changed}
- * @param aside see {@link Disks#identify}; null before release 0.5.1
- */
- record Begun(Run run, String changed, @Nullable String aside) {}
+     * @param changed see {@link Disks#changed}
+     * @param aside see {@link Disks#identify}; null before release 0.5.1
+     */
+    record Begun(Run run, String changed, @Nullable String aside) {}
 
     /**
      * Before Kafka loads the logs, which removes its sign of a clean stop.
@@ -54,7 +54,7 @@ private final String asideId;
      */
     Disks(List<Path> all, String boot, Path aside) {
         this.aside = aside;
-asideId = identify(aside);
+        asideId = identify(aside);
         this.all = all;
         this.boot = boot;
         flaw = Custody.flawOf(all.stream().map(this::inspect).toList());
@@ -102,7 +102,7 @@ asideId = identify(aside);
                     ? Json.read(Files.readString(disk.resolve(RUN)), Begun.class)
                     : new Begun(Run.earlier(all.size()), changed(disk), null);
             earlierSigns.add(signAside(last.run().id()));
-            if ( Files.exists(signAside(last.run().id()))) {
+            if (Files.exists(signAside(last.run().id()))) {
                 stoppedCleanly = false;
                 return new Custody.Disk(last.run(), true, false);
             }
@@ -117,7 +117,8 @@ asideId = identify(aside);
                     last.run(),
                     !hasBoot
                             || !Files.readString(disk.resolve(BOOT)).equals(boot)
-                            || all.stream().anyMatch(Disks::showsCleanStop) || (last.aside() != null && !last.aside().equals(asideId)),
+                            || all.stream().anyMatch(Disks::showsCleanStop)
+                            || (last.aside() != null && !last.aside().equals(asideId)),
                     !last.changed().equals(changed(disk)));
         } catch (IOException | RuntimeException e) {
             LOG.warn("Cannot tell whether {} has lost power", disk, e);
@@ -141,7 +142,7 @@ asideId = identify(aside);
         }
     }
 
-/** The same for as long as the folder keeps its files. */
+    /** The same for as long as the folder keeps its files. */
     private static String identify(Path folder) {
         Path mark = folder.resolve("twinlog-started");
         try {
@@ -188,7 +189,7 @@ asideId = identify(aside);
             write(disk.resolve(RUN), Json.write(new Begun(run, changed(disk), asideId)));
             write(disk.resolve(BOOT), boot);
         }
-        
+
         earlierSigns.forEach(sign -> write(sign, ""));
     }
 

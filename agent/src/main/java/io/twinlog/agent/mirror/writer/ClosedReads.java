@@ -33,7 +33,9 @@ public final class ClosedReads {
     /** Throws an error that the reader retries. Cheap. */
     public void admit(TopicPartition name, FetchParams reader) {
         if (doubts.isAnyInDoubt()
-                && (reader.isFromFollower() ? wouldLoseDoubt(name) || wouldLoseCut(name) : !reader.isFromFuture() && isClosed(name))) {
+                && (reader.isFromFollower()
+                        ? wouldLoseDoubt(name) || wouldLoseCut(name)
+                        : !reader.isFromFuture() && isClosed(name))) {
             throw new NotLeaderOrFollowerException(name + " may lack records that the standby holds.");
         }
     }

@@ -101,9 +101,12 @@ public final class DoubtedLogs implements Doubts {
     }
 
     boolean endsBelowCut(TopicPartition name) {
-  return Logs.partition(broker, name).filter(local -> endsBelowCut(local.localLogOrException())).isPresent(); }
+        return Logs.partition(broker, name)
+                .filter(local -> endsBelowCut(local.localLogOrException()))
+                .isPresent();
+    }
 
-/** Closes such a log, unless someone has chosen it since it last may have lost records. */
+    /** Closes such a log, unless someone has chosen it since it last may have lost records. */
     public void electedBelowCut(UnifiedLog log, int localEpoch, boolean suspect) {
         PartitionId id = LinkView.id(log);
         for (Link link : WrittenLogs.linksOf(broker.view(), log.topicPartition().topic())) {
@@ -185,7 +188,7 @@ public final class DoubtedLogs implements Doubts {
         Standing last = standings.of(link, found.partition());
         Integer lacked = found.lackedEpoch();
         // A standby that is new, or short itself, cannot vouch for what the cut kept.
-        
+
         if (lacked == null && last != null && last.closes() && !endsBelowCut(name)) {
             standings.add(link, Standing.after(last, found.partition(), found.sourceEpoch(), Kind.WHOLE, 0));
         } else if (lacked != null && (last == null || (last.kind() != Kind.SHORT && lacked >= last.droppableBelow()))) {

@@ -1,16 +1,7 @@
 package io.twinlog.agent.mirror.writer;
 
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Objects;
-import java.util.List;
-import io.twinlog.core.link.Positions;
-import io.twinlog.core.link.Position;
-import io.twinlog.core.link.Cuts;
-import io.twinlog.agent.broker.Component;
-import org.apache.kafka.image.MetadataDelta;
-import java.time.Duration;
 import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.broker.Component;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.call.Access;
 import io.twinlog.agent.log.SyncedLogs;
@@ -20,13 +11,18 @@ import io.twinlog.core.call.Steps;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkState;
 import io.twinlog.core.link.PartitionId;
+import io.twinlog.core.link.Position;
 import io.twinlog.core.link.Shadow;
+import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
+import org.apache.kafka.image.MetadataDelta;
 import org.apache.kafka.image.TopicImage;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
 import org.jspecify.annotations.Nullable;
@@ -39,14 +35,13 @@ public final class LoneWriters implements Component {
 
     private static final Duration EVERY = Duration.ofMillis(200);
 
-private final Broker broker;
+    private final Broker broker;
     /** The latest of each link. */
     private final Map<String, Round> rounds = new HashMap<>();
 
-    
-private final AtomicBoolean changed = new AtomicBoolean(true);
+    private final AtomicBoolean changed = new AtomicBoolean(true);
 
-private record Round(UUID id, CompletableFuture<Done> synced) {}
+    private record Round(UUID id, CompletableFuture<Done> synced) {}
 
     public LoneWriters(Broker broker) {
         this.broker = broker;
@@ -66,13 +61,17 @@ private record Round(UUID id, CompletableFuture<Done> synced) {}
     }
 
     @Override
-public void start() { broker.threads().repeat("missed-syncs", EVERY, this::syncMissedCuts); }
+    public void start() {
+        broker.threads().repeat("missed-syncs", EVERY, this::syncMissedCuts);
+    }
 
-/** Nothing waits for these syncs, since the standby had those records a moment ago. */
-@Override
-public void afterMetadata(LinkView previous, LinkView view, MetadataDelta delta) {
- if (delta.topicsDelta() != null || !view.links().equals(previous.links())) { changed.set(true); }
-for (Link before : previous.links()) {
+    /** Nothing waits for these syncs, since the standby had those records a moment ago. */
+    @Override
+    public void afterMetadata(LinkView previous, LinkView view, MetadataDelta delta) {
+        if (delta.topicsDelta() != null || !view.links().equals(previous.links())) {
+            changed.set(true);
+        }
+        for (Link before : previous.links()) {
             if (losesStandby(before, view.link(before.name()))) {
                 sync(previous, before, null);
             }
@@ -80,23 +79,26 @@ for (Link before : previous.links()) {
     }
 
     /** A failover does not wait for a broker that is silent or down. Its replicas may reach the cuts only as they join the ISR. */
-private void syncMissedCuts() {
-  if (changed.getAndSet(false)) {
-    LinkView view = broker.view();
-    List<UnifiedLog> missed = view.links().stream().flatMap(link -> missed(view, link)).toList();
-    if (!missed.isEmpty()) { SyncedLogs.sync(broker, missed.stream()); }
-  }
-}
+    private void syncMissedCuts() {
+        if (changed.getAndSet(false)) {
+            LinkView view = broker.view();
+            List<UnifiedLog> missed =
+                    view.links().stream().flatMap(link -> missed(view, link)).toList();
+            if (!missed.isEmpty()) {
+                SyncedLogs.sync(broker, missed.stream());
+            }
+        }
+    }
 
-private Stream<UnifiedLog> missed(LinkView view, Link link) {
-  return view.cuts(link).filter(cuts -> cuts.lossy() || cuts.keepsAll() || cuts.takenBack()).stream()
-    .flatMap(cuts -> replicas(view, link).filter(log -> {
-        Position cut = cuts.positions().get(LinkView.id(log));
-        return cut != null && log.recoveryPoint() < Math.min(cut.offset(), log.logEndOffset());
-    }));
-}
+    private Stream<UnifiedLog> missed(LinkView view, Link link) {
+        return view.cuts(link).filter(cuts -> cuts.lossy() || cuts.keepsAll() || cuts.takenBack()).stream()
+                .flatMap(cuts -> replicas(view, link).filter(log -> {
+                    Position cut = cuts.positions().get(LinkView.id(log));
+                    return cut != null && log.recoveryPoint() < Math.min(cut.offset(), log.logEndOffset());
+                }));
+    }
 
-private Stream<UnifiedLog> replicas(LinkView view, Link link) {
+    private Stream<UnifiedLog> replicas(LinkView view, Link link) {
         return SyncedLogs.replicas(broker, view.topics(link).stream().map(TopicImage::name));
     }
 
@@ -112,8 +114,7 @@ private Stream<UnifiedLog> replicas(LinkView view, Link link) {
     }
 
     private CompletableFuture<Done> sync(LinkView view, Link link, @Nullable Set<PartitionId> only) {
-        Stream<UnifiedLog> topics = replicas(view, link)
-                .filter(log -> only == null || only.contains(LinkView.id(log)));
+        Stream<UnifiedLog> topics = replicas(view, link).filter(log -> only == null || only.contains(LinkView.id(log)));
         Stream<UnifiedLog> coordinators = SyncedLogs.replicas(
                 broker,
                 Stream.of(Shadow.values())
