@@ -1,7 +1,5 @@
 package io.twinlog.agent.receipts;
 
-import io.twinlog.core.link.Protection;
-
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Health;
 import io.twinlog.agent.broker.Leases;
@@ -14,6 +12,7 @@ import io.twinlog.core.call.Loop;
 import io.twinlog.core.link.Internal;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.Phase;
+import io.twinlog.core.link.Protection;
 import io.twinlog.core.receipts.Flow;
 import io.twinlog.core.receipts.Pushback;
 import io.twinlog.core.report.Problem;
@@ -112,7 +111,8 @@ final class PacedWrites {
         String passed = resumed.remove(request);
         for (String name : new TreeSet<>(byLink.keySet()).tailSet(passed == null ? "" : passed, false)) {
             OfLink known = links.computeIfAbsent(name, first -> new OfLink());
-            if (!isInFirstCopy(view, view.link(name)) && !known.pushback.admits(request, byLink.getOrDefault(name, Map.of()))) {
+            if (!isInFirstCopy(view, view.link(name))
+                    && !known.pushback.admits(request, byLink.getOrDefault(name, Map.of()))) {
                 began(name, request);
                 return true;
             }
@@ -122,7 +122,9 @@ final class PacedWrites {
 
     /** Making a link must not slow production. Its backlog is still measured, to know when it may begin to hold. */
     private static boolean isInFirstCopy(LinkView view, @Nullable Link link) {
-        return link != null && link.state().protection().equals(Protection.NONE) && view.cuts(link).isEmpty();
+        return link != null
+                && link.state().protection().equals(Protection.NONE)
+                && view.cuts(link).isEmpty();
     }
 
     private void began(String link, Request request) {
