@@ -4,13 +4,14 @@ On the way it switches over and fails over with both releases in both clusters, 
 release stored is opened afterwards. The link is then made synchronous, and flips twice more without a loss.
 It needs that release's folder, so the suite does not run it:
 
-    PREVIOUS=/path/to/0.3.1 system-tests/src/test/python/cases/run system-tests/by-hand/upgrade.py
+    PREVIOUS=/path/to/0.5.0 system-tests/src/test/python/cases/run system-tests/by-hand/upgrade.py
 
 PLAN names one of PLANS. A node's release is what the sandbox's agent jar, a symbolic link here, points to when it starts.
 """
 
 import base64
 import collections
+import glob
 import json
 import os
 import re
@@ -26,6 +27,7 @@ from lib import JARS, PROGRAMS, RELEASE, Java, main, need, pair, say, until
 from secured import Keys
 
 OLD, NEW = os.path.abspath(os.environ["PREVIOUS"]), RELEASE
+OLD_HAS_MODES = not glob.glob(f"{OLD}/lib/twinlog-cli-0.[0-4].*")
 TOPICS = {"plain": 3, "ta": 3, "tb": 3, "long": 2, "pipe-classic": 2, "pipe-consumer": 2, "doomed": 1}
 OTHER = {"east": "west", "west": "east"}
 
@@ -35,6 +37,8 @@ UNPROVEN = re.compile("a rejoin notes from release 0.5.0|on an earlier release a
 # Each plan starts with east writing, and leaves a node of each cluster for the last roll.
 PLANS = {
     "mixed": "open a, up west 291 201 202, back west 201, switch, commit a, up east 191 101, fail, up west 201",
+    # The same on a default link, from 0.5.0 on.
+    "synchronous": "protect, open a, up west 291 201 202, back west 201, switch, commit a, up east 191 101, fail, up west 201",
     # The standby is upgraded first, as the manual says, and the flips are between the releases.
     "whole": "open a, up west 291 201, back west 291, up west 291 202 203, switch, switch, commit a, fail",
     # The drivers and the controllers are the last to go.
@@ -156,12 +160,17 @@ class Upgrade:
         until(lambda: all(self.command("status", name)["protection"] == "zero-loss" for name in OTHER), "zero loss")
 
     def too_early(self):
+        if OLD_HAS_MODES:
+            return
         done = self.attempt("link alter", self.writer, "--mode", "sync")
         say("made synchronous too early:", done.stderr.strip())
         self.expect(done.returncode == 1, "the link became synchronous beside the previous release")
         self.ready()
 
     def protect(self):
+        if self.protected_from is not None:
+            self.await_zero_loss()
+            return
         self.expect(self.command("status", self.writer)["protection"] == "asynchronous", "the upgrade changed the mode")
         self.command("link alter", self.writer, "--mode", "sync")
         self.await_zero_loss()
