@@ -27,7 +27,7 @@ from lib import JARS, PROGRAMS, RELEASE, Java, main, need, pair, say, until
 from secured import Keys
 
 OLD, NEW = os.path.abspath(os.environ["PREVIOUS"]), RELEASE
-OLD_HAS_MODES = not glob.glob(f"{OLD}/lib/twinlog-cli-0.[0-4].*")
+FROM_0_5 = not glob.glob(f"{OLD}/lib/twinlog-cli-0.[0-4].*")
 TOPICS = {"plain": 3, "ta": 3, "tb": 3, "long": 2, "pipe-classic": 2, "pipe-consumer": 2, "doomed": 1}
 OTHER = {"east": "west", "west": "east"}
 
@@ -160,7 +160,7 @@ class Upgrade:
         until(lambda: all(self.command("status", name)["protection"] == "zero-loss" for name in OTHER), "zero loss")
 
     def too_early(self):
-        if OLD_HAS_MODES:
+        if FROM_0_5:
             return
         done = self.attempt("link alter", self.writer, "--mode", "sync")
         say("made synchronous too early:", done.stderr.strip())
@@ -266,8 +266,10 @@ class Upgrade:
         self.start_load()
         idle = ConsumerGroupTopicPartitions("idle", [TopicPartition("plain", 0, 7)])
         east.alter_consumer_group_offsets([idle])["idle"].result(30)
-        keys.delete_user("west", "bob")
-        keys.revoke("west", "bob")
+        # From 0.5.0 on, a standby refuses these while its writer answers.
+        revoker = "east" if FROM_0_5 else "west"
+        keys.delete_user(revoker, "bob")
+        keys.revoke(revoker, "bob")
         self.ready()
         self.fail()
         self.switch()
