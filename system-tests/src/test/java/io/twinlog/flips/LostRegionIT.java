@@ -51,7 +51,8 @@ class LostRegionIT {
 
     @BeforeAll
     static void start() {
-        sandbox = Sandbox.up(dir, new SandboxOptions().brokers(1).combined().withoutLink());
+        sandbox = Sandbox.up(
+                dir, SandboxOptions.asynchronous().brokers(1).combined().withoutLink());
         on(EAST).createTopic(1, 1);
         on(EAST).awaitAccepted();
         sandbox.backup(EAST);
@@ -267,7 +268,7 @@ class LostRegionIT {
         soon().untilAsserted(() -> Checks.assertPasses(sandbox, standby));
 
         sandbox.isolate(standby);
-        sandbox.twinlog(standby, "link", "delete", "--link=second", "--vouch-peer-dead");
+        sandbox.twinlog(standby, "link", "delete", "--link=second", "--vouch-peer-dead", "--accept-loss");
         sandbox.heal(standby);
         soon().until(() ->
                 sandbox.run(writer, "status", "--link=second").stdout().contains("peer-unlinked"));

@@ -8,14 +8,16 @@ import io.twinlog.client.Connections;
 import io.twinlog.client.Dialer;
 import io.twinlog.client.Endpoint;
 import io.twinlog.core.Call;
-import io.twinlog.core.call.Done;
 import io.twinlog.core.call.Envelope;
 import io.twinlog.core.call.Operator;
+import io.twinlog.core.call.Reply;
 import io.twinlog.core.call.Store;
 import io.twinlog.core.link.EpochBands;
+import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkMode;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Shadow;
+import io.twinlog.core.store.Packet;
 import io.twinlog.groups.Breakpoint;
 import io.twinlog.lab.sandbox.Node;
 import io.twinlog.lab.sandbox.Sandbox;
@@ -40,9 +42,10 @@ class ComparisonsIT {
     private static Sandbox sandbox;
     private static Site east;
     private static Site west;
+    private static Link link;
 
-    /** The call by which a standby's leader says that the writer lacks records. */
-    record ReportComparisons(UUID link, int generation, List<Comparison> logs) implements Call<Done> {}
+    /** The fields of the call by which a standby's leader says that the writer lacks records. */
+    record Report(UUID link, int generation, List<Comparison> logs) {}
 
     record Comparison(PartitionId partition, int sourceEpoch, int lackedEpoch) {}
 
@@ -58,6 +61,7 @@ class ComparisonsIT {
                         .jvmOption(Breakpoint.OPTION));
         east = new Site(sandbox, Sandbox.EAST);
         west = new Site(sandbox, Sandbox.WEST);
+        link = send(sandbox.east().direct(), new Operator.DescribeLink(null)).link();
     }
 
     @AfterAll
@@ -79,7 +83,7 @@ class ComparisonsIT {
                 new Breakpoint(sandbox, west.broker(201), "io.twinlog.agent.mirror.copy.Sources", "describe")) {
             send(
                     sandbox.west().controllers().get(0).address(Node.CONTROLLER),
-                    new Store.BumpEpochs(List.of(new Store.Bump(copy, EpochBands.firstEpoch(1)))));
+                    new Store.BumpEpochs(List.of(new Store.Bump(copy, EpochBands.firstEpoch(link.generation() + 1)))));
             asking.await();
             asking.letOthersPass();
             east.twinlog("link", "alter", "--mode", "sync");
@@ -95,13 +99,13 @@ class ComparisonsIT {
     @Test
     void aSoundCoordinatorsLogThatWasClosedOpensAgain() {
         eventually().until(ComparisonsIT::isLevel);
-        UUID link = send(sandbox.east().direct(), new Operator.DescribeLink(null))
-                .link()
-                .spec()
-                .id();
         var offsets = new PartitionId(Shadow.OFFSETS.pointId(), 0);
 
-        send(sandbox.east().direct(), new ReportComparisons(link, 0, List.of(new Comparison(offsets, 0, 0))));
+        byte[] report =
+                Packet.write(new Report(link.spec().id(), link.generation(), List.of(new Comparison(offsets, 0, 0))));
+        assertThat(send(sandbox.east().direct(), new Envelope("ReportComparisons", report, 30_000, null, null))
+                        .error())
+                .isNull();
 
         eventually()
                 .untilAsserted(
@@ -114,9 +118,12 @@ class ComparisonsIT {
     }
 
     private static <R> R send(String address, Call<R> call) {
+        return send(address, Envelope.of(call, Duration.ofSeconds(30), null)).open(call);
+    }
+
+    private static Reply send(String address, Envelope call) {
         try (Connections connections = new Connections(Dialer.of(Map::of))) {
-            return Carrier.send(connections, Endpoint.parse(address), Envelope.of(call, Duration.ofSeconds(30), null))
-                    .open(call);
+            return Carrier.send(connections, Endpoint.parse(address), call);
         }
     }
 }

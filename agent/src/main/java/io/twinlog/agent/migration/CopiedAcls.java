@@ -13,6 +13,7 @@ import io.twinlog.core.migration.Migration;
 import io.twinlog.core.permissions.Permission;
 import io.twinlog.core.sync.AccessEntry;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -33,6 +34,9 @@ final class CopiedAcls {
     private final Intake intake;
     private final SourceCluster source;
     private final LocalOffsets offsets;
+
+    /** By group, whether its offsets for the copies came from the source. */
+    private final Map<String, Boolean> copiedGroups = new HashMap<>();
 
     private Optional<Boolean> sourceOpensUnguarded = Optional.empty();
     private Migration.@Nullable Version askedAt;
@@ -65,11 +69,29 @@ final class CopiedAcls {
         Set<String> topics = migration.topics().keySet();
         return SourceAcls.read(source)
                 .map(acls -> new MigratedAccess(
-                                migration.spec().choice(), here(migration.spec().id(), topics, offsets.groups(topics)))
+                                migration.spec().choice(), here(migration.spec().id(), topics, groups(migration)))
                         .plan(
                                 acls.unfenced(migration.fence()),
                                 () -> source.saidToOpenUnguarded().or(() -> findOut(migration, acls))))
                 .orElse(MigratedAccess.Plan.NONE);
+    }
+
+    /** @param groups the source's offsets that this cluster has just taken */
+    void offsetsTaken(Map<String, List<GroupOffset>> groups) {
+        groups.forEach((group, taken) -> copiedGroups.put(group, !taken.isEmpty()));
+    }
+
+    /** This cluster's own groups may read a copy too. Until this driver has asked the source, an earlier one's ACLs tell. */
+    private MigratedAccess.Split groups(Migration migration) {
+        Predicate<String> named = MigratedAccess.namedGroups(entries(
+                broker.view().image(),
+                id -> MigrationStore.isAddedBy(migration.spec().id(), id)));
+        MigratedAccess.Split groups = offsets.groups(migration.topics().keySet());
+        groups.migrated().stream()
+                .filter(group -> !copiedGroups.getOrDefault(group, named.test(group)))
+                .forEach(groups.own()::add);
+        groups.migrated().removeAll(groups.own());
+        return groups;
     }
 
     /** A login that cannot tell is tried again at a cut-over, for which it may have been given more rights. */
