@@ -1,7 +1,7 @@
 # The manual's own setting made groups rebalance at a lossless failover
 
 IDs: history-3
-State: fixed
+State: the advice is mended; open for a trigger that is shorter than the outage
 Found by: a model checking clients' records under faults
 
 ## How it showed
@@ -14,10 +14,10 @@ Java's timer runs until a Metadata request succeeds, and a failover takes longer
 
 ## Fix
 
-The manual and the drill give consumers 30 s. Producers and admin clients keep 2 s. Shorter waits in the broker were not tried, since no answer can succeed before there is a writer.
+The manual gives consumers 30 s, and no code changed. Producers and admin clients keep 2 s. So does the drill, whose workload a second reader would not have eased. Shorter waits in the broker were not tried, since no answer can succeed before there is a writer.
 
 **Cost:** among many silent brokers a consumer may now take 30 s to leave. That was not measured. A failover that comes over 30 s late still rebalances such a group. The published figures for a silent region were taken with the old setting.
 
 ## Test
 
-`cases/clients/advised_settings.py` reads the settings from the manual. With the old ones, 8 of 8 members lost their partitions.
+`cases/clients/advised_settings.py` reads the settings from the manual. With the old ones, 8 of 8 members lost their partitions. `trigger_inside_the_outage.py` keeps those, as an expected failure.

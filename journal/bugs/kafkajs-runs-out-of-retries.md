@@ -19,7 +19,7 @@ On stock Kafka, the death of one broker in three ended 10 of 24 such producers.
 
 ## Fix
 
-The application sets endless retries, and fails any send that takes over the brief's 60 s. The manual gives that setting. The two refusals stay, since each prevents a duplicate or a loss.
+The application sets endless retries, and fails any send that takes over the brief's 60 s. A second reader found that looser than before at switchovers, so the test also fails if a send needs more than the default's tries anywhere but after the failover. The manual gives that setting. The two refusals stay, since each prevents a duplicate or a loss.
 
 ## Test
 

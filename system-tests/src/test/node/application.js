@@ -4,9 +4,11 @@ const { Kafka, logLevel } = require('kafkajs')
 
 const PARTITIONS = [0, 1, 2, 3, 4, 5]
 const PAUSE_MS = 20
+const DEFAULT_RETRIES = 5
 const SEND_LIMIT_MS = 60_000
 const [name, bootstrap, together] = process.argv.slice(2)
-const kafka = new Kafka({ brokers: bootstrap.split('=')[1].split(','), logLevel: logLevel.NOTHING })
+const brokers = bootstrap.split('=')[1].split(',')
+const kafka = new Kafka({ brokers, logLevel: logLevel.NOTHING })
 
 /** @param {unknown[]} words */
 function say (...words) {
@@ -28,7 +30,10 @@ function send (sender, topic, partitions, number) {
 async function produce () {
   // The library asks idempotent producers for this. Its default of five retries may not outlast one broker's death.
   const retry = { retries: Number.MAX_SAFE_INTEGER }
-  const producer = kafka.producer({ idempotent: true, maxInFlightRequests: 1, retry })
+  const logCreator = () => ({ namespace, log }) =>
+    namespace === 'Producer' && log.retryCount >= DEFAULT_RETRIES && say('exhausted', log.message)
+  const producer = new Kafka({ brokers, logLevel: logLevel.ERROR, logCreator })
+    .producer({ idempotent: true, maxInFlightRequests: 1, retry })
   await producer.connect()
   for (let number = 0; ; number++) {
     for (const partitions of together ? [PARTITIONS] : PARTITIONS.map(partition => [partition])) {

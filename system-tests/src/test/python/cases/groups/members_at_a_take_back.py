@@ -62,4 +62,4 @@ def check():
         return "Java kept its partition, and librdkafka was led back"
 
 
-main(check)
+main(check, mode="async")

@@ -58,4 +58,4 @@ def check():
         return "only the writer refused"
 
 
-main(check)
+main(check, mode="async")

@@ -1,4 +1,4 @@
-"""Members of aiokafka and kafka-python, each in a group of its own and with its own client ID. Prints "GROUP VALUE"."""
+"""Members of aiokafka and kafka-python, each in a group of its own. Arguments: servers, client ID, groups. Prints "GROUP VALUE"."""
 
 import asyncio
 import os
@@ -13,7 +13,7 @@ def settings(name, reset):
     return {
         "bootstrap_servers": sys.argv[1].split(","),
         "group_id": name,
-        "client_id": name,
+        "client_id": sys.argv[2].format(name),
         "auto_offset_reset": reset,
     }
 
@@ -39,7 +39,7 @@ def kafka_python(name, reset):
                 show(name, record)
 
 
-for group in sys.argv[2:]:
+for group in sys.argv[3:]:
     library, policy, _ = group.split("-")
     threading.Thread(target=globals()[library], args=(group, policy)).start()
 threading.Event().wait()

@@ -16,8 +16,6 @@ class GatesTest {
             List.of(ApiKeys.FETCH, ApiKeys.LIST_OFFSETS),
             "A reader only compares the answer with its position, which is below the high watermark",
             List.of(ApiKeys.OFFSET_FOR_LEADER_EPOCH),
-            "It hands out nothing beyond the high watermark. Acknowledgements do not cross, which is a known issue",
-            List.of(ApiKeys.SHARE_FETCH, ApiKeys.SHARE_ACKNOWLEDGE),
             "It concerns only the connection",
             List.of(
                     ApiKeys.API_VERSIONS,

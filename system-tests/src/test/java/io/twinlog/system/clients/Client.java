@@ -56,7 +56,7 @@ enum Client {
         return name().toLowerCase(Locale.ROOT);
     }
 
-    /** What docs/clients.md gives for leaving a silent region. */
+    /** What docs/clients.md gives producers for leaving a silent region. */
     List<String> settingsForSilence() {
         String connect = "socket.connection.setup.timeout.ms=3000";
         return this == LIBRDKAFKA

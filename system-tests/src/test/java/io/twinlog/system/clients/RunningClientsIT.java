@@ -157,6 +157,9 @@ class RunningClientsIT {
     @EnumSource
     void noApplicationFailsOrIsStuck(Client client) {
         assertThat(application(client).lines("failed")).isEmpty();
+        assertThat(application(client).lines("exhausted"))
+                .as("sends that needed more than the library's default retries")
+                .allMatch(this::followsTheFailover);
     }
 
     @ParameterizedTest

@@ -30,7 +30,6 @@ final class Stage {
             "metadata.recovery.rebootstrap.trigger.ms",
             2_000);
 
-    private static final int MEMBERS_TRIGGER_MS = 30_000;
     private static final int CALLS_NAMED = 10;
 
     final Layout layout;
@@ -80,7 +79,6 @@ final class Stage {
         Map<String, Object> settings = settings(client);
         settings.putAll(Map.of(
                 "enable.auto.commit", false, "auto.offset.reset", "earliest", "allow.auto.create.topics", false));
-        settings.replace("metadata.recovery.rebootstrap.trigger.ms", MEMBERS_TRIGGER_MS);
         settings.putAll(more);
         return new KafkaConsumer<>(settings, new ByteArrayDeserializer(), new MetadataCounter(client, events));
     }
