@@ -22,6 +22,7 @@ A restored writer opened the logs that the standby found unchanged, and the revo
 But a writer that cannot log in to the standby served a revoked user for as long as that lasted. The standby now has the writer merge its permissions before it confirms any log.
 
 A standby's backup from its last two stamps, or from behind a cut line, still passes for new. Brokers with copied files could refuse the witness's word; that has not been tried.
+So does any backup of the standby if the writer is restored too and the witness then restarts, since nobody remembers a later stamp. The protocol's simulation reached that [at seed 2231](../only-a-named-cause-degrades.md#checks).
 
 ## Test
 
