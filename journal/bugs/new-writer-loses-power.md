@@ -29,7 +29,7 @@ Release 0.5.0 had these rules only for synchronous links. An asynchronous one no
 
 ## Test
 
-`flips/new_writer_loses_power.py` has both moments and both choices. `flips/asynchronous_writer_loses_power.py` has the first moment.
+`flips/new_writer_loses_power.py` has both moments and both choices. `flips/asynchronous_writer_loses_power.py` has the first moment and both choices. It reads the old writer's offset after failing over to it, since a rejoining cluster answers that its coordinator is loading.
 
 It failed once, when the kill came before the standby had heard of the handover, and the random loss spared the offsets' shadow. Only the transactions' log was named, which was right.
 Its second part now tears both shadows. That order of events was then forced once with a round trip of 900 ms, and passed.

@@ -1,11 +1,11 @@
 """The new writer of an asynchronous switchover loses power as it is promoted, and its shadows lose their ends. Its coordinators
-must not take over from those until the operator has chosen."""
+must not take over from those until the operator has chosen. If that is the old writer, it must have its own still."""
 
 import os
 import re
 import signal
 
-from lib import main, need, pair, until
+from lib import committed, main, need, pair, until
 from logs import commit
 from nodes import Log, begin, checked, pids
 from restores import ONE_EACH, await_problem, tear_shadows
@@ -13,34 +13,45 @@ from synchronous import Attempt
 from wire import Wire
 
 
+def lose_power(p, group):
+    """Returns a producer that was fenced just before."""
+    zombie, successor = Wire(p.east, name="teller"), Wire(p.east, name="teller")
+    need(zombie.start() == successor.start() == 0, "inconclusive: no start")
+    commit(p.east, group, "pay", 0)
+    p.settle()
+
+    log, (broker,) = Log(p, "east"), set(pids(p, "west"))
+    switchover = begin("switchover", "--bootstrap-server", p.west, "--timeout", "10m")
+    try:
+        log.wait_for("phase=REJOINING")
+        os.kill(broker, signal.SIGKILL)
+    finally:
+        switchover.kill()
+    p.act("power-loss", "west")
+    tear_shadows(p)
+    p.act("start", "west")
+
+    third = Attempt(Wire(p.west, name="teller").start)
+    until(
+        lambda: third.succeeded() or re.search("writer-short[^|]*__transaction_state", checked(p.west)[1]),
+        "the promotion",
+        90,
+    )
+    need(not third.succeeded(), "a coordinator serves from a shadow that has lost its end")
+    await_problem(p.west, "writer-short", "__consumer_offsets", "__transaction_state")
+    return zombie
+
+
 def check():
     with pair("--mode", "async", "--combined", *ONE_EACH, rtt_ms=600) as p:
         p.topics(pay=1)
-        zombie, successor = Wire(p.east, name="teller"), Wire(p.east, name="teller")
-        need(zombie.start() == successor.start() == 0, "inconclusive: no start")
-        commit(p.east, "books", "pay", 0)
-        p.settle()
+        zombie = lose_power(p, "first")
+        p.command("failover", p.east, "--depose-live-writer")
+        need(committed(p.east, "first", "pay") == 0, "the old writer has given its offset up")
+        need(zombie.add("pay") != 0, "a fenced producer is back")
+        p.command("rejoin", p.west)
 
-        log, (broker,) = Log(p, "east"), set(pids(p, "west"))
-        switchover = begin("switchover", "--bootstrap-server", p.west, "--timeout", "10m")
-        try:
-            log.wait_for("phase=REJOINING")
-            os.kill(broker, signal.SIGKILL)
-        finally:
-            switchover.kill()
-        p.act("power-loss", "west")
-        tear_shadows(p)
-        p.act("start", "west")
-
-        third = Attempt(Wire(p.west, name="teller").start)
-        until(
-            lambda: third.succeeded() or re.search("writer-short[^|]*__transaction_state", checked(p.west)[1]),
-            "the promotion",
-            90,
-        )
-        need(not third.succeeded(), "a coordinator serves from a shadow that has lost its end")
-        await_problem(p.west, "writer-short", "__consumer_offsets", "__transaction_state")
-
+        lose_power(p, "second")
         p.command("link accept-restore", p.west)
         need(Wire(p.west, name="teller").start() == 0, "no producer starts on the chosen writer")
         commit(p.west, "later", "pay", 0)
