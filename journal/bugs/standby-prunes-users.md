@@ -35,4 +35,5 @@ At first a deletion was taken once the writer was silent. But a tool that first 
 ## Cost
 
 A first refusal takes about half a second, and a deletion just after the line is cut 2 s. The broker's other forwarded requests may wait behind it.
-Behind a cut line, a standby locks a user out only by a denial.
+Behind a cut line, a standby locks a user out only by a denial, which does not stop its login. That withdraws 0.5.0's promise that a deletion applies there after 2 s of silence:
+the promise and this bug were the same behaviour. To remove a password then, delete it on the writer, or fail over first.

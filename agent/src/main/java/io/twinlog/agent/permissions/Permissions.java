@@ -1,5 +1,6 @@
 package io.twinlog.agent.permissions;
 
+import io.twinlog.agent.broker.PermissionMerges;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Component;
 import io.twinlog.agent.broker.Health;
@@ -57,6 +58,7 @@ public final class Permissions implements Component {
         broker.calls().serveOnDriver(Offers.ReadPermissions.class, Access.NODE, (call, caller) -> offer(call));
         broker.calls().serveOnDriver(Ownership.ListPermissions.class, Access.READ, (call, caller) -> list(call));
         broker.health().register(this::report);
+ broker.provide(PermissionMerges.class, this::awaitMergeBy);
         new NewPasswords(broker, this).register();
     }
 
@@ -81,8 +83,7 @@ public final class Permissions implements Component {
         peer(clusterId).reach(revision);
     }
 
-    /** On any broker. Blocks until the link's other cluster has merged this one's permissions afresh. */
-    public void awaitMergeBy(Link link) {
+    private void awaitMergeBy(Link link) {
         broker.network()
                 .await(
                         Address.peer(link.spec()),

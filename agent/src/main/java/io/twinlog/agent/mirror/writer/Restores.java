@@ -7,7 +7,7 @@ import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.call.Access;
 import io.twinlog.agent.call.Caller;
 import io.twinlog.agent.log.Attachments;
-import io.twinlog.agent.permissions.Permissions;
+import io.twinlog.agent.broker.PermissionMerges;
 import io.twinlog.core.Call;
 import io.twinlog.core.Futures;
 import io.twinlog.core.NoAnswer;
@@ -190,7 +190,7 @@ public final class Restores {
         long own = knownStamp(link);
         if (described.stamp() < own) {
             // Its backup may have grants that were revoked since.
-            broker.service(Permissions.class).awaitMergeBy(link);
+            broker.service(PermissionMerges.class).awaitMergeBy(link);
             ask(link, own, Set.of(), same.collect(Collectors.toSet()));
         }
     }
