@@ -1,10 +1,10 @@
 package io.twinlog.agent.permissions;
 
-import io.twinlog.agent.broker.PermissionMerges;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Component;
 import io.twinlog.agent.broker.Health;
 import io.twinlog.agent.broker.LinkView;
+import io.twinlog.agent.broker.PermissionMerges;
 import io.twinlog.agent.call.Access;
 import io.twinlog.agent.controller.ControllerCalls;
 import io.twinlog.agent.controller.PermissionNotes;
@@ -58,7 +58,7 @@ public final class Permissions implements Component {
         broker.calls().serveOnDriver(Offers.ReadPermissions.class, Access.NODE, (call, caller) -> offer(call));
         broker.calls().serveOnDriver(Ownership.ListPermissions.class, Access.READ, (call, caller) -> list(call));
         broker.health().register(this::report);
- broker.provide(PermissionMerges.class, this::awaitMergeBy);
+        broker.provide(PermissionMerges.class, this::awaitMergeBy);
         new NewPasswords(broker, this).register();
     }
 
