@@ -44,7 +44,7 @@ def check():
         need(any("link alter" in cause for cause in causes), f"the history lacks the change's degrading: {causes}")
 
         p.act("heal", "east")
-        p.command("link alter", p.east, "--mode", "async")
+        p.command("link alter", p.east, "--mode", "async", "--degrade-after", "1s")
         p.lag()
         need_refusal(p, "the standby has not heard", "--mode", "sync")
         return "each policy that was confirmed was in force"
