@@ -30,6 +30,7 @@ function send (sender, topic, partitions, number) {
 async function produce () {
   // The library asks idempotent producers for this. Its default of five retries may not outlast one broker's death.
   const retry = { retries: Number.MAX_SAFE_INTEGER }
+  /** @type {import('kafkajs').logCreator} */
   const logCreator = () => ({ namespace, log }) =>
     namespace === 'Producer' && log.retryCount >= DEFAULT_RETRIES && say('exhausted', log.message)
   const producer = new Kafka({ brokers, logLevel: logLevel.ERROR, logCreator })
