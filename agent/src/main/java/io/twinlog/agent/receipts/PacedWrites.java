@@ -12,6 +12,7 @@ import io.twinlog.core.call.Loop;
 import io.twinlog.core.link.Internal;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.Phase;
+import io.twinlog.core.link.Protection;
 import io.twinlog.core.receipts.Flow;
 import io.twinlog.core.receipts.Pushback;
 import io.twinlog.core.report.Problem;
@@ -109,14 +110,21 @@ final class PacedWrites {
         // A request that has waited comes here again, and goes on with the links after the one that admitted it.
         String passed = resumed.remove(request);
         for (String name : new TreeSet<>(byLink.keySet()).tailSet(passed == null ? "" : passed, false)) {
-            if (!links.computeIfAbsent(name, first -> new OfLink())
-                    .pushback
-                    .admits(request, byLink.getOrDefault(name, Map.of()))) {
+            OfLink known = links.computeIfAbsent(name, first -> new OfLink());
+            if (!isInFirstCopy(view, view.link(name))
+                    && !known.pushback.admits(request, byLink.getOrDefault(name, Map.of()))) {
                 began(name, request);
                 return true;
             }
         }
         return false;
+    }
+
+    /** Making a link must not slow production. Its backlog is still measured, to know when it may begin to hold. */
+    private static boolean isInFirstCopy(LinkView view, @Nullable Link link) {
+        return link != null
+                && link.state().protection().equals(Protection.NONE)
+                && view.cuts(link).isEmpty();
     }
 
     private void began(String link, Request request) {
