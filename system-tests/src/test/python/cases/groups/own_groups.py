@@ -72,4 +72,4 @@ def check():
         return "each group kept what is its own"
 
 
-main(check)
+main(check, mode="async")
