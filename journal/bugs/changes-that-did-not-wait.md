@@ -16,6 +16,7 @@ Only brokers held answers, and only for the settings of topics and groups. Reten
 
 The cluster's defaults count as settings of every linked topic. The driver tells the controller how far the metadata has crossed, and the controller holds a direct answer until then (`DirectChanges`).
 Refusing such requests would have been simpler, but they are the way in when no broker can start. A topic whose settings have not crossed neither expires nor is compacted.
+While its `cleanup.policy` has not crossed it takes no records, since those without a key would be compacted away after a failover.
 
 ## Cost
 

@@ -1,5 +1,6 @@
 package io.twinlog.agent.fence;
 
+import java.util.function.Predicate;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.core.sync.Leaving.Stage;
 import java.time.Duration;
@@ -27,7 +28,9 @@ public final class LeavingTopics {
     private final Runnable awaitWrites;
     private final Map<UUID, Hold> byDeletion = new ConcurrentHashMap<>();
 
-    private record Hold(Set<UUID> topics, Stage stage, long untilNanos) {}
+    private volatile Predicate<String> awaitsChange = topic -> false;
+
+private record Hold(Set<UUID> topics, Stage stage, long untilNanos) {}
 
     /** @param awaitWrites returns once every write that was let in has ended */
     LeavingTopics(Supplier<LinkView> view, LongSupplier nanos, Runnable awaitWrites) {
@@ -37,7 +40,10 @@ public final class LeavingTopics {
         this.awaitWrites = awaitWrites;
     }
 
-    /** Blocks. */
+    /** Also closes the topics whose new records must not cross ahead of another change. */
+public void closeWhile(Predicate<String> awaitsChange) { this.awaitsChange = awaitsChange; }
+
+/** Blocks. */
     public void hold(UUID deletion, Set<UUID> topics, Stage stage) {
         if (stage == Stage.OPEN) {
             byDeletion.remove(deletion);
@@ -51,7 +57,7 @@ public final class LeavingTopics {
 
     /** By the log's own topic ID, since the log takes writes for a moment after its topic has left the metadata. */
     boolean isClosed(Partition partition) {
-        return stored.isDecided(partition) || isHeldClosed(partition);
+        return stored.isDecided(partition) || isHeldClosed(partition) || awaitsChange.test(partition.topic());
     }
 
     private boolean isHeldClosed(Partition partition) {
