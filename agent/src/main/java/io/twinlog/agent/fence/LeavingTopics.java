@@ -1,6 +1,5 @@
 package io.twinlog.agent.fence;
 
-import java.util.function.Predicate;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.core.sync.Leaving.Stage;
 import java.time.Duration;
@@ -10,6 +9,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import kafka.cluster.Partition;
 import org.apache.kafka.common.TopicPartition;
@@ -30,7 +30,7 @@ public final class LeavingTopics {
 
     private volatile Predicate<String> awaitsChange = topic -> false;
 
-private record Hold(Set<UUID> topics, Stage stage, long untilNanos) {}
+    private record Hold(Set<UUID> topics, Stage stage, long untilNanos) {}
 
     /** @param awaitWrites returns once every write that was let in has ended */
     LeavingTopics(Supplier<LinkView> view, LongSupplier nanos, Runnable awaitWrites) {
@@ -41,9 +41,11 @@ private record Hold(Set<UUID> topics, Stage stage, long untilNanos) {}
     }
 
     /** Also closes the topics whose new records must not cross ahead of another change. */
-public void closeWhile(Predicate<String> awaitsChange) { this.awaitsChange = awaitsChange; }
+    public void closeWhile(Predicate<String> awaitsChange) {
+        this.awaitsChange = awaitsChange;
+    }
 
-/** Blocks. */
+    /** Blocks. */
     public void hold(UUID deletion, Set<UUID> topics, Stage stage) {
         if (stage == Stage.OPEN) {
             byDeletion.remove(deletion);
