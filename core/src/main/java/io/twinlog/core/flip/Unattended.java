@@ -1,7 +1,6 @@
 package io.twinlog.core.flip;
 
 import io.twinlog.core.Refusal;
-import io.twinlog.core.call.LeaseCalls.Standing;
 import io.twinlog.core.link.FailoverPolicy;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkState;
@@ -22,8 +21,8 @@ final class Unattended {
     private Unattended() {}
 
     /** On the standby: why it is too late to fail over by itself. */
-    static Optional<String> objection(Contacts contacts, Standing witness) {
-        return Math.min(witness.quietMs(), contacts.peerBoundAgoMs()) <= WINDOW.toMillis()
+    static Optional<String> objection(Contacts contacts) {
+        return contacts.sightings.agoMs() <= WINDOW.toMillis()
                 ? Optional.empty()
                 : Optional.of("the writer has been silent for over " + WINDOW.toSeconds()
                         + " s, and may have been told to continue alone");

@@ -7,6 +7,7 @@ import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.call.Access;
 import io.twinlog.agent.call.Caller;
 import io.twinlog.agent.log.Attachments;
+import io.twinlog.agent.permissions.Permissions;
 import io.twinlog.core.Call;
 import io.twinlog.core.Futures;
 import io.twinlog.core.NoAnswer;
@@ -188,6 +189,8 @@ public final class Restores {
     public void confirm(Link link, SourceLogs.Described described, Stream<PartitionId> same) {
         long own = knownStamp(link);
         if (described.stamp() < own) {
+            // Its backup may have grants that were revoked since.
+            broker.service(Permissions.class).awaitMergeBy(link);
             ask(link, own, Set.of(), same.collect(Collectors.toSet()));
         }
     }
