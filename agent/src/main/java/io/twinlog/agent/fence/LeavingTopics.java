@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import kafka.cluster.Partition;
 import org.apache.kafka.common.TopicPartition;
@@ -27,6 +28,8 @@ public final class LeavingTopics {
     private final Runnable awaitWrites;
     private final Map<UUID, Hold> byDeletion = new ConcurrentHashMap<>();
 
+    private volatile Predicate<String> awaitsChange = topic -> false;
+
     private record Hold(Set<UUID> topics, Stage stage, long untilNanos) {}
 
     /** @param awaitWrites returns once every write that was let in has ended */
@@ -35,6 +38,11 @@ public final class LeavingTopics {
         stored = new StoredDeletions(view);
         this.nanos = nanos;
         this.awaitWrites = awaitWrites;
+    }
+
+    /** Also closes the topics whose new records must not cross ahead of another change. */
+    public void closeWhile(Predicate<String> awaitsChange) {
+        this.awaitsChange = awaitsChange;
     }
 
     /** Blocks. */
@@ -51,7 +59,7 @@ public final class LeavingTopics {
 
     /** By the log's own topic ID, since the log takes writes for a moment after its topic has left the metadata. */
     boolean isClosed(Partition partition) {
-        return stored.isDecided(partition) || isHeldClosed(partition);
+        return stored.isDecided(partition) || isHeldClosed(partition) || awaitsChange.test(partition.topic());
     }
 
     private boolean isHeldClosed(Partition partition) {

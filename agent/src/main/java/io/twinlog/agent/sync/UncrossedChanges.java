@@ -12,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.image.MetadataDelta;
 import org.apache.kafka.image.MetadataImage;
 import org.apache.kafka.image.TopicDelta;
@@ -70,6 +71,23 @@ final class UncrossedChanges {
         MetadataImage crossed = link == null ? null : crossed(link);
         return crossed != null
                 && settingsDiffer(new ConfigResource(ConfigResource.Type.TOPIC, topic), crossed, view.image());
+    }
+
+    /** Whether a failover could bring compaction back, which would drop the records that have no key. Cheap. */
+    boolean hasUncrossedPolicy(LinkView view, String topic) {
+        Link link = view == applied && byLink.isEmpty() ? null : view.linkOfTopic(topic);
+        MetadataImage crossed = link == null ? null : crossed(link);
+        return crossed != null
+                && crossed.topics().getTopic(topic) != null
+                && !policy(crossed, topic).equals(policy(view.image(), topic));
+    }
+
+    private static String policy(MetadataImage image, String topic) {
+        return image.configs()
+                .configMapForResource(new ConfigResource(ConfigResource.Type.TOPIC, topic))
+                .getOrDefault(
+                        TopicConfig.CLEANUP_POLICY_CONFIG,
+                        image.configs().configMapForResource(DEFAULTS).getOrDefault("log.cleanup.policy", ""));
     }
 
     /** A topic has the cluster's defaults too. */
