@@ -13,7 +13,8 @@ from lib import QUIET, admin, create_topic, main, need, pair, until, write
 from nodes import nodes
 from synchronous import make_synchronous
 
-RECORDS, SIZE = 20, 900_000
+# A writer appends only 2 MiB without a receipt. The follower needs one fetch for each record.
+RECORDS, SIZE = 20, 90_000
 
 
 def stored(node):
@@ -27,7 +28,7 @@ def limit_replication(client, leader, rate):
 
 
 def check():
-    with pair(brokers=2) as p:
+    with pair("--set", f"replica.fetch.max.bytes={SIZE + 1000}", brokers=2) as p:
         leader, follower = nodes(p, "east")
         address = p.east.split(",")[0]
         client = admin(address)
@@ -43,7 +44,7 @@ def check():
         until(lambda: not in_sync(), "the follower out of the ISR")
         limit_replication(client, leader, 1)
         p.lag()
-        producer = Producer({"bootstrap.servers": address, "acks": 0, **QUIET})
+        producer = Producer({"bootstrap.servers": address, "acks": 0, "batch.num.messages": 1, **QUIET})
         for _ in range(RECORDS):
             producer.produce("t", b"x" * SIZE, partition=0)
         until(lambda: stored(leader) > RECORDS * SIZE, "the records on the leader")
