@@ -1,5 +1,6 @@
 package io.twinlog.agent.mirror;
 
+import io.twinlog.agent.broker.PermissionMerges;
 import static io.twinlog.agent.broker.TestBroker.PARTITION;
 import static io.twinlog.agent.broker.TestBroker.TOPIC_ID;
 
@@ -204,6 +205,7 @@ final class SimBroker {
             return method.equals("endLevel") ? CompletableFuture.completedFuture(Done.DONE) : null;
         }));
         broker.provide(Unconfirmed.class, SimKafka.proxy(Unconfirmed.class, (method, all) -> false));
+        broker.provide(PermissionMerges.class, SimKafka.proxy(PermissionMerges.class, (method, all) -> null));
         broker.provide(LostTails.class, new LostTails(broker));
         broker.provide(Leases.class, SimKafka.proxy(Leases.class, (method, all) -> cluster.holdsLease));
         broker.provide(Coverage.class, SimKafka.proxy(Coverage.class, (method, arguments) -> switch (method) {
