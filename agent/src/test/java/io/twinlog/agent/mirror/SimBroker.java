@@ -1,6 +1,5 @@
 package io.twinlog.agent.mirror;
 
-import io.twinlog.agent.broker.PermissionMerges;
 import static io.twinlog.agent.broker.TestBroker.PARTITION;
 import static io.twinlog.agent.broker.TestBroker.TOPIC_ID;
 
@@ -12,6 +11,7 @@ import io.twinlog.agent.broker.LastRun;
 import io.twinlog.agent.broker.Leases;
 import io.twinlog.agent.broker.Levels;
 import io.twinlog.agent.broker.LinkView;
+import io.twinlog.agent.broker.PermissionMerges;
 import io.twinlog.agent.broker.Private;
 import io.twinlog.agent.broker.Protections;
 import io.twinlog.agent.broker.Quarantine;
