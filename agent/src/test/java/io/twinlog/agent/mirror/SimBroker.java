@@ -11,6 +11,7 @@ import io.twinlog.agent.broker.LastRun;
 import io.twinlog.agent.broker.Leases;
 import io.twinlog.agent.broker.Levels;
 import io.twinlog.agent.broker.LinkView;
+import io.twinlog.agent.broker.PermissionMerges;
 import io.twinlog.agent.broker.Private;
 import io.twinlog.agent.broker.Protections;
 import io.twinlog.agent.broker.Quarantine;
@@ -204,6 +205,7 @@ final class SimBroker {
             return method.equals("endLevel") ? CompletableFuture.completedFuture(Done.DONE) : null;
         }));
         broker.provide(Unconfirmed.class, SimKafka.proxy(Unconfirmed.class, (method, all) -> false));
+        broker.provide(PermissionMerges.class, SimKafka.proxy(PermissionMerges.class, (method, all) -> null));
         broker.provide(LostTails.class, new LostTails(broker));
         broker.provide(Leases.class, SimKafka.proxy(Leases.class, (method, all) -> cluster.holdsLease));
         broker.provide(Coverage.class, SimKafka.proxy(Coverage.class, (method, arguments) -> switch (method) {
