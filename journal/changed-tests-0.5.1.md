@@ -60,3 +60,7 @@ A model that wrote none of the changes read b2c90192 to b8144c14. By reading onl
 | Promises A8, S5 and S9 | They are changed by the fixes for K69 and for slow standbys. The changelog has the upgrade steps. A new link's first copy slows nobody again |
 
 Later, another model accepted kafkajs's expected failure in `SynchronousClientsIT`, but noted that it skips whatever the cause.
+
+`logs/follower_below_the_standby.py` needed 18 MB appended without a receipt, which pushing back now prevents. Its records and the follower's fetches are now a tenth the size.
+A model that did not write that change found it as strict: the follower still needs 20 fetches, and the assertions are the same.
+`groups/own_groups.py` was tried on a synchronous link, never reached its trigger there, and is asynchronous again.
