@@ -31,7 +31,7 @@ FROM_0_5 = not glob.glob(f"{OLD}/lib/twinlog-cli-0.[0-4].*")
 TOPICS = {"plain": 3, "ta": 3, "tb": 3, "long": 2, "pipe-classic": 2, "pipe-consumer": 2, "doomed": 1}
 OTHER = {"east": "west", "west": "east"}
 
-# The previous release's brokers do not testify at a rejoin, so `lost` has no proof.
+# Brokers before 0.5.0 do not testify at a rejoin, so `lost` has no proof.
 UNPROVEN = re.compile("a rejoin notes from release 0.5.0|on an earlier release at its rejoin")
 
 # Each plan starts with east writing, and leaves a node of each cluster for the last roll.
@@ -333,7 +333,8 @@ class Upgrade:
             reasons, values = self.lost(failover["generation"])
             listed |= values
             self.expect(
-                [bool(UNPROVEN.search(reason)) for reason in reasons] == ([] if failover["upgraded"] else [True]),
+                [bool(UNPROVEN.search(reason)) for reason in reasons]
+                == ([] if FROM_0_5 or failover["upgraded"] else [True]),
                 f"lost gives {reasons} for generation {failover['generation']}",
             )
             self.none(failover["lost"][1] - values - plain - ta, "listed as lost at first, but no longer")
