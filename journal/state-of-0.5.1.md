@@ -28,9 +28,29 @@ No other row was attempted. Many of those still have no expected failure, and ar
 - **No tester:** pushing back, share groups' acknowledgements, the new writer's own quarantine, the guards of `link delete`, and all mends made after the testers' reports.
   The testers of the rest had half an hour on a busy machine, and ran only part of what they were given.
 - Most new cases have one broker a side. Races were not run five times, and some finders' scripts were restaged and not rerun.
-- A case with several checks stops at its first failure. So auto-1, auto-2, auto-5, auto-6, coord-1, core-2, core-4, field-4, history-2, ops-5, suspects-10 and several K rows have no test that was seen to fail for their own reason.
+- A case with several checks stops at its first failure. So auto-1, auto-2, auto-5, auto-6, coord-1, core-2, core-4, field-4, history-2, ops-5, suspects-10, tools-1, about six cases of logs and reports, and several K rows have no test that was seen to fail for their own reason.
 - The order of a deletion is not in the protocol's simulation. The drill has no unlinked pipelines, and no second link.
 - About 190 older cases and most classes still begin on an asynchronous link, `RunbooksIT` among them. `SynchronousDrillIT` and `SynchronousClientsIT` are new.
 - No `main-job`, `power-loss` or `chaos-small` drill has run on this code.
 
 [A second reader](changed-tests-0.5.1.md) checked the tests that changed. Promises A8, S5, S9 and W3 read differently now; the changelog says how.
+
+## What the fixes cost together
+
+The `smoke` drill with `mode = sync` and `rtt_ms = 60`, on 2 x 3 brokers at 5 MB/s, on an idle machine of 32 cores. The two commits ran in turn, three times each, and every run kept every promise. These are medians and ranges.
+
+| | b2c90192 | be81123a |
+|---|---|---|
+| A write's p99, ms | 123 (119 to 141) | 126 (120 to 128) |
+| A commit's p99, ms | 475 (442 to 527) | 498 (488 to 503) |
+| A switchover, s | 1.7 (1.6 to 1.9) | 1.9 (1.6 to 2.0) |
+| Its gap in writes, s | 1.1 (1.0 to 1.1) | 1.0 (0.9 to 1.3) |
+| A failover, s | 4.3 (3.8 to 4.4) | 4.0 (3.9 to 4.1) |
+| CPU of the whole drill, s | 2,174 (2,057 to 2,350) | 2,110 (2,104 to 2,123) |
+
+All ranges overlap. At this rate a failover has little to sync, so its cost at full size is not known.
+
+## The upgrade from 0.5.0
+
+`by-hand/upgrade.py` ran once with `PLAN=synchronous`: a secured pair under load, with a switchover and a lossless failover half-way. It ended as failed, for one check alone.
+That required `lost` to be incomplete for a rejoin by the previous release, which is true only before 0.5.0. The check now follows the release, and the script was not run again.
