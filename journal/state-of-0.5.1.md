@@ -54,3 +54,7 @@ All ranges overlap. At this rate a failover has little to sync, so its cost at f
 
 `by-hand/upgrade.py` ran once with `PLAN=synchronous`: a secured pair under load, with a switchover and a lossless failover half-way. It ended as failed, for one check alone.
 That required `lost` to be incomplete for a rejoin by the previous release, which is true only before 0.5.0. The check now follows the release, and the script was not run again.
+
+## The whole suite
+
+`.ci/run` passed on be81123a: 2,524 tests, with 32 skipped as known issues or for want of a tool. It took 45 minutes on 32 cores, and should take under 40.
