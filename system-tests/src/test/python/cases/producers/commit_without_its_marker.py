@@ -1,52 +1,134 @@
-"""The writer loses one marker of each of three acknowledged commits, and the standby follows it. A lossless failover must commit
-those parts too: also if the producer has its next transaction open, and under version 2 if the marker never crossed."""
+"""The writer loses one marker of each of several acknowledged transactions: some that had crossed, and some that had not. Each
+keeps its outcome through a lossless failover, whatever its producer does next, and one that was open is not committed.
+
+Then the new writer loses two, of producers whose past is not in its coordinator's log. The standby's word mends the one that
+had crossed. The other fails `check` until the operator aborts it."""
+
+import os
+import struct
 
 from books import come_back, lost
+from coordinators import ONE_LOG
 from lib import main, need, pair, read, until
-from markers import Unmarked
-from restores import accept_loss
-from synchronous import await_zero_loss, make_synchronous
+from markers import Unmarked, segment
+from nodes import checked
+from pipelines import stable_offset
+from restores import accept_loss, await_problem
+from synchronous import await_zero_loss, high_watermark, make_synchronous
+from wire import NOT_LEADER, Wire, compact
+
+OFFSETS = "__consumer_offsets"
+
+
+def events(p, kind):
+    return [event for event in p.command("history", p.west)["events"] if event["kind"] == kind]
 
 
 def aborted_in(p):
-    reports = [event["report"] for event in p.command("history", p.west)["events"] if event["kind"] == "failover"]
-    return [each["topic"] for report in reports for each in report["aborted_transactions"]]
+    return sorted(each["topic"] for event in events(p, "failover") for each in event["report"]["aborted_transactions"])
+
+
+def lose_markers(p):
+    """Returns the commits, of which the last two have offsets."""
+    idle, busy, added, aborted, live = (Unmarked(p, name, 1) for name in ("idle", "busy", "added", "aborted", "live"))
+    joined, unsent = ([Unmarked(p, f"{name}{version}", version) for version in (1, 2)] for name in ("joined", "unsent"))
+    crossed = [idle, busy, added, *joined]
+    for one in (*crossed, live):
+        one.commit()
+    need(aborted.payer.finish(False) == 0, "inconclusive: it cannot abort")
+    need(idle.payer.start() == 0, "inconclusive: the commit was not completed")
+    busy.go_on("later")
+    live.go_on("live")
+    added.add("added")
+    for one in (*joined, aborted):
+        one.add("later")
+
+    p.lag()
+    for one in unsent:
+        one.payer.add_offset("later", 1)
+    offsets_size = os.path.getsize(segment(p, "east", OFFSETS))
+    for one in unsent:
+        one.commit()
+        one.add("later")
+    p.act("kill", "east")
+    for one in (*crossed, aborted, *unsent):
+        one.lose_marker()
+    os.truncate(segment(p, "east", OFFSETS), offsets_size)
+    p.act("heal", "east")
+    p.act("start", "east")
+    # The standby compares all of one broker's logs at once.
+    accept_loss(p, "aborted-0")
+
+    for one in (*joined, aborted):
+        one.go_on(one.name)
+    need(aborted.payer.finish(True) == 0, "inconclusive: it cannot commit")
+    for one in unsent:
+        one.payer.add_offset("later", 2)
+    return crossed + unsent
+
+
+def through_a_failover(p):
+    commits = lose_markers(p)
+    await_zero_loss(p)
+    report, _ = p.fail_over()
+    need(report["lossless"], f"inconclusive: {report['doubt']}")
+
+    until(lambda: all(high_watermark(p.west, one.name) > 1 for one in commits), "their markers")
+    wrong = [tear for one in commits for tear in one.tears(p.west)]
+    for topic, due in (("aborted", ["r1"]), ("live", ["r0"])):
+        if (shown := read(p.west, topic)) != due:
+            wrong.append(f"{topic} shows {shown}")
+    for one in commits[-2:]:
+        if (offset := stable_offset(p.west, one.name, "later")) != 1:
+            wrong.append(f"{one.name} committed offset 1, and its group has {offset}")
+    need(not wrong, "; ".join(wrong))
+    # A slow coordinator's answers join the report after the opening.
+    until(lambda: aborted_in(p) == ["joined1", "joined2", "later", "live"], "a report of the open transactions alone")
+    come_back(p, "east")
+    _, saved = lost(p, "west")
+    need(saved["unacknowledged"] == 4, f"the quarantine has other than the four aborted records: {saved}")
+
+
+def abort_by_hand(servers, payer, topic):
+    marker = struct.pack(">qh?", payer.producer_id, payer.epoch, False)
+    body = b"\0\x02" + marker + b"\x02" + compact(topic) + b"\x02" + bytes(11)
+    return Wire(servers).error(27, 1, body, -6)
+
+
+def without_a_past(p, noted, unproven):
+    await_zero_loss(p)
+    for one in (noted, unproven):
+        one.begin("west")
+    noted.commit()
+    noted.add("noted")
+    p.act("cut", "west", "--to", "east")
+    unproven.commit()
+    unproven.add("later")
+    p.act("kill", "west")
+    for one in (noted, unproven):
+        one.lose_marker()
+    p.act("heal", "west")
+    p.act("start", "west")
+    await_problem(p.west, "writer-short", "noted-0")
+    p.command("link accept-restore", p.west)
+
+    await_problem(p.west, "transactions-hanging", "unproven-0")
+    until(lambda: not noted.tears(p.west), "the commit that the standby had noted")
+    need(checked(p.west)[0] != 0 and len(events(p, "unproven")) == 1, "check passes, or the history is wrong")
+    need(unproven.payer.produce("unproven", 1) == NOT_LEADER, "a write has joined the hanging transaction")
+    need(abort_by_hand(p.west, unproven.payer, "unproven") == 0, "the operator cannot abort it")
+    unproven.go_on("unproven")
+    until(lambda: "transactions-hanging" not in checked(p.west)[1], "the end of the problem")
 
 
 def check():
-    with pair() as p:
+    with pair("--combined", *ONE_LOG) as p:
         p.topics(later=1)
         make_synchronous(p, "1s")
-        idle, busy, unsent = Unmarked(p, "idle", 1), Unmarked(p, "busy", 1), Unmarked(p, "unsent", 2)
-        idle.commit()
-        # Its next start is answered only once the coordinator has completed the commit.
-        need(idle.payer.start() == 0, "inconclusive: the commit was not completed")
-        busy.commit()
-        busy.go_on("later")
-        until(lambda: read(p.west, "idle") == read(p.west, "busy") == ["r0"], "two markers cross")
-        p.lag()
-        unsent.commit()
-        unsent.go_on("later")
-
-        p.act("kill", "east")
-        for one in (idle, busy, unsent):
-            one.lose_marker()
-        p.act("heal", "east")
-        p.act("start", "east")
-        accept_loss(p, "idle-0", "busy-0")
-        until(lambda: idle.lacks_marker("west") and busy.lacks_marker("west"), "the standby drops the markers")
-        await_zero_loss(p)
-        report, _ = p.fail_over()
-        need(report["lossless"], f"inconclusive: {report['doubt']}")
-
-        for one in (idle, busy, unsent):
-            one.need_whole()
-        # A slow coordinator's answers join the report after the opening.
-        until(lambda: aborted_in(p) == ["later", "later"], "a report of the two later transactions alone")
-        come_back(p, "east")
-        _, saved = lost(p, "west")
-        need(saved["unacknowledged"] == 2, f"the quarantine has more than the two aborted records: {saved}")
-        return "the commits are whole"
+        carried = [Unmarked(p, name, 1, begins=False) for name in ("noted", "unproven")]
+        through_a_failover(p)
+        without_a_past(p, *carried)
+        return "every transaction kept its outcome, or is named"
 
 
-main(check, mode="async")
+main(check)

@@ -2,21 +2,12 @@
 commit of their producers takes them in. Offsets that hang are ended too: with a commit where version 2 shows one."""
 
 import json
-import struct
 
 from coordinators import ONE_LOG
 from lib import main, need, pair, read, twinlog, until
 from pipelines import stable_offset
 from settling import Payer
 from synchronous import make_synchronous
-from wire import text
-
-
-def hang_offset(payer):
-    """Commits offset 1 for the group of its name, which it has not added to its transaction."""
-    payer.error(10, 1, text(payer.name) + b"\0", 4)
-    topics = struct.pack(">i", 1) + text("hung") + struct.pack(">iiq", 1, 0, 1) + text("")
-    need(payer.coordinate(28, 1, text(payer.name) + payer.identity() + topics, 22) == 0, "inconclusive: no offset")
 
 
 def check():
@@ -29,7 +20,7 @@ def check():
             until(lambda payer=payer: payer.produce("hung", 0) == 0, "a write outside the transaction")
         paid = Payer(p.east, "paid", 2, "added")
         for payer in (idle, paid):
-            hang_offset(payer)
+            payer.send_offset("hung", 1)
         # Its next start is answered only once the commit is complete, and has crossed.
         need(paid.pay().start() == 0, "inconclusive: the commit was not completed")
         report, _ = p.fail_over()

@@ -3,43 +3,52 @@
 import glob
 import os
 
+from books import other
 from lib import need, read, until
 from nodes import nodes
 from settling import Payer
-from synchronous import high_watermark
+
+
+def segment(p, cluster, topic):
+    return max(glob.glob(f"{nodes(p, cluster)[0]['log_dir']}/{topic}-0/*.log"), key=os.path.getsize)
 
 
 class Unmarked:
     """A transaction with a record in the topic `name`, which will lose its marker, and one in `name-whole`."""
 
-    def __init__(self, p, name, version):
+    def __init__(self, p, name, version, begins=True):
         self.p, self.name, self.whole = p, name, f"{name}-whole"
         p.topics(**{name: 1, self.whole: 1})
         self.payer = Payer(p.east, name, version, name)
+        if begins:
+            self.begin("east")
+
+    def begin(self, writer):
+        self.writer = writer
+        self.payer.move(getattr(self.p, writer))
         self.payer.begin()
-        self.size = os.path.getsize(self.segment("east"))
-        until(lambda: self.lacks_marker("west"), "the record crosses")
+        self.size = os.path.getsize(self.segment(writer))
+        until(lambda: os.path.getsize(self.segment(other(writer))) == self.size, "the record crosses")
 
     def segment(self, cluster):
-        return max(glob.glob(f"{nodes(self.p, cluster)[0]['log_dir']}/{self.name}-0/*.log"), key=os.path.getsize)
-
-    def lacks_marker(self, cluster):
-        return os.path.getsize(self.segment(cluster)) == self.size
+        return segment(self.p, cluster, self.name)
 
     def commit(self):
         self.payer.topic = self.whole
         self.payer.pay()
         self.payer.epoch += self.payer.version - 1
 
+    def add(self, topic):
+        """Its next transaction begins only once the coordinator has completed the last."""
+        need(self.payer.add(topic) == 0, f"{self.name} cannot begin")
+
     def go_on(self, topic):
-        """Its next transaction begins only once the coordinator has completed the commit."""
         self.payer.topic = topic
-        self.payer.begin()
+        self.payer.begin(int(topic == self.name and self.payer.version == 1))
 
     def lose_marker(self):
-        os.truncate(self.segment("east"), self.size)
+        os.truncate(self.segment(self.writer), self.size)
 
-    def need_whole(self):
-        until(lambda: high_watermark(self.p.west, self.name) == 2, "a marker")
-        parts = [read(self.p.west, topic) for topic in (self.name, self.whole)]
-        need(parts == [["r0"], ["r0"]], f"the commit of {self.name} is torn: {parts}")
+    def tears(self, servers):
+        parts = [read(servers, topic) for topic in (self.name, self.whole)]
+        return [] if parts == [["r0"], ["r0"]] else [f"the commit of {self.name} is torn: {parts}"]

@@ -1,9 +1,11 @@
 """Links that flip apart, and producers whose last commit is unanswered."""
 
+import struct
+
 from confluent_kafka.admin import NewTopic
 
 from lib import admin, need, until
-from wire import UNKNOWN_PRODUCER, Wire
+from wire import UNKNOWN_PRODUCER, Wire, text
 
 OTHER_PRODUCER_ID, FENCED, ABORTABLE = 49, 90, 120
 ANSWERS = {0: "confirmed", FENCED: "fenced", ABORTABLE: "abortable", UNKNOWN_PRODUCER: "abortable"}
@@ -34,9 +36,19 @@ class Payer(Wire):
     def finish(self, commit):
         return (self.end if self.version == 1 else self.end_version_2)(commit)
 
-    def begin(self):
+    def begin(self, sequence=0):
         need(self.add(self.topic, self.partition) == 0, f"{self.name} cannot begin")
-        until(lambda: self.produce(self.topic, 0, self.partition) == 0, f"the record of {self.name}")
+        until(lambda: self.produce(self.topic, sequence, self.partition) == 0, f"the record of {self.name}")
+
+    def send_offset(self, topic, offset):
+        """For the group of its name, whether it has added that to its transaction or not."""
+        self.error(10, 1, text(self.name) + b"\0", 4)
+        topics = struct.pack(">i", 1) + text(topic) + struct.pack(">iiq", 1, 0, offset) + text("")
+        need(self.coordinate(28, 1, text(self.name) + self.identity() + topics, 18 + len(topic)) == 0, "inconclusive: no offset")
+
+    def add_offset(self, topic, offset):
+        need(self.coordinate(25, 1, self.identity() + text(self.name), 4) == 0, f"{self.name} cannot add its group")
+        self.send_offset(topic, offset)
 
     def pay(self):
         self.begin()

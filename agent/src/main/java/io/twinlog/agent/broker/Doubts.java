@@ -1,5 +1,6 @@
 package io.twinlog.agent.broker;
 
+import org.apache.kafka.common.TopicPartition;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Shadow;
@@ -15,6 +16,11 @@ public interface Doubts {
      * @param id a coordinator's log goes by {@link Shadow#pointId}
      */
     boolean isInDoubt(Link link, PartitionId id);
+
+    /** On its leader: the leader epoch before which a log last may have lost its end; -1 if it has not. */
+    default int lossEpoch(TopicPartition log) {
+        return -1;
+    }
 
     /** A coordinator's log stays open, since it serves others too. Its coordinator must hold the link's groups or IDs. */
     default boolean isInDoubt(Link link, Shadow log, int partition) {

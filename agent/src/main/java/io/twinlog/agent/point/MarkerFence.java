@@ -1,5 +1,6 @@
 package io.twinlog.agent.point;
 
+import io.twinlog.agent.producers.LostMarkers;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Clients;
 import io.twinlog.agent.broker.Leases;
@@ -88,6 +89,9 @@ final class MarkerFence {
                     Errors error = link == null
                             ? checkOffsets(marker.producerId(), partition)
                             : check(link, partition, Clients.sendsMarkers(request.context()));
+                    if (error == Errors.NONE && Clients.sendsMarkers(request.context())) {
+                        error = checkLoss(marker, partition);
+                    }
                     mayPass |= error == Errors.NOT_LEADER_OR_FOLLOWER;
                     // Left to Kafka, it would go unchecked into the log of a replica that is elected meanwhile.
                     if (error == Errors.NONE && link != null && !isLedAndOpen(link, partition)) {
@@ -165,6 +169,16 @@ final class MarkerFence {
                             .filter(producer -> producer.producerEpoch() > marker.producerEpoch())
                             .isPresent();
         }
+    }
+
+    /** An operator's abort passes, as the way out. */
+    private Errors checkLoss(WritableTxnMarker marker, TopicPartition partition) {
+        LostMarkers lost = broker.service(LostMarkers.class);
+        if (lost.holds(partition, marker.producerId())) {
+            return Errors.NOT_LEADER_OR_FOLLOWER;
+        }
+        lost.ending(partition, marker.producerId(), marker.transactionResult());
+        return Errors.NONE;
     }
 
     private boolean isLedAndOpen(Link link, TopicPartition partition) {

@@ -91,7 +91,7 @@ public final class HangingTransactions {
                 .serve(
                         Outcomes.ListUnmarked.class,
                         Access.NODE,
-                        (call, caller) -> unmarked(broker.awaitLink(call.link())));
+                        (call, caller) -> DroppedCommits.here(broker, broker.awaitLink(call.link())));
         broker.calls()
                 .serve(
                         ClaimTransactions.class,
@@ -102,6 +102,14 @@ public final class HangingTransactions {
     /** Runs under the log's lock, before a client's append. */
     public static void holdBack(UnifiedLog log, MemoryRecords records) {
         refuseIfOld(log, records, producer -> producer.currentTxnFirstOffset().orElse(-1));
+        RecordBatch batch = records.firstBatch();
+        Broker broker = Broker.running();
+        if (batch != null
+                && broker != null
+                && batch.isTransactional()
+                && broker.service(LostMarkers.class).holds(log.topicPartition(), batch.producerId())) {
+            throw new NotLeaderOrFollowerException("The producer's last transaction here may have lost its marker.");
+        }
     }
 
     /** Kafka did not verify this write since its transaction was open, and would now log an error. Its retry is verified. */
@@ -131,7 +139,7 @@ public final class HangingTransactions {
     }
 
     /** The band counts too, since an unclean election may have put later records below the cut. */
-    private static boolean precedesFailover(LinkView view, UnifiedLog log, long offset) {
+    static boolean precedesFailover(LinkView view, UnifiedLog log, long offset) {
         Link link = view.linkOfTopic(log.topicPartition().topic());
         return link != null
                 && offset < losslessCut(view, link, log)
@@ -262,13 +270,6 @@ public final class HangingTransactions {
                         broker.threads().workers());
     }
 
-    /** Blocks. This cluster has noted each commit whose marker it dropped in following the writer. */
-    private Outcomes.Unmarked unmarked(Link link) {
-        return new Outcomes.Unmarked(Losses.truncations(broker, link).stream()
-                .flatMap(event -> event.abortedTransactions().stream())
-                .collect(Collectors.toSet()));
-    }
-
     /** The report and the old writer's quarantine go by the same outcomes. */
     private void endAll(Link link, Map<AbortedTransaction, Leader> hanging) {
         Outcomes.Stored stored = Outcomes.Stored.of(broker, link);
@@ -285,7 +286,7 @@ public final class HangingTransactions {
         int epoch = hanging.producerEpoch() + (interrupts ? 1 : 0);
         long first = hanging.firstOffset();
         boolean ended = leader.exclusive(
-                () -> takesMarkers(link, leader)
+                () -> takesMarkers(broker, link, leader)
                         && stillOpen(broker.view(), link, leader).anyMatch(hanging::equals),
                 () -> leader.openBelow(first + 1).stream()
                         .filter(producer -> producer.producerId() == hanging.producerId())
@@ -298,7 +299,7 @@ public final class HangingTransactions {
         }
     }
 
-    private boolean takesMarkers(Link link, Leader leader) {
+    static boolean takesMarkers(Broker broker, Link link, Leader leader) {
         return link.equals(broker.view().link(link.name()))
                 && link.phase().takesWrites()
                 && broker.service(Leases.class).holds(link)

@@ -1,5 +1,6 @@
 package io.twinlog.agent.groups.promotion;
 
+import io.twinlog.agent.producers.LostMarkers;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.groups.coordinator.Coordinator;
 import io.twinlog.core.groups.OpenOffset;
@@ -13,7 +14,7 @@ import org.apache.kafka.network.Request;
 
 /**
  * Takes no more offsets into a transaction that a lossless failover is ending. Kafka would let them in unverified, and if
- * the marker then came first, fail the whole batch with the other groups' records.
+ * the marker then came first, fail the whole batch with the other groups' records. Nor does it into one that {@link LostMarkers} holds.
  */
 public final class EndingOffsets {
     private static final int MAX_REMEMBERED = 100_000;
@@ -41,10 +42,15 @@ public final class EndingOffsets {
     private boolean refuse(Request request) {
         var commit = request.body(TxnOffsetCommitRequest.class).data();
         Transaction asked = transaction(commit.groupId(), commit.producerId(), commit.producerEpoch());
+        TopicPartition name = new TopicPartition(Coordinator.TOPIC, asked.log());
+        if (broker.service(LostMarkers.class).holds(name, asked.producerId())) {
+            broker.requests().fail(request, Errors.COORDINATOR_LOAD_IN_PROGRESS.exception());
+            return true;
+        }
         if (ending.get(asked) == null) {
             return false;
         }
-        var log = broker.server().replicaManager().localLog(new TopicPartition(Coordinator.TOPIC, asked.log()));
+        var log = broker.server().replicaManager().localLog(name);
         if (log.isDefined() && log.get().hasOngoingTransaction(asked.producerId(), asked.producerEpoch())) {
             broker.requests().fail(request, Errors.COORDINATOR_LOAD_IN_PROGRESS.exception());
             return true;

@@ -1,5 +1,8 @@
 package io.twinlog.agent.mirror.writer;
 
+import java.util.stream.Stream;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Map;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Doubts;
 import io.twinlog.agent.broker.LinkView;
@@ -48,6 +51,9 @@ public final class DoubtedLogs implements Doubts {
     private final Restores restores;
     private final Unconfirmed unconfirmed;
 
+    /** The epoch in which this broker last began to lead a log that may be short. Not each such election leaves a standing. */
+    private final Map<PartitionId, Integer> uncleanEpochs = new ConcurrentHashMap<>();
+
     public DoubtedLogs(Broker broker, Standings standings, Restores restores, Unconfirmed unconfirmed) {
         this.broker = broker;
         this.standings = standings;
@@ -60,6 +66,20 @@ public final class DoubtedLogs implements Doubts {
     public boolean isInDoubt(Link link, PartitionId id) {
         // The lease that confirms a link may name a stamp that it lacks, so this comes first.
         return unconfirmed.includes(link) || standings.closes(link, id) || restores.isClosed(link, id);
+    }
+
+    @Override
+    public int lossEpoch(TopicPartition log) {
+        if (uncleanEpochs.isEmpty() && standings.isEmpty()) {
+            return -1;
+        }
+        LinkView view = broker.view();
+        return WrittenLogs.id(view, log)
+                .map(id -> WrittenLogs.linksOf(view, log.topic()).stream()
+                        .flatMap(link -> Stream.ofNullable(standings.of(link, id)))
+                        .mapToInt(Standing::leaderEpoch)
+                        .reduce(uncleanEpochs.getOrDefault(id, -1), Math::max))
+                .orElse(-1);
     }
 
     boolean isAnyInDoubt() {
@@ -75,6 +95,7 @@ public final class DoubtedLogs implements Doubts {
         }
         PartitionId id = WrittenLogs.id(view, name).orElseThrow();
         for (Link link : isSpoken(view) ? WrittenLogs.linksOf(view, name.topic()) : List.<Link>of()) {
+            uncleanEpochs.put(id, state.leaderEpoch);
             if (UncleanSettings.allows(broker, view, name.topic()) && !standings.closes(link, id)) {
                 standings.add(link, Standing.atElection(id, state.leaderEpoch, Kind.CHOSEN));
             } else if (suspect && mayHaveBeenCopied(view, link)) {

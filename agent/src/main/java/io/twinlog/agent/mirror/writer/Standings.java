@@ -98,6 +98,11 @@ public final class Standings {
         return book != null && book.generation() == link.generation() ? book : null;
     }
 
+    /** Cheap. */
+    boolean isEmpty() {
+        return books.values().stream().allMatch(book -> book.latest().isEmpty());
+    }
+
     /** False if no log of any link is closed. Cheap. */
     boolean isAnyClosed() {
         return anyClosed;

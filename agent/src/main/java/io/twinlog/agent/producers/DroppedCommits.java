@@ -1,0 +1,66 @@
+package io.twinlog.agent.producers;
+
+import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.call.Access;
+import io.twinlog.agent.log.Losses;
+import io.twinlog.agent.mirror.writer.Acceptance;
+import io.twinlog.core.Call;
+import io.twinlog.core.NoAnswer;
+import io.twinlog.core.Refusal;
+import io.twinlog.core.call.Address;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.producers.Outcomes.Unmarked;
+import io.twinlog.core.report.AbortedTransaction;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import java.util.stream.Collectors;
+
+/** The commits whose markers a standby has dropped in following its writer. It notes each before it truncates. */
+final class DroppedCommits {
+    private static final Duration TIMEOUT = Duration.ofSeconds(2);
+
+    /** To the standby. */
+    record ListDroppedCommits(UUID link) implements Call<Unmarked> {}
+
+    private DroppedCommits() {}
+
+    static void serve(Broker broker) {
+        broker.calls()
+                .serve(ListDroppedCommits.class, Access.NODE, (call, caller) -> broker.links().stream()
+                        .filter(link -> link.spec().id().equals(call.link()))
+                        .findAny()
+                        .map(link -> here(broker, link))
+                        .orElseThrow(() -> new NoAnswer("the other cluster has no such link")));
+    }
+
+    /** Blocks. */
+    static Unmarked here(Broker broker, Link link) {
+        return new Unmarked(Losses.truncations(broker, link).stream()
+                .flatMap(event -> event.abortedTransactions().stream())
+                .collect(Collectors.toSet()));
+    }
+
+    /** Blocks. On the writer: those of both clusters, or empty if the standby is silent. */
+    static Optional<Set<AbortedTransaction>> all(Broker broker, Link link) {
+        // A restore gives up the rest of such a commit, and its decision.
+        if (Acceptance.of(broker.view(), link).stamp() > 0) {
+            return Optional.of(Set.of());
+        }
+        Set<AbortedTransaction> all = new HashSet<>();
+        try {
+            all.addAll(here(broker, link).commits());
+            if (link.state().arming().bindsWriter()) {
+                var call = new ListDroppedCommits(link.spec().id());
+                all.addAll(broker.network().await(Address.peer(link.spec()), call, TIMEOUT).commits());
+            }
+        } catch (NoAnswer silence) {
+            return Optional.empty();
+        } catch (Refusal earlierRelease) {
+            // It has nothing to add, however long this cluster waits.
+        }
+        return Optional.of(all);
+    }
+}
