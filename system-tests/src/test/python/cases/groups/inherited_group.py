@@ -1,5 +1,5 @@
 """Two links match a group, and have different writers. The group's link is deleted without the other cluster, so the group
-passes to the link that this cluster does not write. Its last commit should stand. The other link is expected to overwrite it."""
+passes to the link that this cluster does not write. Its last commit must stand, also through that link's failover."""
 
 import time
 
@@ -30,7 +30,10 @@ def check():
             offset = stored(p.east, "report", "us")
             need(offset == 300, f"the commit of 300 became {offset}")
             time.sleep(0.3)
+        p.command("failover", p.east, "--link", "us", "--accept-loss")
+        offset = stored(p.east, "report", "us")
+        need(offset == 300, f"at the failover, the commit of 300 became {offset}")
         return "the commit stands"
 
 
-main(check, known="the commit of 300 became 100")
+main(check)

@@ -3,31 +3,11 @@ and the other not. The same goes for a lossless failover, so behind a cut line n
 
 import time
 
-from lib import Java, main, need, pair, until, write
+from lib import main, need, pair, write
+from queues import SETTINGS, acknowledge_next, need_only, take
 from synchronous import await_zero_loss, make_synchronous
 
-SETTINGS = (
-    *("--set", "group.share.min.heartbeat.interval.ms=500", "--set", "group.share.heartbeat.interval.ms=500"),
-    *("--set", "group.share.max.record.lock.duration.ms=600000", "--set", "group.share.record.lock.duration.ms=600000"),
-)
 SILENCE_S = 3
-
-
-def take(p, cluster, *steps):
-    """A member that has fetched, and the values that it got. It fetches no more."""
-    member = Java(p, f"member-{cluster}", "Queue", getattr(p, cluster), *steps, "hold")
-    until(lambda: "holding" in member.lines, "the first record is held", 120)
-    return member, member.lines[: member.lines.index("holding")]
-
-
-def acknowledge_next(member, value):
-    member.tell("next")
-    until(lambda: f"confirmed {value}" in member.lines, f"the acknowledgement of {value}")
-
-
-def need_only(got, due):
-    need(set(got) <= set(due), f"an acknowledged record was delivered again: {got}")
-    need(got == due, f"of {due}, only {got} were delivered")
 
 
 def check():

@@ -1,11 +1,22 @@
 """A share group must be listed and described at every moment around a switchover. A call may fail, but not deny that
-the group exists. CONTROL=1 leaves the switchover out."""
+the group exists. One that never had a partition must not keep a consumer group of its name from crossing back."""
 
-import time
+import struct
 from collections import Counter
+from contextlib import suppress
 
-from lib import CONTROL, Java, main, need, pair, until, write
+from lib import Java, Short, main, need, pair, until, write
+from linking import commit
+from polling import stored
 from synchronous import await_zero_loss
+from wire import Wire, compact
+
+
+def pass_through(servers, group):
+    """A member joins a share group for a topic that does not exist, and leaves."""
+    for epoch in (0, -1):
+        member = b"\0" + compact(group) + compact("member") + struct.pack(">i", epoch)
+        need(Wire(servers).coordinate(76, 1, member + b"\0\x02" + compact("absent") + b"\0", 5) == 0, "inconclusive: no member")
 
 
 def check():
@@ -16,12 +27,18 @@ def check():
         watcher = Java(p, "watcher", "ShareWatcher", p.clients, "queue")
         until(lambda: {"listed", "described"} <= set(watcher.lines), "the first answers")
         await_zero_loss(p)
-        if not CONTROL:
-            p.command("switchover", p.west)
-        time.sleep(10)
+        pass_through(p.east, "bare")
+        p.command("switchover", p.west)
+        commit(p.west, "bare", "jobs", 1)
+        await_zero_loss(p)
+        with suppress(Short):
+            until(lambda: stored(p.east, "bare", "jobs") == 1, "the commit crosses")
+        wrong = [] if stored(p.east, "bare", "jobs") == 1 else ["the consumer group does not cross"]
         answers = Counter(watcher.lines)
-        need(not answers["unlisted"] + answers["GroupIdNotFoundException"], f"the group was denied: {dict(answers)}")
+        if answers["unlisted"] + answers["GroupIdNotFoundException"]:
+            wrong.append(f"the group was denied: {dict(answers)}")
+        need(not wrong, "; ".join(wrong))
         return "the group was always there"
 
 
-main(check, known="the group was denied", race=True)
+main(check)

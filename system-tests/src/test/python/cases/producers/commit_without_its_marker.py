@@ -45,7 +45,7 @@ def lose_markers(p):
 
     p.lag()
     for one in unsent:
-        one.payer.add_offset("later", 1)
+        one.payer.add_offset("idle-whole", 1)
     offsets_size = os.path.getsize(segment(p, "east", OFFSETS))
     for one in unsent:
         one.commit()
@@ -63,7 +63,7 @@ def lose_markers(p):
         one.go_on(one.name)
     need(aborted.payer.finish(True) == 0, "inconclusive: it cannot commit")
     for one in unsent:
-        one.payer.add_offset("later", 2)
+        one.payer.add_offset("idle-whole", 2)
     return crossed + unsent
 
 
@@ -79,7 +79,7 @@ def through_a_failover(p):
         if (shown := read(p.west, topic)) != due:
             wrong.append(f"{topic} shows {shown}")
     for one in commits[-2:]:
-        if (offset := stable_offset(p.west, one.name, "later")) != 1:
+        if (offset := stable_offset(p.west, one.name, "idle-whole")) != 1:
             wrong.append(f"{one.name} committed offset 1, and its group has {offset}")
     need(not wrong, "; ".join(wrong))
     # A slow coordinator's answers join the report after the opening.

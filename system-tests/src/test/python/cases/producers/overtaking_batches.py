@@ -84,6 +84,8 @@ def check():
         late = Wire(east, java.producer_id, software=java.software)
         answers = [wire.produce("pay", 2, INSISTING) for wire in (java, late, java, java)]
         need(answers == [OUT_OF_ORDER] * 3 + [0], f"Java's first open batch gets {answers}")
+        answers = [java.produce("pay", 4, INSISTING) for _ in range(2)]
+        need(answers == [OUT_OF_ORDER, 0], f"its second such batch gets {answers}")
 
         p.command("link delete", p.east)
         send("next")

@@ -1,5 +1,5 @@
-"""An ID that may be either link's starts again behind a cut line, while one link is paused. The other's lossless failover should
-bring back no fenced instance. It is expected to, since the paused link let the start go."""
+"""An ID that may be either link's starts again behind a cut line, while one link is paused. The other's lossless failover must
+bring back no fenced instance."""
 
 from lib import main
 from restarts import restart_and_fail_over
@@ -15,4 +15,4 @@ def check():
     return restart_and_fail_over(pause_and_cut)
 
 
-main(check, known="the fenced instance is back")
+main(check)

@@ -41,4 +41,4 @@ def check():
         return "the producer saw only a pause"
 
 
-main(check, known="a producer.s transaction failed")
+main(check)

@@ -7,6 +7,7 @@
 """
 
 import struct
+import time
 
 from confluent_kafka import Producer
 
@@ -31,6 +32,17 @@ def use_up_epochs(address, name, left):
 
 def has_expired(address, name):
     return Wire(address).error(65, 0, b"\0\x02" + bytes([len(name) + 1]) + name.encode() + b"\0", 6) == NOT_FOUND
+
+
+def start_east(p, expiry_ms):
+    cleanup = {"transaction.remove.expired.transaction.cleanup.interval.ms": 500}
+    configure(nodes(p, "east")[0], {"transactional.id.expiration.ms": expiry_ms, **cleanup})
+    p.act("start", "east")
+
+
+def restart_east(p, expiry_ms):
+    p.act("stop", "east")  # A crash would undo a deletion.
+    start_east(p, expiry_ms)
 
 
 def check():
@@ -75,22 +87,16 @@ def check():
             ),
             "the markers",
         )
-        p.act("stop", "east")  # A crash would undo the deletion.
-        p.command("failover", p.west)
-
-        p.act("heal", "east")
-        configure(
-            nodes(p, "east")[0],
-            {
-                "transactional.id.expiration.ms": 1000,
-                "transaction.remove.expired.transaction.cleanup.interval.ms": 500,
-            },
-        )
-        p.act("start", "east")
+        restart_east(p, 1000)
         until(lambda: has_expired(p.east, "clerk"), "the expiry of a transactional ID")
-        configure(nodes(p, "east")[0], {"transactional.id.expiration.ms": 604_800_000})
+        restart_east(p, 604_800_000)
+        need(Wire(p.east, name="sleeper").start() == 0, "inconclusive: no last ID")
         p.act("stop", "east")
-        p.act("start", "east")
+        p.command("failover", p.west)
+        p.act("heal", "east")
+        start_east(p, 1000)
+        time.sleep(5)
+        expect("an old writer's ID has expired before the rejoin", has_expired(p.east, "sleeper"), False)
         p.command("rejoin", p.east)
 
         listed = {each["transactional_id"]: each["records"] for each in lost(p, "west")[1]["transactions"]}

@@ -108,12 +108,13 @@ final class CoordinatorGate {
                 .orElseGet(() -> CompletableFuture.completedFuture(true));
     }
 
+    /** A link that has degraded lets it go without a receipt, which counts only if all have. */
     private CompletableFuture<Boolean> crossedOnce(Statement statement) {
         CompletableFuture<Boolean> once = new CompletableFuture<>();
         Futures.all(statement.oneOf().stream()
                         .filter(link -> !logs.isInDoubt(link, statement.log(), statement.partition()))
                         .map(link ->
-                                crossed(statement, link, LIMIT).thenApply(crossed -> crossed && once.complete(true)))
+                                crossed(statement, link, LIMIT).thenApply(crossed -> crossed && (logs.awaitsReceipts(link) || statement.oneOf().stream().noneMatch(logs::awaitsReceipts)) && once.complete(true)))
                         .toList())
                 .thenRun(() -> once.complete(false));
         return once;

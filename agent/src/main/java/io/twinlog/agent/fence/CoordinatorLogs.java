@@ -1,5 +1,6 @@
 package io.twinlog.agent.fence;
 
+import io.twinlog.agent.broker.Protections;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Doubts;
 import io.twinlog.agent.broker.Receipts;
@@ -21,6 +22,11 @@ import org.apache.kafka.storage.internals.log.UnifiedLog;
 public interface CoordinatorLogs {
     /** Whether the log may lack what the link's standby has. */
     boolean isInDoubt(Link link, Shadow log, int partition);
+
+    /** False while the link may do without. */
+    default boolean awaitsReceipts(Link link) {
+        return true;
+    }
 
     /** As {@link Receipts#crossed}, for all that the coordinator can have taken from its log by now. */
     CompletableFuture<Void> crossed(Link link, Shadow log, int partition);
@@ -48,6 +54,12 @@ public interface CoordinatorLogs {
             @Override
             public boolean isInDoubt(Link link, Shadow log, int partition) {
                 return broker.service(Doubts.class).isInDoubt(link, log, partition);
+            }
+
+            @Override
+            public boolean awaitsReceipts(Link link) {
+                Link now = broker.view().link(link.name());
+                return now != null && broker.service(Protections.class).holding(now) == Protections.Holding.EVERYTHING;
             }
 
             /** A group coordinator shows only what is committed. A transaction coordinator loads to the log's end. */

@@ -1,5 +1,7 @@
 package io.twinlog.agent.fence;
 
+import io.twinlog.agent.broker.Clients;
+import java.util.Objects;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.core.producers.Recent;
 import org.apache.kafka.common.errors.RetriableException;
@@ -13,6 +15,9 @@ import org.apache.kafka.network.Request;
 /**
  * Lets a producer abort a transaction whose every adding was refused. librdkafka sends that abort, and Kafka takes it for one
  * of the last commit, with an error that ends the producer. A link refuses addings for much longer than Kafka alone.
+ *
+ * <p>The refusal may have been another coordinator's, which could not store it. But librdkafka repeats a commit until it has its
+ * outcome, so its abort is of a later transaction.
  */
 final class EmptyAborts {
     private static final int MAX_REMEMBERED = 100_000;
@@ -25,7 +30,7 @@ final class EmptyAborts {
 
     private final Broker broker;
 
-    /** Those that have had an adding refused since they last asked to commit, and so have begun another transaction. */
+    /** Whether each has had an adding refused since it last asked to commit, and so has begun another transaction. */
     private final Recent<Producer, Boolean> begun = new Recent<>(MAX_REMEMBERED);
 
     EmptyAborts(Broker broker) {
@@ -54,11 +59,16 @@ final class EmptyAborts {
         var end = request.body(EndTxnRequest.class).data();
         Producer producer = new Producer(end.transactionalId(), end.producerId(), end.producerEpoch());
         var answer = ((EndTxnResponse) response).data();
+        if (broker.links().isEmpty()) {
+            return response;
+        }
         if (end.committed()) {
-            begun.remove(producer);
-        } else if (answer.errorCode() == Errors.INVALID_TXN_STATE.code() && begun.get(producer) != null) {
+            begun.put(producer, false);
+        } else if (answer.errorCode() == Errors.INVALID_TXN_STATE.code()
+                && Objects.requireNonNullElseGet(begun.get(producer), () -> Clients.isLibrdkafka(request.context()))) {
             answer.setErrorCode(Errors.NONE.code());
         }
         return response;
     }
+
 }

@@ -32,6 +32,11 @@ record MirroredLog(PartitionId partition, UnifiedLog log, CommitTrail trail) imp
     }
 
     @Override
+    public int epochAt(long offset) {
+        return log.leaderEpochCache().epochForOffset(offset).orElse(-1);
+    }
+
+    @Override
     public void read(long from, long to, Predicate<Batch> visitor) {
         boolean offsets = Layout.isLog(partition, Shadow.OFFSETS);
         Logs.find(

@@ -56,7 +56,7 @@ public final class LateRetries implements Component {
                 : Optional.empty();
     }
 
-    /** A client that numbers its batches anew after an abort must not have one taken for a batch that the cut aborted. */
+    /** A client that numbers its batches anew after an abort must not have one taken for a batch of a transaction that has ended. */
     public static Optional<BatchMetadata> confirm(ProducerStateEntry last, RecordBatch sent, BatchMetadata stored) {
         Broker broker = Broker.running();
         long begun = last.currentTxnFirstOffset().orElse(Long.MAX_VALUE);
@@ -65,8 +65,7 @@ public final class LateRetries implements Component {
         }
         UnifiedLog log = FalseRetries.appendedLog();
         int leaderEpoch = log.latestEpoch().orElse(-1);
-        if (!SequenceGaps.isOrWasLinked(broker.view(), log.topicPartition(), leaderEpoch)
-                || SequenceGaps.bandAt(log, stored.lastOffset()) >= EpochBands.bandOf(leaderEpoch)) {
+        if (!SequenceGaps.isOrWasLinked(broker.view(), log.topicPartition(), leaderEpoch)) {
             return Optional.of(stored);
         }
         return last.batchMetadata().stream()

@@ -115,7 +115,7 @@ final class Settlement {
             if (ours == null
                     || isStray(ours, newest)
                     || hasJoinedLink(ours, newest)
-                    || (own != null && isOutdatedByUse(ours, own))) {
+                    || (own != null && (isOutdatedByUse(ours, own) || hasOnlyStarted(succession, ours, own)))) {
                 return carried(succession, null, newest);
             }
             return mayReplace(ours) ? carried(succession, ours, newest) : null;
@@ -159,17 +159,26 @@ final class Settlement {
         boolean promoted = !other.phase().mirrors();
         boolean counted =
                 judge(other).blind() || (other.phase().writerSide() && !Settled.isOwed(broker, other, shard.index));
-        if (!terms.lossy() && !promoted && !counted) {
+        if (!terms.lossy() && !terms.abortsOpen() && !promoted && !counted) {
             return;
         }
         read(other, promoted).forEach((name, logged) -> {
             if (terms.lossy() || promoted) {
                 latest.merge(name, logged, Settlement::later);
+            } else if (!counted) {
+                // A start that may be either link's is answered once one of them has it.
+                latest.computeIfPresent(name, (same, own) -> succeeds(logged, own) ? logged : own);
             }
             if (counted) {
                 settled.merge(name, logged, Settlement::later);
             }
         });
+    }
+
+    private static boolean succeeds(Logged next, Logged one) {
+        return next.sighting().isAfter(one.sighting())
+                && next.entry().id().isIdle()
+                && next.entry().id().isAheadOf(one.entry().id());
     }
 
     private static Logged later(Logged one, Logged next) {
@@ -301,6 +310,14 @@ final class Settlement {
                 && theirs.entry().id().isAheadOf(ours.id())
                 && ours.unfinished() == null
                 && isOutdated(ours, theirs.entry());
+    }
+
+    /** Another link's lossy failover has closed the ID in case it was used, and a switchover's whole shadow shows that it never was. */
+    private boolean hasOnlyStarted(Succession succession, Entry ours, Logged theirs) {
+        return first
+                && !terms.abortsOpen()
+                && !terms.takenBack()
+                && succession.reopens(theirs.sighting(), ours.id());
     }
 
     /** A standby of some topics lets any ID start. One that did nothing more has been succeeded if the link's writer used it later. */

@@ -18,8 +18,12 @@ public record ShareState(long start, List<Run> runs) {
     /** @param state Kafka's number for it */
     public record Run(long first, long last, byte state, short deliveries) {}
 
-    /** The note that goes with a start offset. It has that one's time, so whoever sets the start anew voids it. */
-    public Commit noteBeside(Commit noted) {
+    /**
+     * The note that goes with a start offset. It has that one's time, so whoever sets the start anew voids it.
+     *
+     * @param generation kept in place of an epoch: that of the topic's link, or -1 if that is the group's own
+     */
+    public Commit noteBeside(Commit noted, int generation) {
         StringBuilder text = new StringBuilder();
         long next = start;
         for (Run run : runs) {
@@ -31,7 +35,7 @@ public record ShareState(long start, List<Run> runs) {
                 next = run.last() + 1;
             }
         }
-        return new Commit(new Position(start, -1), text.toString(), noted.timestampMs(), -1, noted.topicId());
+        return new Commit(new Position(start, generation), text.toString(), noted.timestampMs(), -1, noted.topicId());
     }
 
     public static ShareState of(Commit noted, @Nullable Commit note) {

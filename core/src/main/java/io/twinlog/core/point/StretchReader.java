@@ -20,7 +20,8 @@ import java.util.function.Predicate;
  *
  * <p>A marker names only its producer, so it is matched to its commit by counting. The reading therefore stops where
  * the count could be wrong: at an election that no round has seen, which may have lost a marker or a commit; at a gap
- * that cleaning left; and at a marker that ends no data, which may be a repeat.
+ * that cleaning left; at a marker that ends no data, which may be a repeat; and at one that ends data from before an
+ * election, which the writer may have written again long after its commit.
  */
 public final class StretchReader {
     /** A longer stretch is read in several passes. */
@@ -36,6 +37,8 @@ public final class StretchReader {
 
         /** Where the first transaction begins that has no replicated marker, or else the high watermark. */
         long openFrom();
+
+        int epochAt(long offset);
 
         CommitTrail trail();
 
@@ -115,6 +118,9 @@ public final class StretchReader {
             return false;
         }
         if (batch.commitMarker()) {
+            if (log.epochAt(firstOffset) < batch.leaderEpoch()) {
+                return false;
+            }
             entries.add(new Entry(
                     new Mark(offset, epoch, firstOffset), batch.producerId(), batch.producerEpoch(), null, null));
         }

@@ -24,9 +24,10 @@ public final class Lineages {
         return Objects.requireNonNullElse(byProducer.get(producerId), List.of());
     }
 
-    /** For a client whose producer ID the entry does not know. */
+    /** For a client whose producer ID the entry does not know. A full lineage may have forgotten any. */
     public boolean hasFenced(TransactionalId entry, long clientId) {
-        return of(entry.producerId()).contains(clientId);
+        List<Long> earlier = of(entry.producerId());
+        return earlier.size() >= KEPT || earlier.contains(clientId);
     }
 
     /** An instance starts or is renewed, and so fences whoever holds this entry's IDs. */

@@ -53,6 +53,20 @@ public record Succession(Judge own, List<Judge> others, boolean exact, boolean s
         return !mayBeLater || id.isAheadOf(ours) || (theirs.used() && !settled && !ours.isAheadOf(id));
     }
 
+    /** Whether a record that is known to be the other cluster's last is the very start that this one has closed. */
+    public boolean reopens(Sighting theirs, TransactionalId ours) {
+        TransactionalId id = theirs.id();
+        return exact
+                && theirs.used()
+                && id.state() == TransactionalId.State.EMPTY
+                && id.interruption() == null
+                && ours.isIdle()
+                && ours.interruption() != null
+                && !ours.claimsCommit()
+                && id.isLevelWith(ours)
+                && others.stream().noneMatch(other -> other.abortedProducers().contains(id.producerId()));
+    }
+
     /** @param heard the record's ID with the last epoch that its producer is sure to have heard of */
     public TransactionalId adopt(Sighting theirs, TransactionalId heard) {
         List<Judge> judges = judgesOf(theirs);

@@ -21,12 +21,12 @@ class ShareStateTest {
         ShareState state = new ShareState(5_000_000_000L, runs);
         Commit noted = start(state.start(), 9);
 
-        assertThat(ShareState.of(noted, state.noteBeside(noted))).isEqualTo(state);
+        assertThat(ShareState.of(noted, state.noteBeside(noted, -1))).isEqualTo(state);
     }
 
     @Test
     void aStartThatIsSetAnewOrLoweredHasNoRuns() {
-        Commit note = new ShareState(4, List.of(new Run(6, 8, (byte) 2, (short) 1))).noteBeside(start(4, 9));
+        Commit note = new ShareState(4, List.of(new Run(6, 8, (byte) 2, (short) 1))).noteBeside(start(4, 9), -1);
 
         assertThat(ShareState.of(start(4, 10), note).runs()).isEmpty();
         assertThat(ShareState.of(start(3, 9), note).runs()).isEmpty();

@@ -26,6 +26,11 @@ record SimCopy(SimLog log, Weakening weakening) implements StretchReader.Log {
     }
 
     @Override
+    public int epochAt(long offset) {
+        return log.copy.get((int) offset).epoch;
+    }
+
+    @Override
     public CommitTrail trail() {
         if (weakening != Weakening.REPEATED_MARKER_COUNTED) {
             return log.trail;

@@ -41,14 +41,13 @@ class LineagesTest {
         assertThat(isFenced(1001, 1000)).isFalse();
     }
 
-    /** A known issue: a record cannot grow for ever. */
     @Test
-    void anIdIsForgottenAfterSixteenLaterOnesWereTakenOver() {
+    void anIdStaysFencedOnceLaterOnesHavePushedItOut() {
         for (long id = 1; id <= Lineages.KEPT + 1; id++) {
             written.takeOver(used(id), id + 1);
         }
 
         assertThat(isFenced(2, Lineages.KEPT + 2)).isTrue();
-        assertThat(isFenced(1, Lineages.KEPT + 2)).isFalse();
+        assertThat(isFenced(1, Lineages.KEPT + 2)).isTrue();
     }
 }

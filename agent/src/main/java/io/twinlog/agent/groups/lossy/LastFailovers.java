@@ -1,5 +1,7 @@
 package io.twinlog.agent.groups.lossy;
 
+import java.util.OptionalInt;
+import io.twinlog.agent.producers.SequenceGaps;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.call.Access;
 import io.twinlog.agent.groups.coordinator.Coordinator;
@@ -27,6 +29,7 @@ final class LastFailovers {
 
     LastFailovers(Broker broker, Coordinator.Finder coordinators) {
         this.broker = broker;
+        broker.provide(SequenceGaps.Failovers.class, this::last);
         broker.calls().serveAsync(FindLastFailover.class, Access.NODE, (call, caller) -> {
             Link link = broker.view().chosen(call.link());
             Coordinator coordinator = coordinators.of(link, GroupMark.group(link.spec()));
@@ -48,12 +51,16 @@ final class LastFailovers {
 
     /** Whether a failover may have ended that generation, or a later one. Asks in the background if that is not known. */
     boolean maySince(Link link, int generation) {
+        return generation < last(link).orElse(Integer.MAX_VALUE);
+    }
+
+    private OptionalInt last(Link link) {
         var question = new FindLastFailover(link.name(), link.spec().id(), link.generation());
         Found last = known.get(question);
         if (last == null) {
             ShareFetches.askCoordinator(broker, GroupMark.group(link.spec()), question)
                     .thenAccept(found -> known.put(question, found));
         }
-        return last == null || generation < last.generation();
+        return last == null ? OptionalInt.empty() : OptionalInt.of(last.generation());
     }
 }

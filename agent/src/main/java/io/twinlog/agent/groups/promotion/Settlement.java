@@ -1,5 +1,6 @@
 package io.twinlog.agent.groups.promotion;
 
+import io.twinlog.agent.groups.share.ShareGroups;
 import io.twinlog.agent.groups.coordinator.Coordinator;
 import io.twinlog.agent.groups.coordinator.OpenOffsets;
 import io.twinlog.agent.groups.coordinator.Shard;
@@ -165,6 +166,7 @@ public final class Settlement {
     private void mark(@Nullable GroupMark theirs) {
         coordinator.run(unlessOpen(Done.DONE, (shard, records) -> {
             StoredOffsets.clampAll(shard, cuts, true, records);
+            ShareGroups.arrive(shard, records);
             CarriedMembers.await(
                     shard, cuts.generation(), coordinator.lossMs(shard.link(), cuts.generation()), records);
             records.add(shard.marking(GroupMark.settled(cuts, theirs, shard.mark(), System.currentTimeMillis())));

@@ -101,7 +101,7 @@ final class ShareAcknowledgements {
             @Nullable String group, Map<PartitionId, Consumer<Short>> taken, AbstractResponse response) {
         LinkView view = broker.view();
         Link link = group == null ? null : view.linkOfGroup(group);
-        taken.keySet().removeIf(id -> link == null || view.topic(link, id.topic()) == null);
+        taken.keySet().removeIf(id -> view.links().stream().allMatch(any -> view.topic(any, id.topic()) == null));
         if (group == null
                 || link == null
                 || taken.isEmpty()
@@ -162,7 +162,7 @@ final class ShareAcknowledgements {
         Set<PartitionId> left = new HashSet<>();
         shard.sharePartitions(group).forEach((id, slot) -> {
             ShareState state = states.get(id);
-            if (state == null || ShareNotes.has(shard, group, slot, state)) {
+            if (state == null || !shard.carries(slot) || ShareNotes.has(shard, group, slot, state)) {
                 return;
             }
             if (Objects.equals(before.get(slot), shard.offset(ShareOffsets.holder(group), slot))) {

@@ -50,22 +50,20 @@ public final class ShareGroups {
     /** A partition that Kafka has just been given is not described until it has stored that. */
     private static final long SETTLING_MS = 10_000;
 
-    /** A restore that has not made its topic by then has failed. */
-    private static final long RESTORING_MS = 60_000;
-
     private static final long TIMEOUT_SECONDS = 5;
 
     /** Tells Kafka that a partition has no start offset. */
-    private static final long NO_START = -1;
+    static final long NO_START = -1;
 
     private final Broker broker;
     private final ShareLeaders leaders;
     private final ShareStarts starts;
+    private final ShareResets resets;
     private final ShareBeginnings beginnings;
     private final Map<Coordinator, Flush> flushes = Collections.synchronizedMap(new WeakHashMap<>());
 
     /** @param held the offsets of its holder */
-    private record Known(int generation, boolean exists, Map<PartitionId, Slot> partitions, Map<Slot, Commit> held) {}
+    private record Known(int generation, boolean exists, boolean inForce, Map<PartitionId, Slot> partitions, Map<Slot, Commit> held) {}
 
     /**
      * @param began where the group began, in the partitions that had no start offset so far
@@ -85,12 +83,10 @@ public final class ShareGroups {
         }
     }
 
-    /** @param uncut the offsets in partitions that are still closed */
-    private record Crossed(Map<Slot, Commit> cut, Map<Slot, Commit> uncut, Map<PartitionId, ShareState> states) {}
-
     public ShareGroups(Broker broker, Coordinator.Finder coordinators) {
         this.broker = broker;
         leaders = new ShareLeaders(broker);
+        resets = new ShareResets(broker);
         starts = new ShareStarts(broker, coordinators);
         beginnings = new ShareBeginnings(broker, coordinators);
         new ShareFetches(broker, leaders);
@@ -110,11 +106,17 @@ public final class ShareGroups {
 
     /** Whether the group's members must wait for the start offsets that a flip brought. */
     public static boolean awaitsOffsets(Shard shard, String name) {
-        return shard.cuts() != null
-                && (isOutlived(shard, name)
-                        || !isInForce(
-                                shard.offsets(ShareOffsets.holder(name)),
-                                shard.link().generation()));
+        return isCut(shard, name)
+                || (shard.cuts() != null && (isOutlived(shard, name) || !isInForce(shard, name)));
+    }
+
+    /** At a promotion: makes each group whose start offsets have crossed, so that nobody is told that it does not exist. */
+    public static void arrive(Shard shard, List<CoordinatorRecord> records) {
+        shard.names().stream()
+                .filter(name -> ShareOffsets.isHolder(name) && !shard.slots(name).isEmpty())
+                .map(ShareOffsets::owner)
+                .filter(name -> shard.group(name) == null)
+                .forEach(name -> records.add(GroupCoordinatorRecordHelpers.newShareGroupEpochRecord(name, 1, 0)));
     }
 
     private static boolean isOutlived(Shard shard, String name) {
@@ -134,7 +136,7 @@ public final class ShareGroups {
         coordinator.run((shard, records) -> {
             // On a standby they are its own readers, and are left alone.
             if (isWriters(shard) && shard.group(name) instanceof ShareGroup group && !group.isEmpty()) {
-                dismiss(shard, group, records);
+                ShareResets.dismiss(shard, group, records);
             }
             return Done.DONE;
         });
@@ -142,8 +144,14 @@ public final class ShareGroups {
                 .forEach(result -> Errors.forCode(result.errorCode()).maybeThrow());
     }
 
-    private static boolean isInForce(Map<Slot, Commit> held, int generation) {
-        return held.values().stream().allMatch(commit -> ShareOffsets.isInForce(commit, generation));
+    private static boolean isInForce(Shard shard, String name) {
+        return !isCut(shard, name)
+                && shard.offsets(ShareOffsets.holder(name)).values().stream()
+                        .allMatch(commit -> ShareOffsets.isInForce(commit, shard.link().generation()));
+    }
+
+    private static boolean isCut(Shard shard, String name) {
+        return shard.slots(ShareOffsets.holder(name)).stream().anyMatch(slot -> ShareNotes.isCut(shard, name, slot));
     }
 
     static boolean isServed(Shard shard, String name, int generation) {
@@ -163,10 +171,10 @@ public final class ShareGroups {
         attempt(() -> coordinator
                 .read(ShareGroups::list)
                 .forEach((name, group) -> attempt(() -> {
-                    if (isInForce(group.held(), group.generation())) {
+                    if (group.inForce()) {
                         note(coordinator, name, group);
                     } else {
-                        install(coordinator, name, group.generation());
+                        resets.install(coordinator, name, group.generation());
                     }
                 })));
     }
@@ -196,7 +204,7 @@ public final class ShareGroups {
                 Known group;
                 do {
                     group = coordinator.read(shard -> known(shard, name));
-                } while (isInForce(group.held(), group.generation()) && !note(coordinator, name, group));
+                } while (group.inForce() && !note(coordinator, name, group));
             } catch (NoAnswer | ApiException e) {
                 throw new NoAnswer("group " + name + ": " + e.getMessage());
             }
@@ -226,6 +234,7 @@ public final class ShareGroups {
         return new Known(
                 shard.link().generation(),
                 shard.isShareGroup(name),
+                isInForce(shard, name),
                 shard.sharePartitions(name),
                 shard.offsets(ShareOffsets.holder(name)));
     }
@@ -249,7 +258,7 @@ public final class ShareGroups {
         boolean noted = write(coordinator, group.generation(), (shard, records) -> {
             String holder = ShareOffsets.holder(name);
             // An operator's change may have come since Kafka described it.
-            if (!shard.offsets(holder).equals(group.held())) {
+            if (!shard.offsets(holder).equals(group.held()) || isCut(shard, name)) {
                 return false;
             }
             now.forEach((slot, start) -> {
@@ -322,138 +331,16 @@ public final class ShareGroups {
         return new Described(starts, states, began, unfetched, heard.fromAll());
     }
 
-    private void install(Coordinator coordinator, String name, int generation) {
-        String holder = ShareOffsets.holder(name);
-        Crossed crossed = write(coordinator, generation, (shard, records) -> {
-            Crossed found = crossed(shard, holder);
-            found.cut().forEach(this::awaitTopic);
-            if (shard.group(name) instanceof ShareGroup group) {
-                dismiss(shard, group, records);
-            }
-            return found;
-        });
-        Map<Slot, Long> offsets = new HashMap<>();
-        crossed.cut().forEach((slot, start) -> offsets.put(slot, start.offset()));
-        crossed.uncut().keySet().forEach(slot -> offsets.put(slot, NO_START));
-        alter(name, offsets);
-        await(StoredStarts.writeRuns(broker, name, crossed.states()).thenApply(written -> Done.DONE));
-        write(coordinator, generation, (shard, records) -> {
-            crossed.uncut().forEach((slot, start) -> ShareStarts.defer(shard, name, slot, start, records));
-            // Its members may have died with their region, after they had begun in another topic.
-            Note returned = Note.on(Note.Kind.RETURNED, name);
-            if (shard.takesNotes()
-                    && shard.recentFailover() != null
-                    && shard.notes().get(returned) == null) {
-                shard.notes().put(returned, records);
-            }
-            crossed.cut()
-                    .forEach((slot, start) -> ShareNotes.write(
-                            shard, name, slot, start.topicId(), ShareNotes.read(shard, name, slot, start), records));
-            return Done.DONE;
-        });
-    }
-
-    /** A restored topic's offsets come just before the topic, and Kafka would not take them yet. */
-    private void awaitTopic(Slot slot, Commit start) {
-        if (start.metadata().isEmpty()
-                && !broker.server().metadataCache().contains(slot.topic())
-                && System.currentTimeMillis() - start.timestampMs() < RESTORING_MS) {
-            throw new NoAnswer(slot.topic() + " is being restored");
-        }
-    }
-
-    private Map<PartitionId, Long> stored(String name, Collection<PartitionId> partitions) {
-        return await(StoredStarts.read(CoordinatorInternals.persister(broker), name, partitions));
-    }
-
-    private void alter(String name, Map<Slot, Long> offsets) {
-        var request = new AlterShareGroupOffsetsRequestData().setGroupId(name);
-        offsets.forEach((slot, offset) -> {
-            if (request.topics().find(slot.topic()) == null) {
-                request.topics().add(new AlterShareGroupOffsetsRequestTopic().setTopicName(slot.topic()));
-            }
-            request.topics()
-                    .find(slot.topic())
-                    .partitions()
-                    .add(new AlterShareGroupOffsetsRequestPartition()
-                            .setPartitionIndex(slot.partition())
-                            .setStartOffset(offset));
-        });
-        var answer = await(broker.server().groupCoordinator().alterShareGroupOffsets(null, name, request));
-        Errors.forCode(answer.errorCode()).maybeThrow();
-        answer.responses().stream()
-                .flatMap(topic -> topic.partitions().stream())
-                .map(partition -> Errors.forCode(partition.errorCode()))
-                .filter(error -> error != Errors.UNKNOWN_TOPIC_OR_PARTITION)
-                .forEach(Errors::maybeThrow);
-    }
-
-    /** Sets the share groups of every link, and of none, back to where these logs are cut. */
+    /** See {@link ShareResets#lower}. */
     public void lower(Coordinator coordinator, Positions ends) {
-        for (String name : coordinator.read(
-                shard -> shard.allNames().stream().filter(shard::isShareGroup).toList())) {
-            Map<Slot, Long> offsets = lowered(name, coordinator.read(shard -> shard.sharePartitions(name)), ends);
-            if (!offsets.isEmpty()) {
-                coordinator.run((shard, records) -> {
-                    if (shard.group(name) instanceof ShareGroup group) {
-                        dismiss(shard, group, records);
-                    }
-                    return Done.DONE;
-                });
-                alter(name, offsets);
-            }
-        }
-    }
-
-    /** A start offset below the cut is set anew too, since records past the cut may count as acknowledged. */
-    private Map<Slot, Long> lowered(String name, Map<PartitionId, Slot> partitions, Positions ends) {
-        List<PartitionId> cut =
-                partitions.keySet().stream().filter(id -> ends.get(id) != null).toList();
-        Map<Slot, Long> offsets = new HashMap<>();
-        stored(name, cut).forEach((id, start) -> {
-            Position end = Objects.requireNonNull(ends.get(id));
-            offsets.put(partitions.get(id), Math.min(start, end.offset()));
-        });
-        return offsets;
+        resets.lower(coordinator, ends);
     }
 
     public void forget(Set<PartitionId> partitions) {
         leaders.forget(partitions);
     }
 
-    private static Crossed crossed(Shard shard, String holder) {
-        Crossed crossed = new Crossed(new HashMap<>(), new HashMap<>(), new HashMap<>());
-        shard.offsets(holder).forEach((slot, stored) -> {
-            Commit cut = StoredOffsets.served(shard, holder, slot);
-            if (cut != null) {
-                crossed.cut().put(slot, cut);
-                ShareState state = ShareNotes.read(shard, ShareOffsets.owner(holder), slot, cut);
-                PartitionId id = shard.partition(slot, cut.topicId());
-                if (id != null && !state.runs().isEmpty()) {
-                    crossed.states().put(id, state);
-                }
-            } else if (Note.start(holder, slot).fits()) {
-                crossed.uncut().put(slot, stored);
-            } else {
-                throw new NoAnswer(slot + " has not been cut yet");
-            }
-        });
-        return crossed;
-    }
-
-    /** Kafka resets only an empty group. The new epoch fences what leaders still hold from this cluster's last turn. */
-    private static void dismiss(Shard shard, ShareGroup group, List<CoordinatorRecord> records) {
-        String name = group.groupId();
-        shard.sessions().end(group);
-        for (String member : group.members().keySet()) {
-            records.add(GroupCoordinatorRecordHelpers.newShareGroupCurrentAssignmentTombstoneRecord(name, member));
-            records.add(GroupCoordinatorRecordHelpers.newShareGroupTargetAssignmentTombstoneRecord(name, member));
-            records.add(GroupCoordinatorRecordHelpers.newShareGroupMemberSubscriptionTombstoneRecord(name, member));
-        }
-        records.add(GroupCoordinatorRecordHelpers.newShareGroupEpochRecord(name, group.groupEpoch() + 1, 0));
-    }
-
-    private static <T> T write(Coordinator coordinator, int generation, Coordinator.Operation<T> operation) {
+    static <T> T write(Coordinator coordinator, int generation, Coordinator.Operation<T> operation) {
         return coordinator.run((shard, records) -> {
             if (!isWriters(shard) || shard.link().generation() != generation) {
                 throw new NoAnswer("this cluster no longer writes generation " + generation);
@@ -462,7 +349,7 @@ public final class ShareGroups {
         });
     }
 
-    private static <T> T await(CompletableFuture<T> answer) {
+    static <T> T await(CompletableFuture<T> answer) {
         return Futures.await(
                 answer.copy().orTimeout(TIMEOUT_SECONDS, TimeUnit.SECONDS).exceptionally(failure -> {
                     throw new NoAnswer(Futures.message(failure));

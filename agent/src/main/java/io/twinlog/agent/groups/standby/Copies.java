@@ -1,5 +1,6 @@
 package io.twinlog.agent.groups.standby;
 
+import org.apache.kafka.coordinator.group.modern.share.ShareGroup;
 import io.twinlog.agent.groups.coordinator.GroupRecords;
 import io.twinlog.agent.groups.coordinator.Shard;
 import io.twinlog.core.groups.Note;
@@ -71,7 +72,12 @@ public final class Copies {
     static void replace(
             Shard shard, Map<String, WriterGroup<CoordinatorRecord>> groups, List<CoordinatorRecord> records) {
         groups.forEach((name, group) -> {
-            if (!shard.covers(name) || shard.isLive(name)) {
+            if (!shard.covers(name)) {
+                return;
+            }
+            if (!group.offsets().isEmpty() && isBareShareGroup(shard, name)) {
+                shard.remove(name, records);
+            } else if (shard.isLive(name)) {
                 return;
             }
             if (shard.isLocal(name)) {
@@ -82,6 +88,13 @@ public final class Copies {
             }
             replaceOffsets(shard, name, group, records);
         });
+    }
+
+    /** It holds nothing but the name, which a consumer group has taken on the writer. */
+    private static boolean isBareShareGroup(Shard shard, String name) {
+        return shard.group(name) instanceof ShareGroup group
+                && group.isEmpty()
+                && shard.sharePartitions(name).isEmpty();
     }
 
     /** Sends away the members of the chosen groups, and keeps their offsets. */
@@ -102,7 +115,12 @@ public final class Copies {
             Shard shard, String name, WriterGroup<CoordinatorRecord> group, List<CoordinatorRecord> records) {
         List<Slot> present = shard.slots(name);
         Set<Slot> deleted = new HashSet<>();
+        Set<Slot> inherited = new HashSet<>();
         for (Slot slot : present) {
+            if (group.exists() && InheritedOffsets.stands(shard, name, slot, group.offsets().get(slot), records)) {
+                inherited.add(slot);
+                continue;
+            }
             // A tombstone also voids what an old transaction left open, which could otherwise surface later.
             // A group that the writer lacks may read another link's topics here on its own account.
             boolean writers = shard.covers(slot) || (group.exists() && shard.carries(slot));
@@ -116,6 +134,7 @@ public final class Copies {
         group.offsets().forEach((slot, commit) -> {
             if (shard.carries(slot)
                     && !shard.releases(slot)
+                    && !inherited.contains(slot)
                     && (deleted.contains(slot) || !commit.equals(shard.offset(name, slot)))) {
                 records.add(GroupRecords.offset(name, slot, commit));
             }

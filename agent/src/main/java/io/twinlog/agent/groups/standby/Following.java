@@ -173,7 +173,8 @@ public final class Following {
             GroupMark last = shard.mark();
             String patterns = GroupMark.patternsOf(basis.links());
             boolean first = last == null || (!last.writer() && !patterns.equals(last.patterns()));
-            Set<String> adopted = first ? Copies.adopt(shard, groups, records) : Set.of();
+            Set<String> adopted = new HashSet<>(first ? Copies.adopt(shard, groups, records) : Set.of());
+            adopted.addAll(InheritedOffsets.mark(shard, read, first, records));
             again.addAll(adopted);
             Copies.replaceAll(shard, groups, adopted, records);
             GroupMark mark = new GroupMark(false, generation, null, first && !basis.whole() ? null : patterns);

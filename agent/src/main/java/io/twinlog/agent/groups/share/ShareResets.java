@@ -1,0 +1,185 @@
+package io.twinlog.agent.groups.share;
+
+import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.groups.coordinator.Coordinator;
+import io.twinlog.agent.groups.coordinator.CoordinatorInternals;
+import io.twinlog.agent.groups.coordinator.GroupRecords;
+import io.twinlog.agent.groups.coordinator.Shard;
+import io.twinlog.agent.groups.coordinator.StoredOffsets;
+import io.twinlog.core.Futures;
+import io.twinlog.core.NoAnswer;
+import io.twinlog.core.call.Done;
+import io.twinlog.core.groups.Commit;
+import io.twinlog.core.groups.GroupAccess;
+import io.twinlog.core.groups.Note;
+import io.twinlog.core.groups.ShareOffsets;
+import io.twinlog.core.groups.ShareState;
+import io.twinlog.core.groups.Slot;
+import io.twinlog.core.link.LinkVersion;
+import io.twinlog.core.link.PartitionId;
+import io.twinlog.core.link.Position;
+import io.twinlog.core.link.Positions;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.UUID;
+import java.util.WeakHashMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.apache.kafka.common.TopicIdPartition;
+import org.apache.kafka.common.errors.ApiException;
+import org.apache.kafka.common.message.AlterShareGroupOffsetsRequestData;
+import org.apache.kafka.common.message.AlterShareGroupOffsetsRequestData.AlterShareGroupOffsetsRequestPartition;
+import org.apache.kafka.common.message.AlterShareGroupOffsetsRequestData.AlterShareGroupOffsetsRequestTopic;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
+import org.apache.kafka.coordinator.group.GroupCoordinatorRecordHelpers;
+import org.apache.kafka.coordinator.group.modern.share.ShareGroup;
+import org.slf4j.LoggerFactory;
+
+/** Sets a share group's state in Kafka anew: to what a flip has brought, or back to where its logs are cut. */
+final class ShareResets {
+    /** A restore that has not made its topic by then has failed. */
+    private static final long RESTORING_MS = 60_000;
+
+    private final Broker broker;
+
+    /** @param uncut the offsets in partitions that are still closed */
+    private record Crossed(Map<Slot, Commit> cut, Map<Slot, Commit> uncut, Map<PartitionId, ShareState> states) {}
+
+    ShareResets(Broker broker) {
+        this.broker = broker;
+    }
+
+    void install(Coordinator coordinator, String name, int generation) {
+        String holder = ShareOffsets.holder(name);
+        Crossed crossed = ShareGroups.write(coordinator, generation, (shard, records) -> {
+            Crossed found = crossed(shard, holder);
+            found.cut().forEach(this::awaitTopic);
+            if (shard.group(name) instanceof ShareGroup group) {
+                dismiss(shard, group, records);
+            }
+            return found;
+        });
+        Map<Slot, Long> offsets = new HashMap<>();
+        crossed.cut().forEach((slot, start) -> offsets.put(slot, start.offset()));
+        crossed.uncut().keySet().forEach(slot -> offsets.put(slot, ShareGroups.NO_START));
+        alter(name, offsets);
+        ShareGroups.await(StoredStarts.writeRuns(broker, name, crossed.states()).thenApply(written -> Done.DONE));
+        ShareGroups.write(coordinator, generation, (shard, records) -> {
+            crossed.uncut().forEach((slot, start) -> ShareStarts.defer(shard, name, slot, start, records));
+            // Its members may have died with their region, after they had begun in another topic.
+            Note returned = Note.on(Note.Kind.RETURNED, name);
+            if (shard.takesNotes()
+                    && shard.recentFailover() != null
+                    && shard.notes().get(returned) == null) {
+                shard.notes().put(returned, records);
+            }
+            crossed.cut()
+                    .forEach((slot, start) -> ShareNotes.write(
+                            shard, name, slot, start.topicId(), ShareNotes.read(shard, name, slot, start), records));
+            return Done.DONE;
+        });
+    }
+
+    /** A restored topic's offsets come just before the topic, and Kafka would not take them yet. */
+    private void awaitTopic(Slot slot, Commit start) {
+        if (start.metadata().isEmpty()
+                && !broker.server().metadataCache().contains(slot.topic())
+                && System.currentTimeMillis() - start.timestampMs() < RESTORING_MS) {
+            throw new NoAnswer(slot.topic() + " is being restored");
+        }
+    }
+
+    private Map<PartitionId, Long> stored(String name, Collection<PartitionId> partitions) {
+        return ShareGroups.await(StoredStarts.read(CoordinatorInternals.persister(broker), name, partitions));
+    }
+
+    private void alter(String name, Map<Slot, Long> offsets) {
+        var request = new AlterShareGroupOffsetsRequestData().setGroupId(name);
+        offsets.forEach((slot, offset) -> {
+            if (request.topics().find(slot.topic()) == null) {
+                request.topics().add(new AlterShareGroupOffsetsRequestTopic().setTopicName(slot.topic()));
+            }
+            request.topics()
+                    .find(slot.topic())
+                    .partitions()
+                    .add(new AlterShareGroupOffsetsRequestPartition()
+                            .setPartitionIndex(slot.partition())
+                            .setStartOffset(offset));
+        });
+        var answer = ShareGroups.await(broker.server().groupCoordinator().alterShareGroupOffsets(null, name, request));
+        Errors.forCode(answer.errorCode()).maybeThrow();
+        answer.responses().stream()
+                .flatMap(topic -> topic.partitions().stream())
+                .map(partition -> Errors.forCode(partition.errorCode()))
+                .filter(error -> error != Errors.UNKNOWN_TOPIC_OR_PARTITION)
+                .forEach(Errors::maybeThrow);
+    }
+
+    /** Sets the share groups of every link, and of none, back to where these logs are cut. */
+    void lower(Coordinator coordinator, Positions ends) {
+        for (String name : coordinator.read(
+                shard -> shard.allNames().stream().filter(shard::isShareGroup).toList())) {
+            Map<Slot, Long> offsets = lowered(name, coordinator.read(shard -> shard.sharePartitions(name)), ends);
+            if (!offsets.isEmpty()) {
+                coordinator.run((shard, records) -> {
+                    if (shard.group(name) instanceof ShareGroup group) {
+                        dismiss(shard, group, records);
+                    }
+                    return Done.DONE;
+                });
+                alter(name, offsets);
+            }
+        }
+    }
+
+    /** A start offset below the cut is set anew too, since records past the cut may count as acknowledged. */
+    private Map<Slot, Long> lowered(String name, Map<PartitionId, Slot> partitions, Positions ends) {
+        List<PartitionId> cut =
+                partitions.keySet().stream().filter(id -> ends.get(id) != null).toList();
+        Map<Slot, Long> offsets = new HashMap<>();
+        stored(name, cut).forEach((id, start) -> {
+            Position end = Objects.requireNonNull(ends.get(id));
+            offsets.put(partitions.get(id), Math.min(start, end.offset()));
+        });
+        return offsets;
+    }
+
+    private static Crossed crossed(Shard shard, String holder) {
+        Crossed crossed = new Crossed(new HashMap<>(), new HashMap<>(), new HashMap<>());
+        shard.offsets(holder).forEach((slot, stored) -> {
+            Commit cut = StoredOffsets.served(shard, holder, slot);
+            if (cut != null) {
+                crossed.cut().put(slot, cut);
+                ShareState state = ShareNotes.read(shard, ShareOffsets.owner(holder), slot, cut);
+                PartitionId id = shard.partition(slot, cut.topicId());
+                if (id != null && !state.runs().isEmpty()) {
+                    crossed.states().put(id, state);
+                }
+            } else if (Note.start(holder, slot).fits()) {
+                crossed.uncut().put(slot, stored);
+            } else {
+                throw new NoAnswer(slot + " has not been cut yet");
+            }
+        });
+        return crossed;
+    }
+
+    /** Kafka resets only an empty group. The new epoch fences what leaders still hold from this cluster's last turn. */
+    static void dismiss(Shard shard, ShareGroup group, List<CoordinatorRecord> records) {
+        String name = group.groupId();
+        shard.sessions().end(group);
+        for (String member : group.members().keySet()) {
+            records.add(GroupCoordinatorRecordHelpers.newShareGroupCurrentAssignmentTombstoneRecord(name, member));
+            records.add(GroupCoordinatorRecordHelpers.newShareGroupTargetAssignmentTombstoneRecord(name, member));
+            records.add(GroupCoordinatorRecordHelpers.newShareGroupMemberSubscriptionTombstoneRecord(name, member));
+        }
+        records.add(GroupCoordinatorRecordHelpers.newShareGroupEpochRecord(name, group.groupEpoch() + 1, 0));
+    }
+}
