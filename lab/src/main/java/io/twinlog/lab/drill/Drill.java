@@ -170,10 +170,10 @@ public record Drill(Profile profile, long seed, Path dir, int basePort, boolean 
     }
 
     private SandboxOptions options() {
-        // itself.
+        // Only the optimizing compiler uses the processor's AES, and without that TLS takes most of a broker's time.
         SandboxOptions options = new SandboxOptions()
                 .mode(profile.sync() ? LinkMode.SYNC : LinkMode.ASYNC)
-                .fullSpeed(profile.fullSpeed())
+                .fullSpeed(profile.fullSpeed() || profile.secured())
                 .brokers(profile.brokers())
                 .controllers(profile.controllers())
                 .heap(profile.heap())

@@ -121,8 +121,7 @@ final class Launcher {
     long launchKafka(Node node) {
         List<String> arguments = new ArrayList<>(SHARING_A_MACHINE);
         arguments.add("-Xmx" + options.heap);
-        // Only the optimizing compiler uses the processor's AES, and without that TLS takes most of a broker's time.
-        arguments.add("-XX:TieredStopAtLevel=" + (options.fullSpeed || options.secured ? 4 : 1));
+        arguments.add("-XX:TieredStopAtLevel=" + (options.fullSpeed ? 4 : 1));
         if (Files.exists(agentSettings(node))) {
             arguments.add("-javaagent:" + release.agentJar() + "=" + agentSettings(node));
         }

@@ -17,6 +17,9 @@ record Programs(Checkout checkout, Map<String, String> properties) {
     private static final Path SETSID = Path.of("/usr/bin/setsid");
     private static final int MOST_CORES_OF_A_CHECK = 4;
 
+    /** In most tests the optimizing compiler and a collector for every core cost more than they save. */
+    private static final List<String> FRUGAL = List.of("-XX:TieredStopAtLevel=1", "-XX:ParallelGCThreads=4");
+
     /** A linted build of a copy, since it would replace the jars under the running tests. */
     ProcessBuilder lint(Path folder) throws IOException {
         Path copy = folder.resolve("checkout");
@@ -49,19 +52,29 @@ record Programs(Checkout checkout, Map<String, String> properties) {
             command.add("-XX:ActiveProcessorCount="
                     + Math.min(MOST_CORES_OF_A_CHECK, Runtime.getRuntime().availableProcessors()));
         }
+        // Only core's simulations run the same classes for long enough. The logs' loads Kafka anew for each test.
+        if (!job.name().startsWith("core.")) {
+            command.addAll(FRUGAL);
+        }
         properties.forEach((name, value) -> command.add("-D" + name + "=" + value));
         command.addAll(
                 List.of("-cp", classPath, OneClass.class.getName(), Checkout.PACKAGE + job.name(), folder.toString()));
-        return new ProcessBuilder(job.kind() == Kind.UNIT ? command : inOwnSession(command))
+        return (job.kind() == Kind.UNIT ? new ProcessBuilder(command) : systemTest(command))
                 .directory(job.source().toFile());
     }
 
     ProcessBuilder oneCase(Job job, Path folder, int basePort) {
-        ProcessBuilder script = new ProcessBuilder(inOwnSession(
-                List.of(checkout.cases().resolve("run").toString(), job.source().toString())));
+        ProcessBuilder script = systemTest(
+                List.of(checkout.cases().resolve("run").toString(), job.source().toString()));
         script.environment()
                 .putAll(Map.of("BASE_PORT", String.valueOf(basePort), "TMPDIR", folder.toString(), "KEEP", "failed"));
         return script.directory(checkout.root().resolve("system-tests").toFile());
+    }
+
+    private static ProcessBuilder systemTest(List<String> command) {
+        ProcessBuilder test = new ProcessBuilder(inOwnSession(command));
+        test.environment().put("TWINLOG_OPTS", String.join(" ", FRUGAL));
+        return test;
     }
 
     /** Linux shares a busy CPU out by session. In the runner's, all classes together would get what one node does. */

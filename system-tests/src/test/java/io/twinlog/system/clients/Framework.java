@@ -32,7 +32,6 @@ enum Framework {
         }
         List<String> command =
                 new ArrayList<>(Client.java(String.join(File.pathSeparator, classPath), "io.twinlog.frameworks.Job"));
-        command.addAll(1, List.of("-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC"));
         command.addAll(List.of(
                 application(),
                 bootstrapServers,
