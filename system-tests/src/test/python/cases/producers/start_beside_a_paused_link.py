@@ -6,8 +6,8 @@ from restarts import restart_and_fail_over
 
 
 def pause_and_cut(p):
-    p.command("link alter", p.east, "--link", "b", "--degrade-after", "1s")
-    p.command("link pause", p.east, "--link", "b")
+    p.command("link alter", p.east, "--link", "link-b", "--degrade-after", "1s")
+    p.command("link pause", p.east, "--link", "link-b")
     p.lag()
 
 

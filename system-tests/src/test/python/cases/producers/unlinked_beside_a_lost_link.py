@@ -2,19 +2,34 @@
 a standby that is cut off, and once it has been failed over. Their broker restarts each time, with their offsets open.
 After the failback, the instances that they fenced meanwhile must stay fenced."""
 
+from contextlib import contextmanager
+
 from coordinators import ONE_LOG, is_silent
-from lib import main, need, pair, until
+from lib import Short, main, need, pair, until
 from linking import await_ready
 from nodes import checked
 from pipelines import Librdkafka, Pipeline, libraries, link_some_topics
 
 
+wrong = []
+
+
+@contextmanager
+def noting_failure():
+    try:
+        yield
+    except Short as failure:
+        wrong.append(str(failure))
+
+
 def crash_under(p, pipelines):
-    for pipeline in pipelines:
-        pipeline.prepare()
+    with noting_failure():
+        for pipeline in pipelines:
+            pipeline.prepare()
     p.act("kill", "east")
 
 
+@noting_failure()
 def go_on(running, restarting):
     for pipeline in running:
         pipeline.commit()
@@ -34,6 +49,11 @@ def check():
         )
         fenced = Pipeline(Librdkafka(p.east), p.east, "service")
         fenced.run()
+        # Its offsets' marker will come to a broker that did not take them, once the link is lost.
+        slow = Pipeline(Librdkafka(p.east), p.east, "slow", sink="input")
+        slow.must("begin")
+        slow.write()
+        slow.must("offsets input 0")
         # A linked commit waits until both logs have crossed.
         linked = Pipeline(Librdkafka(p.clients), p.clients, "linked", "linked", "linked")
         linked.run()
@@ -44,13 +64,15 @@ def check():
         crash_under(p, running + restarting)
         p.act("start", "east")
         go_on(running, restarting)
-        until(lambda: "transactions of linked cannot end" in checked(p.east)[1], "check names the linked commit")
+        with noting_failure():
+            until(lambda: "transactions of linked cannot end" in checked(p.east)[1], "check names the linked commit")
 
         crash_under(p, running + restarting)
         need(p.command("failover", p.west)["lossless"], "inconclusive: the failover was not lossless")
         p.act("heal", "east")
         p.act("start", "east")
         until(lambda: p.command("status", p.east)["phase"] == "DEPOSED", "east has heard of the failover")
+        go_on([slow], [])
         go_on(running, restarting)
         Pipeline(Librdkafka(p.east), p.east, "service")
         # Its latest instance has written nothing, and the next broker does not know what the earlier ones wrote.
@@ -61,10 +83,12 @@ def check():
         await_ready(p.east, "main")
         p.command("switchover", p.east)
         answers = [fenced.ask(order) for order in ("begin", "send output zombie", "commit")]
-        need(answers[-1] != "ok", "the fenced instance committed after the failback")
-        for pipeline in running:
-            pipeline.run()
+        with noting_failure():
+            need(answers[-1] != "ok", "the fenced instance committed after the failback")
+            for pipeline in running:
+                pipeline.run()
         go_on([], restarting)
+        need(not wrong, "; ".join(wrong))
         return "the pipelines went on, and the fenced instance did not"
 
 

@@ -31,8 +31,13 @@ class Misspelling(Gateway):
 
 
 def before_west(p):
-    [broker] = nodes(p, "west")
+    return before(p, "west")
+
+
+def before(p, cluster, hidden=frozenset(), only_beside=b""):
+    [broker] = nodes(p, cluster)
     line = Misspelling(SPARE, broker["ports"]["PEER"])
+    line.hidden, line.only_beside = hidden, only_beside
     advertise(broker, f"127.0.0.1:{SPARE}")
-    restart(p, "west")
+    restart(p, cluster)
     return line

@@ -2,6 +2,12 @@ package io.twinlog.agent.fence;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinlog.core.link.Phase;
+import io.twinlog.core.link.LinkState;
+import io.twinlog.core.link.LinkSpec;
+import io.twinlog.core.link.Link;
+import java.util.UUID;
+import org.junit.jupiter.params.provider.CsvSource;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.TestBroker;
 import io.twinlog.agent.broker.TransactionOwners;
@@ -73,8 +79,14 @@ class CoordinatorSimulationTest {
         writer.coordinateGroups();
         writer.node.broker.provide(
                 TransactionOwners.class,
-                (id, link) -> Optional.of(!SimCoordinators.isBystander(Integer.parseInt(id)))
+                (id, link) -> Optional.of(!SimCoordinators.isBystander(Integer.parseInt(id)) && (!SimCoordinators.isReverse(link) || weakening == Weakening.OWNER_IS_EVERY_LINK))
                         .filter(stored -> weakening != Weakening.OWNER_NOT_ASKED));
+    }
+
+    private void addReverseLink(Phase phase) {
+        NameFilter names = new NameFilter(List.of("reverse"), List.of());
+        var spec = new LinkSpec("reverse", new UUID(7, 7), "peer", List.of(), "", names, names, names, List.of(), 0, false);
+        writer.node.see(writer.node.broker.links().get(0), Map.of(), new Link(spec, new LinkState(1, phase, 0)));
     }
 
     @AfterEach
@@ -83,9 +95,12 @@ class CoordinatorSimulationTest {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void aFailoverAtAnyStepContradictsNoAnswerAndTearsNoTransaction(boolean someTopics) throws IOException {
+    @CsvSource({"false,", "true,", "true, FOLLOWING", "true, DEPOSED"})
+    void aFailoverAtAnyStepContradictsNoAnswerAndTearsNoTransaction(boolean someTopics, @Nullable Phase reverse) throws IOException {
         start(someTopics, null);
+        if (reverse != null) {
+            addReverseLink(reverse);
+        }
         long confirmed = 0;
         for (long seed = 0; seed < SEEDS; seed++) {
             SimCoordinators world = new SimCoordinators(seed, null, someTopics);
@@ -100,6 +115,9 @@ class CoordinatorSimulationTest {
     void eachWaitIsNeeded(Weakening weakening) throws IOException {
         boolean someTopics = weakening.name().startsWith("OWNER");
         start(someTopics, weakening);
+        if (weakening == Weakening.OWNER_IS_EVERY_LINK) {
+            addReverseLink(Phase.DEPOSED);
+        }
         assertThat(LongStream.range(0, SEEDS)
                         .anyMatch(seed -> run(new SimCoordinators(seed, weakening, someTopics))
                                 .contains(weakening.breaks)))

@@ -55,7 +55,8 @@ final class SimCoordinators implements CoordinatorLogs {
         COMMIT_LOST,
         EPOCH_LOST,
         BYSTANDER_WAITS,
-        BYSTANDER_ENDED
+        BYSTANDER_ENDED,
+        REVERSE_LINK_AWAITED
     }
 
     /** Each takes one wait out. */
@@ -79,7 +80,8 @@ final class SimCoordinators implements CoordinatorLogs {
         RETIRED_WHILE_STALE(null, Broken.LEFT_OPEN),
         OWNER_NOT_AWAITED(null, Broken.LEFT_OPEN),
         OWNER_BY_GROUP(null, Broken.BYSTANDER_ENDED),
-        OWNER_NOT_ASKED(null, Broken.BYSTANDER_WAITS);
+        OWNER_NOT_ASKED(null, Broken.BYSTANDER_WAITS),
+        OWNER_IS_EVERY_LINK(null, Broken.REVERSE_LINK_AWAITED);
 
         final @Nullable Answer unheld;
         final Broken breaks;
@@ -186,6 +188,7 @@ final class SimCoordinators implements CoordinatorLogs {
     private @Nullable List<Entry> handedOver;
 
     private int settlementEnd;
+    private boolean awaitedReverse;
 
     SimCoordinators(long seed, @Nullable Weakening weakening, boolean someTopics) {
         bystanders = someTopics ? BYSTANDERS : 0;
@@ -198,9 +201,15 @@ final class SimCoordinators implements CoordinatorLogs {
         return false;
     }
 
+    /** A second link, which the other cluster writes. It gives no receipt. */
+    static boolean isReverse(Link link) {
+        return !link.spec().id().equals(FencedWriter.LINK);
+    }
+
     @Override
     public CompletableFuture<Void> crossed(Link link, Shadow log, int partition) {
-        return (log == Shadow.OFFSETS ? offsets : transactions).atEnd();
+        awaitedReverse |= isReverse(link);
+        return isReverse(link) ? new CompletableFuture<>() : (log == Shadow.OFFSETS ? offsets : transactions).atEnd();
     }
 
     long confirmed() {
@@ -243,6 +252,9 @@ final class SimCoordinators implements CoordinatorLogs {
             if (logs.stream().allMatch(each -> !each.degraded && each.crossed >= each.levelAt)) {
                 failOver(broken::add);
             }
+        }
+        if (awaitedReverse) {
+            broken.add(Broken.REVERSE_LINK_AWAITED);
         }
         return broken;
     }
