@@ -1,7 +1,7 @@
 # librdkafka died if it aborted soon after a commit
 
 IDs: coord-7
-State: fixed, unless the coordinator moves in between
+State: fixed
 Found by: a model testing transactions, producers and groups
 
 ## How it showed
@@ -16,8 +16,11 @@ The adding is refused while the last transaction ends, which on a synchronous li
 
 `EmptyAborts` lets the abort succeed if that producer and epoch have had an adding refused since they last asked to commit. Holding the adding was not built: it helps only until the hold ends.
 
-**Cost:** up to 100,000 remembered producers a broker. **Left:** the proof is in memory, so an abort that reaches another coordinator than the adding did, as at a flip, still ends the producer.
+**Cost:** up to 100,000 remembered producers a broker.
+
+That proof is in memory, and a fenced writer can store none. So a coordinator that has seen neither request lets librdkafka's abort succeed too. By its source, it aborts after a commit of its own only if that got a final error,
+which Twinlog never gives for a commit that may stand.
 
 ## Test
 
-`cases/clients/abort_after_commit.py`, which fails on 0.5.0. It also requires that the abort of a real commit still fails.
+`cases/clients/abort_after_commit.py`, which fails on 0.5.0. It also requires that the abort of a real commit still fails. `cases/producers/through_two_lossless_flips.py` has the flip.

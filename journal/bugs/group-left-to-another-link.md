@@ -1,7 +1,7 @@
 # Deleting a link left its group to another link, which overwrote its offsets
 
 IDs: a lead after clients-1, 0.5.0 K158
-State: fixed; open for a deletion without the other cluster
+State: fixed
 Found by: a model reading the fix of [a group that two links match](group-of-two-links.md), and one that staged it
 
 ## How it showed
@@ -15,11 +15,12 @@ The group passed to the link that sorts next. Only taking a group was refused, a
 ## Fix
 
 `link delete` and `link alter` refuse to leave an existing group to a link that this cluster does not write. A deletion that does without the other cluster, as with `--vouch-peer-dead`, is not checked.
-Marking such a group as local would not be enough, by reading: a copy replaces a local group that the writer has too. It needs a mark of its own, which holds until the other cluster commits.
+Marking such a group as local would not be enough: a copy replaces a local group that the writer has too. So when another link's patterns have changed, and this link's have not, a standby marks each group
+whose last commit is later than the writer's (`InheritedOffsets`). Each of its commits stands until the writer has a later one, also through a failover. That compares the two clusters' clocks.
 
 ## Test
 
-`cases/groups/groups_across_links.py`. `inherited_group.py` is the expected failure.
+`cases/groups/groups_across_links.py` and `inherited_group.py`.
 
 ## Cost
 

@@ -1,7 +1,7 @@
 # A lossless failover leaves a hanging transaction open, and may report it as aborted
 
 IDs: 0.5.0 K42, K43, K169
-State: fixed; open for two kinds of commit whose marker the writer itself had lost
+State: fixed; a commit of which no log has kept proof is named, and not mended
 Found by: a model's independent check of 238cfea3
 
 ## How it showed
@@ -31,23 +31,16 @@ If a coordinator is silent, the link opens and the judgement follows.
 | Coordinators name the partitions and epoch of each abort, with no further round | It cannot name [a transaction whose adding did not cross](../faster-transactions.md), and a late coordinator's note would hold all those partitions |
 | Under version 1, take the producer's last decision that lists the partition | If the election also took the next transaction's adding, that commits records which nobody committed |
 
-## What can still be torn
+## Markers that the writer itself lost
 
-Both take a writer that has lost an acknowledged marker: by an unclean election, by `accept-restore`, or by losing every replica's tail while degraded. The transaction then hangs on the writer already.
-
-| Case | Why no rule mends it |
-|---|---|
-| Under version 1, the marker never crossed. That part is aborted, and named in the history | No node has it. Take a second history: that transaction aborted, the next added the partition and committed, and the same loss took its record. After compaction both leave the same bytes in every log |
-| The producer's next transaction has written to the partition | Kafka takes the two for one, and one marker ends both. A commit would show records that nobody committed. With no failover, the producer's own abort tears it in the same way |
-| The next transaction has only added the partition | This one could be mended, if every abort marker waited for the judgement. That would let one silent coordinator hold them all. Not built |
-
-Writing the marker again on the writer, as soon as the loss is known, would prevent the last two unless the producer is quicker. That needs its writes held from the election on, and was not built.
+That left three tears, after an unclean election, `accept-restore`, or the loss of every replica's tail while degraded: a version 1 marker that never crossed, and a producer whose next transaction
+had written or added the partition. The argument that the first had no cure began after the evidence had gone. The writer now [writes such markers again](../lost-markers.md) before their producers can go on.
 
 Offsets that hung used to stay open. `OwnerlessOffsets` now ends them within two sweeps, 15 s apart: with a commit if version 2 shows one, and otherwise with an abort that the history names.
 Their producer can add no offsets in between. If its next transaction came before the first sweep, that takes them in.
 
 ## Test
 
-`cases/producers/hanging_at_a_lossless_failover.py`, and `HangingTransactionsTest` for a silent coordinator. `commit_without_its_marker.py` has an idle producer, one with its next transaction open, and
-one whose marker never crossed. `version_1_marker_that_never_crossed.py` and `commit_joined_to_the_next.py` are the expected failures.
+`cases/producers/hanging_at_a_lossless_failover.py`, and `HangingTransactionsTest` for a silent coordinator. `commit_without_its_marker.py` loses twelve markers of both versions, two of them of offsets.
+Before the writer's repair it showed four torn commits, two lost offsets and an aborted record that became visible.
 A write that meets its own abort marker gets a retriable error; no test stages that race.

@@ -1,7 +1,7 @@
 # A fenced instance came back under its old producer ID
 
-IDs: a lead on `TransactionalId.standing`
-State: fixed; open for an instance that sleeps while 16 later producer IDs are taken over, or whose own ID a failover lost
+IDs: a lead on `TransactionalId.standing`, 0.5.0 K27
+State: fixed; open for an instance whose own ID a failover lost
 Found by: a model reading the producers' code, and one that staged it
 
 ## How it showed
@@ -20,12 +20,12 @@ Each record of a transactional ID now ends with the producer IDs under which an 
 The first fix read the coordinator's log and the shadows for the change of ID, and failed once compaction had taken it. `FormerProducers` still does that, for changes from before the link or under 0.3.0.
 Comparing the IDs was rejected: each broker issues them from a block of its own, so the live instance can hold the lower one.
 
-A record cannot grow for ever, so it keeps 16. An ID that a failover lost is in no record at all: its holder looks just like the live instance.
+A record cannot grow for ever, so it keeps 16. A full one may have forgotten any, and so fences every ID that it does not know, even the live instance's. An ID that a failover lost is in no record at all: its holder looks just like the live instance.
 
 ## Test
 
 `cases/producers/old_producer_id.py`, with compaction and a restart. `SuccessionTest` models the lineages and lost renewals, and fails without them.
-`LineagesTest.anIdIsForgottenAfterSixteenLaterOnesWereTakenOver` shows what is open.
+`LineagesTest` has the full one.
 
 ## Cost
 

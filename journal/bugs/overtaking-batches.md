@@ -1,7 +1,7 @@
 # A batch that overtook another was stored across the gap
 
-IDs: history-3, more-1
-State: fixed
+IDs: history-3, more-1, 0.5.0 K144
+State: fixed; open for a producer with no earlier batch in the partition
 Found by: a model testing random load and faults
 
 ## How it showed
@@ -21,13 +21,13 @@ A batch beyond a gap, from any client but Java's, is refused retriably, also in 
 Only the retry of the lowest such batch is judged (`Overtaking`); librdkafka's is refused twice. A producer that wrote in
 the generation before a switchover never crosses.
 
-Only the last cut is stored. For a producer whose last batch is older, or that has none, the retries are evidence and no proof:
-a client thread that stalls at that very instruction through two back-offs, about 300 ms, could still be overtaken.
+Only the last cut is stored, so for an older last batch the leader asks the coordinators' mark whether any lossy failover has come since. For a producer that has none, the retries are evidence and no proof:
+one whose state has expired sends the same, and Kafka lets it start anywhere. There, a client thread that stalls at that very instruction through two back-offs, about 300 ms, could still be overtaken.
 
 ## Test
 
 `cases/producers/overtaking_batches.py`. On 0.3.0 three of its four overtaking batches at the switchover were stored, and the
-fourth made its transaction abort.
+fourth made its transaction abort. `through_two_lossless_flips.py` has the older batch.
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # A point could keep a commit without its input, or miscount a late marker
 
-IDs: K15, K16
+IDs: K15, K16, 0.5.0 K149
 State: fixed
 Found by: a model testing producers and transactions, from the code and the manual
 
@@ -20,7 +20,7 @@ A round asks the leaders for the epoch of the last record read. The finder needs
 To fill in the epoch on the writer would cost no wait, but the coordinator's metadata can be stale too, and clients would read back what they had not committed.
 
 A leader refuses a coordinator's request if its last came over another connection. Only a live connection brings the retry. Correlation IDs would not do, since they start again with the sender.
-The check and the append are not one step, so a request thread that stalls between them for a whole retry is still Kafka's race.
+The check and the append are not one step, so the retry also waits until the earlier request has been answered (`MarkerOrder`). Only `MarkerOrderTest` has that stall; it was not staged on real processes.
 
 ## Test
 

@@ -1,6 +1,7 @@
 # A Java producer repeats a batch until it expires, after a lossy failover
 
-State: fixed; open if two such batches have an acknowledged one between them
+IDs: 0.5.0 K83
+State: fixed
 Found by: a model's independent check of ef67d2a8, once
 
 ## How it showed
@@ -18,7 +19,7 @@ Where a cut explains the gap, a Java batch that comes again unchanged, on the sa
 
 The first mend counted a repeat on any connection. A second reader saw that a late copy on an abandoned one would then be stored beside the batch as Java had numbered it anew.
 
-A producer crosses only once in each partition. By reading, a second such batch behind an acknowledged one still stalls. Crossing every gap would end that, but would also hide gaps that no cut explains.
+A second such batch behind an acknowledged one still stalled, since a producer crossed only once. It may now cross again under the same leader for ten minutes. Crossing every gap would also hide those that no cut explains.
 
 ## Test
 

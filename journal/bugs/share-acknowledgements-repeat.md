@@ -15,12 +15,13 @@ Only start offsets crossed, and only once a second.
 ## Fix
 
 The group's coordinator notes Kafka's state batches beside each start offset, and the new writer installs them with it. On a synchronous link an acknowledgement is answered once that note has crossed, or after 20 s with `REQUEST_TIMED_OUT`.
-The note has its start offset's time, so a reset or a cut voids it without a record of its own. A lossy failover drops it, since those records' results may be lost. On another link's topics only the start offset crosses.
+The note has its start offset's time, so a reset or a cut voids it without a record of its own. A lossy failover drops it, since those records' results may be lost.
+On another link's topic the note has that link's generation. It outlasts that link's lossless flips, and a lossy failover has the group's state set anew, since new records take the lost ones' offsets.
 The state is read under the leader epoch that Kafka has stored for it. The partition's present one could fence the leader.
 
 ## Test
 
-`cases/groups/share_acknowledgements.py` and `ShareStateTest`.
+`cases/groups/share_acknowledgements.py`, `share_group_across_links.py` and `ShareStateTest`.
 
 ## Cost
 

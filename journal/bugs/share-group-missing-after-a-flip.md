@@ -1,7 +1,7 @@
 # Just after a flip, a share group does not exist
 
 IDs: libs-3
-State: open
+State: fixed
 Found by: a model testing clients and connectors
 
 ## How it showed
@@ -14,8 +14,12 @@ By reading: the new writer makes a share group only after it has opened. `ShareC
 
 ## Fix
 
-Not tried. Make the empty group in the settlement, or hold those two answers as well.
+The settlement makes the empty group. Holding lists instead would have failed them all for as long as one group's start offsets could not be stored.
 
 ## Test
 
-`cases/groups/share_group_missing_after_a_flip.py`, an expected failure. It is a race.
+`cases/groups/share_group_missing_after_a_flip.py`. It cannot force the moment: without the fix, 4 of 2,872 answers denied the group.
+
+## Cost
+
+One record for each share group in the pause.

@@ -1,7 +1,7 @@
 # A lossless failover brought back an instance that a start had fenced
 
 IDs: 0.5.0 K53
-State: fixed; open if the start crosses on another link alone
+State: fixed; open for an ID whose last transaction was unlinked
 Found by: a model reading the design of [stale shadows](../stale-shadows.md)
 
 ## How it showed
@@ -16,12 +16,12 @@ A start names no topic. Unless that broker had seen the ID's last transaction, i
 
 An ended transaction keeps [its owner](../one-owner.md), so a start waits for that link. Where the owner is unknown, a start that fences somebody waits until one of the synchronous links lets it go.
 The first form waited for every link. `id_changes_links_at_a_switchover.py` then hung, since one link's shadow held up a start for the other.
-So a link that alone is behind, or whose neighbour has degraded, can still miss a start. Its failover could read the other link's shadow too; that was not tried.
+A link that has degraded now lets it go only if all have, and a lossless failover takes a later epoch from the other links' shadows, unless the successor has a transaction under way there.
 An ID whose last transaction was unlinked does not wait, even if its next one is a link's.
 
 ## Test
 
-`cases/producers/lossless_on_a_link_of_some_topics.py` and `start_beside_two_links.py`. `start_beside_a_paused_link.py` is the expected failure.
+`cases/producers/lossless_on_a_link_of_some_topics.py` and `start_beside_two_links.py`. `start_beside_a_paused_link.py` has the degraded link, and `start_that_crossed_elsewhere.py` the other shadow.
 
 ## Cost
 

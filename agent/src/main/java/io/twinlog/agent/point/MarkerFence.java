@@ -1,5 +1,6 @@
 package io.twinlog.agent.point;
 
+import io.twinlog.core.point.MarkerOrder;
 import io.twinlog.agent.producers.LostMarkers;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Clients;
@@ -40,8 +41,6 @@ final class MarkerFence {
     /** A coordinator retries at once, so a refusal that may pass is made to take a while. */
     private static final Duration PAUSE = Duration.ofMillis(100);
 
-    private static final int MAX_SENDERS = 10_000;
-
     private final Broker broker;
     private final CoordinatorLogs logs;
     private final OffsetLinks offsets;
@@ -51,8 +50,7 @@ final class MarkerFence {
     private final Map<Request, Map<Long, Map<TopicPartition, Errors>>> refusals =
             Collections.synchronizedMap(new WeakHashMap<>());
 
-    /** By coordinator, the connection of its last request. */
-    private final Recent<String, String> connections = new Recent<>(MAX_SENDERS);
+    private final MarkerOrder order = new MarkerOrder();
 
     MarkerFence(Broker broker, CoordinatorLogs logs, OffsetLinks offsets, MarkerOwners owners) {
         this.logs = logs;
@@ -117,11 +115,6 @@ final class MarkerFence {
         return false;
     }
 
-    /**
-     * A coordinator sends one request at a time, and gives it up only with its connection. If the network delivers that
-     * one after its retry, a version 1 marker ends the producer's next transaction. So a change of connection costs a
-     * retry, which only a live one can bring.
-     */
     private boolean mayBeOvertaken(Request request) {
         if (!Clients.sendsMarkers(request.context())
                 || MarkerRequests.endOneEpoch(
@@ -129,9 +122,8 @@ final class MarkerFence {
             return false;
         }
         RequestContext context = request.context();
-        String last = connections.put(
-                context.listenerName() + " " + context.principal() + " " + Clients.id(context), context.connectionId());
-        return last != null && !last.equals(context.connectionId());
+        String sender = context.listenerName() + " " + context.principal() + " " + Clients.id(context);
+        return !order.admits(request, sender, context.connectionId());
     }
 
     /**
@@ -220,6 +212,7 @@ final class MarkerFence {
     }
 
     private AbstractResponse addRefusals(Request request, AbstractResponse response) {
+        order.answered(request);
         Map<Long, Map<TopicPartition, Errors>> all = refusals.remove(request);
         if (all == null) {
             return response;
