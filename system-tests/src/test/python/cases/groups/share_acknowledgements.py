@@ -3,7 +3,7 @@ and the other not. The same goes for a lossless failover, so behind a cut line n
 
 import time
 
-from lib import main, need, pair, write
+from lib import main, need, pair, until, write
 from queues import SETTINGS, acknowledge_next, need_only, take
 from synchronous import await_zero_loss, make_synchronous
 
@@ -29,6 +29,8 @@ def check():
         p.act("cut", "west", "--to", "east")
         member.tell("next")
         time.sleep(SILENCE_S)
+        p.act("isolate", "west")
+        until(lambda: "answered third" in member.lines, "a writer without a lease lets the member go", 30)
         p.act("kill", "west")
         need(p.command("failover", p.east)["lossless"], "inconclusive: the failover was not lossless")
         need_only(take(p, "east")[1], ["held"] if "confirmed third" in member.lines else ["held", "third"])

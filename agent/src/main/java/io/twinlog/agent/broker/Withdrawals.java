@@ -1,5 +1,8 @@
 package io.twinlog.agent.broker;
 
+import org.apache.kafka.common.requests.ShareAcknowledgeResponse;
+import org.apache.kafka.common.requests.ShareAcknowledgeRequest;
+import org.apache.kafka.common.message.ShareAcknowledgeResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AbstractResponse;
@@ -24,7 +27,27 @@ public final class Withdrawals {
     }
 
     public static AbstractResponse answer(Request request) {
+        if (request.body() instanceof ShareAcknowledgeRequest acknowledge && !acknowledge.data().topics().isEmpty()) {
+            return ofEachPartition(acknowledge);
+        }
         return request.body()
                 .getErrorResponse(0, error(request.header().apiKey()).exception());
+    }
+
+    /** Java repeats a request that failed as a whole at the same broker. */
+    private static AbstractResponse ofEachPartition(ShareAcknowledgeRequest request) {
+        var answer = new ShareAcknowledgeResponseData();
+        for (var topic : request.data().topics()) {
+            var refused = new ShareAcknowledgeResponseData.ShareAcknowledgeTopicResponse().setTopicId(topic.topicId());
+            for (var partition : topic.partitions()) {
+                var one = new ShareAcknowledgeResponseData.PartitionData()
+                        .setPartitionIndex(partition.partitionIndex())
+                        .setErrorCode(error(ApiKeys.SHARE_ACKNOWLEDGE).code());
+                one.currentLeader().setLeaderId(-1).setLeaderEpoch(-1);
+                refused.partitions().add(one);
+            }
+            answer.responses().add(refused);
+        }
+        return new ShareAcknowledgeResponse(answer);
     }
 }

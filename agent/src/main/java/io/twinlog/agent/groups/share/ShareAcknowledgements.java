@@ -1,5 +1,6 @@
 package io.twinlog.agent.groups.share;
 
+import io.twinlog.agent.broker.Leases;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.call.Access;
@@ -47,6 +48,7 @@ final class ShareAcknowledgements {
     private static final Duration LIMIT = Duration.ofSeconds(20);
 
     private static final int PAUSE_MS = 20;
+    private static final int LEASE_LOOK_MS = 500;
 
     /** To the group's coordinator. */
     record NoteAcknowledged(int generation, String group, Set<PartitionId> partitions) implements Call<Done> {}
@@ -120,15 +122,31 @@ final class ShareAcknowledgements {
     }
 
     private CompletableFuture<Done> ask(NoteAcknowledged call, long deadline) {
-        return ShareFetches.askCoordinator(broker, call.group(), call).exceptionallyCompose(failure -> {
-            Link link = broker.view().linkOfGroup(call.group());
-            if (link == null || !link.phase().takesWrites() || System.nanoTime() - deadline > 0) {
-                return CompletableFuture.failedFuture(failure);
+        CompletableFuture<Done> answer = ShareFetches.askCoordinator(broker, call.group(), call).copy();
+        failWithoutLease(call.group(), answer);
+        return answer.exceptionallyCompose(failure -> !mayCross(call.group()) || System.nanoTime() - deadline > 0
+                ? CompletableFuture.failedFuture(failure)
+                : CompletableFuture.completedFuture(call).thenComposeAsync(again -> ask(again, deadline), after(PAUSE_MS)));
+    }
+
+    /** The consumer looks for the new writer only once it has an answer. */
+    private void failWithoutLease(String group, CompletableFuture<Done> answer) {
+        after(LEASE_LOOK_MS).execute(() -> {
+            if (!mayCross(group)) {
+                answer.completeExceptionally(new NoAnswer("this cluster may no longer be the writer"));
+            } else if (!answer.isDone()) {
+                failWithoutLease(group, answer);
             }
-            Executor later = CompletableFuture.delayedExecutor(
-                    PAUSE_MS, TimeUnit.MILLISECONDS, broker.threads().workers());
-            return CompletableFuture.completedFuture(call).thenComposeAsync(again -> ask(again, deadline), later);
         });
+    }
+
+    private boolean mayCross(String group) {
+        Link link = broker.view().linkOfGroup(group);
+        return link != null && link.phase().takesWrites() && broker.service(Leases.class).holds(link);
+    }
+
+    private Executor after(int millis) {
+        return CompletableFuture.delayedExecutor(millis, TimeUnit.MILLISECONDS, broker.threads().workers());
     }
 
     private CompletableFuture<Done> cross(NoteAcknowledged call) {
