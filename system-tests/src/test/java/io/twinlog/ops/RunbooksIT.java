@@ -6,6 +6,7 @@ import static io.twinlog.lab.sandbox.Sandbox.WITNESS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.twinlog.core.link.LinkMode;
 import io.twinlog.lab.sandbox.Sandbox;
 import io.twinlog.lab.sandbox.SandboxOptions;
 import io.twinlog.witness.WitnessServer;
@@ -43,14 +44,18 @@ class RunbooksIT {
 
     private final Map<String, String> notYetRun = new HashMap<>();
     private final Map<String, String> environment = new HashMap<>();
-    private Sandbox sandbox;
+    Sandbox sandbox;
+
+    LinkMode mode() {
+        return LinkMode.ASYNC;
+    }
 
     @Test
     void everyRunbookDoesWhatItSays() throws Exception {
         readManual();
         unpackRelease();
         try (Sandbox up =
-                Sandbox.up(dir.resolve("sandbox"), SandboxOptions.asynchronous().rttMs(10))) {
+                Sandbox.up(dir.resolve("sandbox"), new SandboxOptions().mode(mode()).rttMs(10))) {
             sandbox = up;
             environment.put("EAST", sandbox.east().direct());
             environment.put("WEST", sandbox.west().direct());
@@ -61,9 +66,9 @@ class RunbooksIT {
                         .get();
             }
             switchover();
-            failoverAndFailback();
-            cutLine();
-            lostWitness();
+            long last = failoverAndFailback();
+            cutLine(last + 1);
+            lostWitness(last + 2);
         }
         assertThat(notYetRun).isEmpty();
     }
@@ -77,7 +82,8 @@ class RunbooksIT {
         awaitReady(WEST);
     }
 
-    private void failoverAndFailback() throws Exception {
+    /** Returns the last record's offset. */
+    long failoverAndFailback() throws Exception {
         sandbox.isolate(WEST);
         write(EAST, 5);
         sandbox.kill(EAST);
@@ -97,17 +103,18 @@ class RunbooksIT {
         assertThat(sandbox.twinlog(WEST, "lost").path("replayed").asInt()).isEqualTo(5);
         // After the five that were replayed, and their commit marker.
         assertThat(write(EAST, 1)).isEqualTo(108);
+        return 108;
     }
 
-    private void cutLine() throws Exception {
+    private void cutLine(long next) throws Exception {
         sandbox.twinlog(WEST, "verify");
         awaitReady(WEST);
         sandbox.cut(EAST, WEST);
         sandbox.cut(WEST, EAST);
         assertThat(sandbox.run(WEST, "failover").stderr()).contains("--depose-live-writer");
-        assertThat(write(EAST, 1)).isEqualTo(109);
+        assertThat(write(EAST, 1)).isEqualTo(next);
         run("Cut line");
-        assertThat(write(WEST, 1)).isEqualTo(109);
+        assertThat(write(WEST, 1)).isEqualTo(next);
 
         sandbox.heal(EAST);
         sandbox.twinlog(EAST, "rejoin");
@@ -115,7 +122,7 @@ class RunbooksIT {
         awaitReady(WEST);
     }
 
-    private void lostWitness() throws Exception {
+    private void lostWitness(long next) throws Exception {
         sandbox.kill(WITNESS);
         InetSocketAddress address;
         try (WitnessServer witness =
@@ -128,7 +135,7 @@ class RunbooksIT {
 
         sandbox.kill(WEST);
         run("Writer alone");
-        assertThat(write(EAST, 1)).isEqualTo(110);
+        assertThat(write(EAST, 1)).isEqualTo(next);
 
         try (WitnessServer witness = WitnessServer.start(address, Map::of)) {
             assertThat(witness.url()).isEqualTo(environment.get("NEW_WITNESS"));
@@ -139,7 +146,7 @@ class RunbooksIT {
         sandbox.kill(EAST);
         assertThat(sandbox.run(WEST, "failover").stderr()).contains("--vouch-peer-dead");
         run("Standby alone");
-        assertThat(write(WEST, 1)).isEqualTo(111);
+        assertThat(write(WEST, 1)).isEqualTo(next + 1);
     }
 
     private void readManual() throws IOException {
@@ -165,7 +172,7 @@ class RunbooksIT {
         environment.put("PATH", dir.resolve("bin") + ":" + System.getenv("PATH"));
     }
 
-    private String run(String runbook) throws Exception {
+    String run(String runbook) throws Exception {
         return shell(Objects.requireNonNull(notYetRun.remove(runbook), runbook));
     }
 
@@ -185,7 +192,7 @@ class RunbooksIT {
         return printed;
     }
 
-    private void awaitReady(String standby) {
+    void awaitReady(String standby) {
         await().atMost(Duration.ofMinutes(2)).untilAsserted(() -> {
             var check = sandbox.run(standby, "check");
             assertThat(check.exitCode()).as(check.stdout()).isZero();
@@ -193,7 +200,7 @@ class RunbooksIT {
     }
 
     /** Returns the last record's offset. */
-    private long write(String cluster, int records) throws Exception {
+    long write(String cluster, int records) throws Exception {
         Map<String, Object> settings =
                 sandbox.clientSettings(sandbox.cluster(cluster).direct());
         try (var producer = new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer())) {

@@ -5,6 +5,9 @@ import io.twinlog.core.link.LinkMode;
 import io.twinlog.core.store.Json;
 import io.twinlog.lab.drill.check.Checker;
 import io.twinlog.lab.drill.check.GrowthCheck;
+import io.twinlog.lab.drill.check.NeighbourCheck;
+import io.twinlog.lab.drill.load.Neighbours;
+import io.twinlog.lab.drill.plan.Neighbour;
 import io.twinlog.lab.drill.check.OffsetsCheck;
 import io.twinlog.lab.drill.check.ReplicaCheck;
 import io.twinlog.lab.drill.check.Verdict;
@@ -87,16 +90,21 @@ public record Drill(Profile profile, long seed, Path dir, int basePort, boolean 
     private void exercise(Layout layout, Workspace workspace, Sandbox sandbox, List<Verdict> further)
             throws IOException, InterruptedException {
         Bootstraps addresses = addresses(sandbox, User.APPLICATION);
+        if (profile.neighbours()) {
+            linkBothWays(sandbox);
+        }
         Operator operator = new Operator(
                 layout,
                 workspace,
-                (site, arguments) -> sandbox.run(site.toString(), arguments),
-                site -> sandbox.flags(site.toString()));
+                (site, arguments) -> sandbox.run(site.toString(), naming(List.of(arguments)).toArray(String[]::new)),
+                site -> naming(sandbox.flags(site.toString())));
         narrator.accept("Linked, east writing. Creating %d partitions, which appear on west by themselves."
                 .formatted(profile.partitions()));
         Topics.create(layout, addresses);
         List<Shard> shards = Shard.all(profile.loadProcesses());
-        try (Load load = new Load(profile, addresses, shards, seed, workspace::shard)) {
+        try (Load load = new Load(profile, addresses, shards, seed, workspace::shard);
+                Neighbours neighbours = new Neighbours()) {
+            neighbours.start(profile.neighbours() ? Neighbour.all() : List.of(), addresses);
             load.start();
             narrator.accept(
                     "%d producers, %d groups and %d open transactions are running at %d MB/s. None of them will be restarted."
@@ -131,6 +139,9 @@ public record Drill(Profile profile, long seed, Path dir, int basePort, boolean 
             try {
                 load.finish();
                 if (workspace.operations().bothRunning()) {
+                    if (profile.neighbours()) {
+                        further.add(NeighbourCheck.judge(workspace.operations(), neighbours.finish()));
+                    }
                     Operator.sideBySide(
                             operator::verify,
                             operator.books()::export,
@@ -143,6 +154,22 @@ public record Drill(Profile profile, long seed, Path dir, int basePort, boolean 
                 operator.problem(String.valueOf(e.getMessage()));
             }
         }
+    }
+
+    private void linkBothWays(Sandbox sandbox) {
+        sandbox.link(only(profile.prefix() + "-.*"));
+        sandbox.createLink(Neighbour.LINK, Sandbox.WEST, only(Neighbour.LINK + "_.*"));
+    }
+
+    private static String[] only(String names) {
+        return new String[] {"--topics=" + names, "--groups=" + names, "--principals=" + names};
+    }
+
+    /** With two links, a command must say which it means. */
+    private List<String> naming(List<String> arguments) {
+        return profile.neighbours()
+                ? Stream.concat(arguments.stream(), Stream.of("--link=" + Sandbox.LINK)).toList()
+                : arguments;
     }
 
     /** The last commits may still be crossing, so a difference must last. */
@@ -182,6 +209,9 @@ public record Drill(Profile profile, long seed, Path dir, int basePort, boolean 
                 .internalPartitions(profile.internalPartitions());
         if (profile.secured()) {
             options.secured();
+        }
+        if (profile.neighbours()) {
+            options.withoutLink();
         }
         if (!profile.kafkaLibs().isEmpty()) {
             Path libs = Path.of(profile.kafkaLibs());

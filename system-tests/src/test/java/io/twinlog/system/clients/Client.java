@@ -14,7 +14,9 @@ enum Client {
     JAVA_3_9(List.of()),
     JAVA_3_4(List.of()),
     JAVA_2_8(List.of("enable.idempotence=true")),
+    JAVA_TUNED(List.of()),
     LIBRDKAFKA(List.of()),
+    LIBRDKAFKA_TUNED(List.of()),
     KAFKA_PYTHON(List.of()),
     AIOKAFKA(List.of()),
     KAFKAJS(List.of());
@@ -36,7 +38,7 @@ enum Client {
     /** The script .ci/run installs those that are not Java's. */
     boolean isInstalled() {
         return switch (this) {
-            case LIBRDKAFKA -> Files.isExecutable(PYTHON);
+            case LIBRDKAFKA, LIBRDKAFKA_TUNED -> Files.isExecutable(PYTHON);
             case KAFKA_PYTHON, AIOKAFKA -> Files.isExecutable(OLDER_PYTHON);
             case KAFKAJS -> Files.isDirectory(NODE.resolve("node_modules"));
             default -> true;
@@ -44,7 +46,7 @@ enum Client {
     }
 
     boolean hasTransactionProtocol2() {
-        return this == JAVA || this == JAVA_CONSUMER_PROTOCOL;
+        return this == JAVA || this == JAVA_CONSUMER_PROTOCOL || this == JAVA_TUNED;
     }
 
     /** When a coordinator changes, the others may need a new producer, or read again from their last commit, on stock Kafka too. */
@@ -56,18 +58,18 @@ enum Client {
         return name().toLowerCase(Locale.ROOT);
     }
 
-    /** What docs/clients.md gives producers for leaving a silent region. */
+    /** What docs/clients.md gives for leaving a silent region. */
     List<String> settingsForSilence() {
         String connect = "socket.connection.setup.timeout.ms=3000";
-        return this == LIBRDKAFKA
+        return this == LIBRDKAFKA || this == LIBRDKAFKA_TUNED
                 ? List.of("socket.timeout.ms=5000", "metadata.recovery.rebootstrap.trigger.ms=5000", connect)
-                : List.of("request.timeout.ms=5000", "metadata.recovery.rebootstrap.trigger.ms=2000", connect);
+                : List.of("request.timeout.ms=5000", "metadata.recovery.rebootstrap.trigger.ms=2000", JavaApplication.CONSUMERS + "metadata.recovery.rebootstrap.trigger.ms=30000", connect);
     }
 
     List<String> command(String bootstrapServers, List<String> moreSettings) {
         List<String> command = new ArrayList<>(
                 switch (this) {
-                    case LIBRDKAFKA -> python("application.py");
+                    case LIBRDKAFKA, LIBRDKAFKA_TUNED -> python("application.py");
                     case KAFKA_PYTHON, AIOKAFKA -> python(OLDER_PYTHON, application() + "_application.py");
                     case KAFKAJS ->
                         List.of("node", NODE.resolve("application.js").toString());
@@ -79,10 +81,10 @@ enum Client {
                                         .toString(),
                                 MODULE.resolve("target/older-clients/slf4j-api.jar")
                                         .toString()));
-                    case JAVA, JAVA_CONSUMER_PROTOCOL -> java(System.getProperty("java.class.path"));
+                    case JAVA, JAVA_CONSUMER_PROTOCOL, JAVA_TUNED -> java(System.getProperty("java.class.path"));
                 });
         command.addAll(List.of(application(), "bootstrap.servers=" + bootstrapServers));
-        command.addAll(settings);
+        command.addAll(this == JAVA_TUNED || this == LIBRDKAFKA_TUNED ? settingsForSilence() : settings);
         command.addAll(moreSettings);
         return command;
     }

@@ -29,6 +29,9 @@ import org.apache.kafka.common.serialization.StringSerializer;
  * value; {@code committed}, {@code aborted} or, if it needed a new producer, {@code unknown} with the value; {@code metadata} or {@code failed} with the role.
  */
 public final class JavaApplication {
+    /** Begins a setting that is for the consumer alone. */
+    static final String CONSUMERS = "consumer.";
+
     static final int PARTITIONS = 6;
     private static final long PAUSE_MS = 20;
 
@@ -115,8 +118,12 @@ public final class JavaApplication {
     }
 
     private void consume() {
+        Map<String, Object> own = with(Map.of("group.id", name, "auto.offset.reset", "earliest", "isolation.level", "read_committed"));
+        settings.keySet().stream()
+                .filter(key -> key.startsWith(CONSUMERS))
+                .forEach(key -> own.put(key.substring(CONSUMERS.length()), settings.get(key)));
         KafkaConsumer<String, String> consumer = new KafkaConsumer<>(
-                with(Map.of("group.id", name, "auto.offset.reset", "earliest", "isolation.level", "read_committed")),
+                own,
                 new StringDeserializer(),
                 new WatchingDeserializer());
         consumer.subscribe(List.of(name + "-events", name + "-transfers"));

@@ -33,7 +33,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /**
- * Unmodified applications with default settings run through a switchover, a failover that loses records, and a
+ * Unmodified applications with default settings, and two with the manual's, run through a switchover, a failover that loses records, and a
  * failback. The clusters have the same node IDs, which is the harder case.
  */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)

@@ -45,6 +45,7 @@ final class BookmarkCheck implements Check {
                 .sorted(Comparator.comparingLong(Answer::doneUs))
                 .toList();
         List<Answer> standing = new ArrayList<>();
+        boolean offsets = group.role() != Client.Role.CHANGER;
         int next = 0;
         for (Fetched fetch : fetches) {
             while (next < answers.size() && answers.get(next).doneUs() < fetch.sentUs()) {
@@ -52,11 +53,13 @@ final class BookmarkCheck implements Check {
                 standing.removeIf(earlier -> earlier.counter() <= answer.counter());
                 standing.add(answer);
             }
-            standing.forEach(answer -> mostLost.accumulate(lost(partition, fetch, answer)));
+            if (offsets) {
+                standing.forEach(answer -> mostLost.accumulate(lost(partition, fetch, answer)));
+            }
             contradicted(standing, fetch)
                     .filter(answer -> !storedLate(partition, fetch, answer))
                     .ifPresent(answer -> partition.report(
-                            Rule.LOSSLESS_OFFSET_KEPT,
+                            offsets ? Rule.LOSSLESS_OFFSET_KEPT : Rule.LOSSLESS_CHANGE_KEPT,
                             "%s was shown its commit %d %s, although %d had been %s %s"
                                     .formatted(
                                             group,

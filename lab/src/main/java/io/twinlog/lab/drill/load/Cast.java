@@ -38,6 +38,9 @@ record Cast(Stage stage, Shard shard) {
         if (shard.owns(0) && profile.checksLossless()) {
             workers.addAll(List.of(Bookmarker.committing(stage), Bookmarker.watching(stage)));
         }
+        if (shard.owns(0) && profile.changes()) {
+            Arrays.stream(Dial.values()).forEach(dial -> workers.add(new Changer(stage, dial)));
+        }
         return workers;
     }
 

@@ -31,7 +31,7 @@ import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 
 /** The drill's use of Kafka's admin client. */
 public final class Topics {
-    private static final short REPLICAS = 3;
+    static final short REPLICAS = 3;
     private static final int PARTITIONS_A_REQUEST = 1_000;
     private static final int SHORT_SEGMENT_BYTES = 8 << 20;
     private static final Duration LIMIT = Duration.ofMinutes(5);
@@ -74,8 +74,13 @@ public final class Topics {
                             "retention.ms",
                             String.valueOf(Layout.EXPIRING_MS))));
         }
-        try (Admin admin = Admin.create(addresses.settingsFor(addresses.east()))) {
-            int step = Math.max(1, PARTITIONS_A_REQUEST / layout.width());
+        create(addresses, Site.EAST, topics, Math.max(1, PARTITIONS_A_REQUEST / layout.width()));
+        Arrays.stream(Site.values()).forEach(site -> awaitInSync(layout, addresses, site));
+    }
+
+    /** @param step how many go into one request */
+    static void create(Bootstraps addresses, Site site, List<NewTopic> topics, int step) {
+        try (Admin admin = Admin.create(addresses.settingsFor(addresses.direct(site)))) {
             for (int from = 0; from < topics.size(); from += step) {
                 admin.createTopics(topics.subList(from, Math.min(topics.size(), from + step)))
                         .all()
@@ -84,10 +89,9 @@ public final class Topics {
                         .join();
             }
         } catch (CompletionException e) {
-            throw new Refusal("The drill's topics could not be created on east (" + e.getCause()
+            throw new Refusal("The drill's topics could not be created on " + site + " (" + e.getCause()
                     + "); check the address, or choose another prefix in the profile.");
         }
-        Arrays.stream(Site.values()).forEach(site -> awaitInSync(layout, addresses, site));
     }
 
     /** Waits until one more broker of this cluster can be lost. */

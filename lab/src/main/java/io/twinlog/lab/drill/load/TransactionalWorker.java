@@ -46,7 +46,7 @@ abstract class TransactionalWorker extends Worker {
      * No setting chooses the protocol: the client takes up the second when it learns that the cluster
      * has it. Told that it has already seen the newest features, it acts as on an older cluster.
      */
-    private static void keepToFirstProtocol(KafkaProducer<byte[], byte[]> producer) {
+    static void keepToFirstProtocol(KafkaProducer<?, ?> producer) {
         try {
             Field manager = KafkaProducer.class.getDeclaredField("transactionManager");
             Field featuresSeen = manager.getType().getDeclaredField("latestFinalizedFeaturesEpoch");

@@ -43,7 +43,9 @@ public record Client(Role role, int index) {
         /** Reads what the replay added to one cluster. */
         REPLAY_SCANNER,
         /** Commits a counter as an offset's metadata, or reads it back. */
-        BOOKMARKER;
+        BOOKMARKER,
+        /** Keeps a counter in a setting, a quota or the names of topics. */
+        CHANGER;
 
         /** Whether it is a group whose reads and commits are checked. */
         public boolean isGroup() {

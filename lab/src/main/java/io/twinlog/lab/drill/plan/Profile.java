@@ -58,11 +58,17 @@ public record Profile(
         boolean shortTimeouts,
         boolean sync,
         boolean assumeLossless,
+        boolean neighbours,
+        boolean changes,
         List<String> jvmOptions,
         Map<String, String> kafkaSettings,
         Map<String, String> agentSettings) {
 
     private static final int LIBRDKAFKA_CLIENTS = 4;
+
+    /** In the others, Kafka itself can fail a neighbour's transaction or lose its records. */
+    private static final List<Step> STEPS_BESIDE_NEIGHBOURS = List.of(
+            Step.SWITCHOVER, Step.FAILOVER, Step.FAILOVER_LATE, Step.FAILOVER_ISOLATED, Step.OUTAGE, Step.REJOIN);
 
     public Profile {
         require(brokers >= 3, "brokers must be at least 3, for three replicas");
@@ -87,6 +93,10 @@ public record Profile(
                 "wipe-controller needs three controllers");
         require(!libfaketime.isEmpty() || !faultKinds.contains(FaultKind.JUMP_CLOCK), "jump-clock needs libfaketime");
         require(!secured || librdkafkaPython.isEmpty(), "librdkafka_python needs secured = false");
+        require(!secured || !(neighbours || changes), "neighbours and changes need secured = false");
+        require(
+                !neighbours || (!faultsInFlips && STEPS_BESIDE_NEIGHBOURS.containsAll(steps)),
+                "neighbours needs faults_in_flips = false, and only the steps " + STEPS_BESIDE_NEIGHBOURS);
         boolean away = false;
         for (Step step : steps) {
             require(

@@ -32,6 +32,7 @@ public final class Profiles {
             "fifty-flips",
             "torn",
             "power-loss",
+            "neighbours",
             "reference",
             "reference-wide",
             "wide",
@@ -203,6 +204,8 @@ public final class Profiles {
                 flag("short_timeouts"),
                 choose(MODE, word(MODE), List.of("sync", "async")).equals("sync"),
                 flag("assume_lossless"),
+                flag("neighbours"),
+                flag("changes"),
                 Arrays.stream(values.getOrDefault("jvm_options", "").split("\\s+"))
                         .filter(option -> !option.isEmpty())
                         .toList(),

@@ -41,3 +41,5 @@ compacted = false
 watch_growth = false
 mode = async
 assume_lossless = false
+neighbours = false
+changes = false

@@ -133,6 +133,14 @@ class LosslessCheckTest {
     }
 
     @Test
+    void catchesAnAcknowledgedChange() throws IOException {
+        Client changer = new Client(Role.CHANGER, 0);
+        story.events.add(new Committed(DIRECT, changer, 8, us(39), us(39.1)));
+        story.events.add(new Fetched(DIRECT, changer, 7, us(61), us(61)));
+        assertOnlyLossyFailoversMay(Rule.LOSSLESS_CHANGE_KEPT, "8 had been acknowledged");
+    }
+
+    @Test
     void catchesAnOffsetThatWasOnlyShown() throws IOException {
         story.events.add(new Unanswered(DIRECT, BOOKMARKER, 7, us(38)));
         story.events.add(new Fetched(DIRECT, BOOKMARKER, 8, us(39), us(39.1)));

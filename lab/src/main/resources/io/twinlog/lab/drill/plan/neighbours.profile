@@ -1,0 +1,19 @@
+# A default link of some topics, with a second link in the other direction and unlinked pipelines on both clusters.
+base = smoke
+mode = sync
+rtt_ms = 20
+partitions = 18
+topics = 6
+producers = 4
+stock_producers = 4
+groups = 3
+stock_groups = 3
+open_transactions = 2
+rate_mb_s = 1
+records_per_s = 100
+warmup_s = 2
+steady_s = 5
+away_s = 15
+steps = switchover, failover-isolated, rejoin, failover, rejoin, switchover
+neighbours = true
+changes = true
