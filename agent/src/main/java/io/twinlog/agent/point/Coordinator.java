@@ -1,6 +1,7 @@
 package io.twinlog.agent.point;
 
 import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.broker.LoadedTransactions;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.broker.Private;
 import io.twinlog.agent.producers.Owners;
@@ -35,40 +36,14 @@ import scala.util.Either;
 
 /** What this broker's transaction coordinator holds. */
 final class Coordinator {
-    private static final Field STATE_LOCK = Private.field(TransactionStateManager.class, "stateLock");
-
     private final Broker broker;
     private final TransactionStateManager manager;
-    private final ReentrantReadWriteLock stateLock;
+    final LoadedTransactions logs;
 
     Coordinator(Broker broker) {
         this.broker = broker;
         manager = broker.server().transactionCoordinator().transactionManager();
-        stateLock = Private.get(STATE_LOCK, manager, ReentrantReadWriteLock.class);
-    }
-
-    /** Kafka resumes the transactions that it finds decided while it still has the lock under which it loaded them. */
-    boolean isLoadingOnThisThread() {
-        return stateLock.isWriteLockedByCurrentThread();
-    }
-
-    /** Runs while no log is being loaded or unloaded. */
-    <T> T steadily(Supplier<T> action) {
-        stateLock.readLock().lock();
-        try {
-            return action.get();
-        } finally {
-            stateLock.readLock().unlock();
-        }
-    }
-
-    /** Whether it has loaded a log in this epoch, and resumed what it found there. */
-    boolean hasLoaded(int partition, int coordinatorEpoch) {
-        return steadily(() -> {
-            Option<TxnMetadataCacheEntry> loaded =
-                    manager.transactionMetadataCache().get(partition);
-            return loaded.isDefined() && loaded.get().coordinatorEpoch() == coordinatorEpoch;
-        });
+        logs = new LoadedTransactions(manager);
     }
 
     @Nullable
@@ -82,7 +57,7 @@ final class Coordinator {
     /** Null only for an ID that does not exist: it fails while the log is loading, or another broker's. */
     @Nullable
     CoordinatorEpochAndTxnMetadata require(String transactionalId) {
-        return steadily(() -> {
+        return logs.steadily(() -> {
                     if (manager.getTransactionState(transactionalId).isLeft()) {
                         throw new NoAnswer("the coordinator of transactional ID " + transactionalId + " is changing");
                     }
@@ -119,9 +94,7 @@ final class Coordinator {
 
     /** Tests each transaction under its own lock. */
     boolean any(Predicate<TransactionMetadata> test) {
-        List<TxnMetadataCacheEntry> logs = steadily(() -> List.copyOf(
-                CollectionConverters.asJava(manager.transactionMetadataCache()).values()));
-        return logs.stream()
+        return logs.all().stream()
                 .flatMap(log -> log.metadataPerTransactionalId().values().stream())
                 .anyMatch(transaction -> transaction.inLock(() -> test.test(transaction)));
     }

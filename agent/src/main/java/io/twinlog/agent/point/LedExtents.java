@@ -145,7 +145,7 @@ final class LedExtents {
             return each.extent;
         }
         boolean ready = Layout.isLog(id, Shadow.TRANSACTIONS)
-                ? coordinator.hasLoaded(id.index(), each.led.leaderEpoch())
+                ? coordinator.logs.of(id.index(), each.led.leaderEpoch()).isPresent()
                 : Layout.isLog(id) || broker.service(Openings.class).isOpen(link, led.partition());
         Mark mark = ready ? led.mark() : null;
         if (mark == null) {

@@ -170,11 +170,11 @@ final class Markers {
         Set<UUID> links = Coordinator.linksOf(broker.view(), decided.partitions(), decided.updatedMs());
         boolean commit = decided.result() == TransactionResult.COMMIT;
         Ending<Decided> ending = new Ending<>(
-                transaction.transactionalId(), links, commit, coordinator.isLoadingOnThisThread(), decided);
+                transaction.transactionalId(), links, commit, coordinator.logs.isLoadingOnThisThread(), decided);
         if (commit && ending.resumed()) {
             decisions.resumed(transaction);
         }
-        coordinator.steadily(() -> isCurrent(decided) && gate.admit(ending) && send(decided));
+        coordinator.logs.steadily(() -> isCurrent(decided) && gate.admit(ending) && send(decided));
         ticker.wake();
         return true;
     }
@@ -189,7 +189,7 @@ final class Markers {
 
     void sendWaiting() {
         for (Ending<Decided> ending : gate.admitWaiting()) {
-            coordinator.steadily(() -> isCurrent(ending.markers()) && send(ending.markers()));
+            coordinator.logs.steadily(() -> isCurrent(ending.markers()) && send(ending.markers()));
         }
     }
 

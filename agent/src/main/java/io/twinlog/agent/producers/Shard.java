@@ -1,6 +1,7 @@
 package io.twinlog.agent.producers;
 
 import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.broker.LoadedTransactions;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.broker.Private;
 import io.twinlog.agent.records.LocalAppend;
@@ -81,16 +82,11 @@ final class Shard {
     }
 
     static Shard loaded(Broker broker, int index) {
-        Option<TxnMetadataCacheEntry> cache = coordinator(broker)
-                .transactionManager()
-                .transactionMetadataCache()
-                .get(index);
-        if (cache.isEmpty()
-                || !Objects.equals(led(broker).get(index), cache.get().coordinatorEpoch())) {
-            throw new NoAnswer("transaction coordinator " + index + " is not loaded on broker " + broker.brokerId()
-                    + "; if that lasts, see its log, or restart it");
-        }
-        return new Shard(broker, index, cache.get());
+        return Optional.ofNullable(led(broker).get(index))
+                .flatMap(epoch -> new LoadedTransactions(coordinator(broker).transactionManager()).of(index, epoch))
+                .map(cache -> new Shard(broker, index, cache))
+                .orElseThrow(() -> new NoAnswer("transaction coordinator " + index + " is not loaded on broker " + broker.brokerId()
+                    + "; if that lasts, see its log, or restart it"));
     }
 
     static boolean verifiesWrites(Broker broker) {

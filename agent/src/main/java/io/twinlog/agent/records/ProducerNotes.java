@@ -1,6 +1,7 @@
 package io.twinlog.agent.records;
 
 import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.broker.LoadedTransactions;
 import io.twinlog.agent.call.Access;
 import io.twinlog.core.Call;
 import io.twinlog.core.Futures;
@@ -152,20 +153,14 @@ public final class ProducerNotes {
     }
 
     private List<Producer> producers(Link link, int index, PartitionRegistration partition) {
-        Option<TxnMetadataCacheEntry> cache = broker.requests()
-                .apis()
-                .txnCoordinator()
-                .transactionManager()
-                .transactionMetadataCache()
-                .get(index);
-        if (cache.isEmpty() || cache.get().coordinatorEpoch() != partition.leaderEpoch) {
-            throw new NoAnswer("transaction coordinator " + index + " is not loaded on broker " + broker.brokerId());
-        }
+        TxnMetadataCacheEntry cache = new LoadedTransactions(broker.requests().apis().txnCoordinator().transactionManager())
+                .of(index, partition.leaderEpoch)
+                .orElseThrow(() -> new NoAnswer("transaction coordinator " + index + " is not loaded on broker " + broker.brokerId()));
         UnifiedLog log = broker.server()
                 .replicaManager()
                 .localLogOrException(new TopicPartition(Topic.TRANSACTION_STATE_TOPIC_NAME, index));
         LastCommits commits = LastCommits.of(log, link.spec()::coversTopic);
-        List<Producer> current = cache.get().metadataPerTransactionalId().values().stream()
+        List<Producer> current = cache.metadataPerTransactionalId().values().stream()
                 .map(entry -> entry.inLock(() -> commits.producer(entry)))
                 .toList();
         Set<Long> ids = current.stream().map(Producer::id).collect(Collectors.toSet());
