@@ -54,8 +54,8 @@ class RunbooksIT {
     void everyRunbookDoesWhatItSays() throws Exception {
         readManual();
         unpackRelease();
-        try (Sandbox up =
-                Sandbox.up(dir.resolve("sandbox"), new SandboxOptions().mode(mode()).rttMs(10))) {
+        try (Sandbox up = Sandbox.up(
+                dir.resolve("sandbox"), new SandboxOptions().mode(mode()).rttMs(10))) {
             sandbox = up;
             environment.put("EAST", sandbox.east().direct());
             environment.put("WEST", sandbox.west().direct());

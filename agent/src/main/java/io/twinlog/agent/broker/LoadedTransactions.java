@@ -42,11 +42,13 @@ public final class LoadedTransactions {
 
     /** Empty unless Kafka has loaded the log in this epoch, and resumed what it found there. */
     public Optional<TxnMetadataCacheEntry> of(int partition, int coordinatorEpoch) {
-        return steadily(() -> OptionConverters.toJava(manager.transactionMetadataCache().get(partition)))
+        return steadily(() -> OptionConverters.toJava(
+                        manager.transactionMetadataCache().get(partition)))
                 .filter(log -> log.coordinatorEpoch() == coordinatorEpoch);
     }
 
     public List<TxnMetadataCacheEntry> all() {
-        return steadily(() -> List.copyOf(CollectionConverters.asJava(manager.transactionMetadataCache()).values()));
+        return steadily(() -> List.copyOf(
+                CollectionConverters.asJava(manager.transactionMetadataCache()).values()));
     }
 }

@@ -1,23 +1,18 @@
 package io.twinlog.agent.point;
 
 import io.twinlog.agent.broker.Broker;
-import io.twinlog.agent.broker.LoadedTransactions;
 import io.twinlog.agent.broker.LinkView;
-import io.twinlog.agent.broker.Private;
+import io.twinlog.agent.broker.LoadedTransactions;
 import io.twinlog.agent.producers.Owners;
 import io.twinlog.core.NoAnswer;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.Shadow;
-import java.lang.reflect.Field;
 import java.util.Collection;
-import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import kafka.coordinator.transaction.TransactionStateManager;
@@ -25,12 +20,10 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.coordinator.transaction.CoordinatorEpochAndTxnMetadata;
 import org.apache.kafka.coordinator.transaction.TransactionMetadata;
-import org.apache.kafka.coordinator.transaction.TxnMetadataCacheEntry;
 import org.apache.kafka.coordinator.transaction.TxnTransitMetadata;
 import org.apache.kafka.server.common.RequestLocal;
 import org.jspecify.annotations.Nullable;
 import scala.Option;
-import scala.jdk.javaapi.CollectionConverters;
 import scala.runtime.BoxedUnit;
 import scala.util.Either;
 

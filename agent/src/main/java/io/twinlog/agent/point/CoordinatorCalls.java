@@ -107,7 +107,10 @@ final class CoordinatorCalls {
         if (!Poll.until(
                 wait,
                 () -> logs.stream()
-                        .allMatch(log -> coordinator.logs.of(log.partition().index(), log.leaderEpoch()).isPresent()))) {
+                        .allMatch(log -> coordinator
+                                .logs
+                                .of(log.partition().index(), log.leaderEpoch())
+                                .isPresent()))) {
             throw new NoAnswer("the transaction coordinator on broker " + broker.brokerId() + " is changing");
         }
     }

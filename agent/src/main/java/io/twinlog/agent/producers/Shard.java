@@ -1,8 +1,8 @@
 package io.twinlog.agent.producers;
 
 import io.twinlog.agent.broker.Broker;
-import io.twinlog.agent.broker.LoadedTransactions;
 import io.twinlog.agent.broker.LinkView;
+import io.twinlog.agent.broker.LoadedTransactions;
 import io.twinlog.agent.broker.Private;
 import io.twinlog.agent.records.LocalAppend;
 import io.twinlog.core.Futures;
@@ -16,7 +16,6 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BiFunction;
 import kafka.cluster.Partition;
@@ -42,7 +41,6 @@ import org.apache.kafka.metadata.PartitionRegistration;
 import org.apache.kafka.network.Request;
 import org.apache.kafka.server.common.TransactionVersion;
 import org.jspecify.annotations.Nullable;
-import scala.Option;
 
 /** One loaded partition of this broker's transaction coordinator, in one coordinator epoch. */
 final class Shard {
@@ -85,8 +83,8 @@ final class Shard {
         return Optional.ofNullable(led(broker).get(index))
                 .flatMap(epoch -> new LoadedTransactions(coordinator(broker).transactionManager()).of(index, epoch))
                 .map(cache -> new Shard(broker, index, cache))
-                .orElseThrow(() -> new NoAnswer("transaction coordinator " + index + " is not loaded on broker " + broker.brokerId()
-                    + "; if that lasts, see its log, or restart it"));
+                .orElseThrow(() -> new NoAnswer("transaction coordinator " + index + " is not loaded on broker "
+                        + broker.brokerId() + "; if that lasts, see its log, or restart it"));
     }
 
     static boolean verifiesWrites(Broker broker) {

@@ -28,7 +28,6 @@ import org.apache.kafka.image.TopicImage;
 import org.apache.kafka.metadata.PartitionRegistration;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
 import org.jspecify.annotations.Nullable;
-import scala.Option;
 
 /**
  * Notes what only an old writer's transaction coordinators know, before its rejoin replaces that: the name behind each
@@ -153,9 +152,11 @@ public final class ProducerNotes {
     }
 
     private List<Producer> producers(Link link, int index, PartitionRegistration partition) {
-        TxnMetadataCacheEntry cache = new LoadedTransactions(broker.requests().apis().txnCoordinator().transactionManager())
+        TxnMetadataCacheEntry cache = new LoadedTransactions(
+                        broker.requests().apis().txnCoordinator().transactionManager())
                 .of(index, partition.leaderEpoch)
-                .orElseThrow(() -> new NoAnswer("transaction coordinator " + index + " is not loaded on broker " + broker.brokerId()));
+                .orElseThrow(() -> new NoAnswer(
+                        "transaction coordinator " + index + " is not loaded on broker " + broker.brokerId()));
         UnifiedLog log = broker.server()
                 .replicaManager()
                 .localLogOrException(new TopicPartition(Topic.TRANSACTION_STATE_TOPIC_NAME, index));

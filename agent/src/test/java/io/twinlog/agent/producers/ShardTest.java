@@ -48,8 +48,10 @@ class ShardTest {
 
     private static MetadataImage leadingTheTransactionLog() {
         Uuid id = Uuid.randomUuid();
-        MetadataDelta delta = new MetadataDelta.Builder().setImage(MetadataImage.EMPTY).build();
-        delta.replay(new TopicRecord().setName(Topic.TRANSACTION_STATE_TOPIC_NAME).setTopicId(id));
+        MetadataDelta delta =
+                new MetadataDelta.Builder().setImage(MetadataImage.EMPTY).build();
+        delta.replay(
+                new TopicRecord().setName(Topic.TRANSACTION_STATE_TOPIC_NAME).setTopicId(id));
         delta.replay(new PartitionRecord()
                 .setTopicId(id)
                 .setPartitionId(0)

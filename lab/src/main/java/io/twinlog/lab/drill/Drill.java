@@ -6,16 +6,16 @@ import io.twinlog.core.store.Json;
 import io.twinlog.lab.drill.check.Checker;
 import io.twinlog.lab.drill.check.GrowthCheck;
 import io.twinlog.lab.drill.check.NeighbourCheck;
-import io.twinlog.lab.drill.load.Neighbours;
-import io.twinlog.lab.drill.plan.Neighbour;
 import io.twinlog.lab.drill.check.OffsetsCheck;
 import io.twinlog.lab.drill.check.ReplicaCheck;
 import io.twinlog.lab.drill.check.Verdict;
 import io.twinlog.lab.drill.load.Bootstraps;
 import io.twinlog.lab.drill.load.Load;
+import io.twinlog.lab.drill.load.Neighbours;
 import io.twinlog.lab.drill.load.Shard;
 import io.twinlog.lab.drill.load.Topics;
 import io.twinlog.lab.drill.plan.Layout;
+import io.twinlog.lab.drill.plan.Neighbour;
 import io.twinlog.lab.drill.plan.Profile;
 import io.twinlog.lab.drill.plan.Site;
 import io.twinlog.lab.drill.record.Clock;
@@ -96,7 +96,8 @@ public record Drill(Profile profile, long seed, Path dir, int basePort, boolean 
         Operator operator = new Operator(
                 layout,
                 workspace,
-                (site, arguments) -> sandbox.run(site.toString(), naming(List.of(arguments)).toArray(String[]::new)),
+                (site, arguments) ->
+                        sandbox.run(site.toString(), naming(List.of(arguments)).toArray(String[]::new)),
                 site -> naming(sandbox.flags(site.toString())));
         narrator.accept("Linked, east writing. Creating %d partitions, which appear on west by themselves."
                 .formatted(profile.partitions()));
@@ -168,7 +169,8 @@ public record Drill(Profile profile, long seed, Path dir, int basePort, boolean 
     /** With two links, a command must say which it means. */
     private List<String> naming(List<String> arguments) {
         return profile.neighbours()
-                ? Stream.concat(arguments.stream(), Stream.of("--link=" + Sandbox.LINK)).toList()
+                ? Stream.concat(arguments.stream(), Stream.of("--link=" + Sandbox.LINK))
+                        .toList()
                 : arguments;
     }
 

@@ -63,7 +63,11 @@ enum Client {
         String connect = "socket.connection.setup.timeout.ms=3000";
         return this == LIBRDKAFKA || this == LIBRDKAFKA_TUNED
                 ? List.of("socket.timeout.ms=5000", "metadata.recovery.rebootstrap.trigger.ms=5000", connect)
-                : List.of("request.timeout.ms=5000", "metadata.recovery.rebootstrap.trigger.ms=2000", JavaApplication.CONSUMERS + "metadata.recovery.rebootstrap.trigger.ms=30000", connect);
+                : List.of(
+                        "request.timeout.ms=5000",
+                        "metadata.recovery.rebootstrap.trigger.ms=2000",
+                        JavaApplication.CONSUMERS + "metadata.recovery.rebootstrap.trigger.ms=30000",
+                        connect);
     }
 
     List<String> command(String bootstrapServers, List<String> moreSettings) {

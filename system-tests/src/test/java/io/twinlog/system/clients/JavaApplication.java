@@ -118,14 +118,13 @@ public final class JavaApplication {
     }
 
     private void consume() {
-        Map<String, Object> own = with(Map.of("group.id", name, "auto.offset.reset", "earliest", "isolation.level", "read_committed"));
+        Map<String, Object> own =
+                with(Map.of("group.id", name, "auto.offset.reset", "earliest", "isolation.level", "read_committed"));
         settings.keySet().stream()
                 .filter(key -> key.startsWith(CONSUMERS))
                 .forEach(key -> own.put(key.substring(CONSUMERS.length()), settings.get(key)));
-        KafkaConsumer<String, String> consumer = new KafkaConsumer<>(
-                own,
-                new StringDeserializer(),
-                new WatchingDeserializer());
+        KafkaConsumer<String, String> consumer =
+                new KafkaConsumer<>(own, new StringDeserializer(), new WatchingDeserializer());
         consumer.subscribe(List.of(name + "-events", name + "-transfers"));
         while (true) {
             for (ConsumerRecord<String, String> record : consumer.poll(Duration.ofSeconds(1))) {

@@ -43,7 +43,8 @@ public final class NeighbourCheck {
         if (!visible.isEmpty() && visible.last() != record.committed()) {
             findings.add(
                     Rule.NEIGHBOUR_WHOLE,
-                    "%s has the records of #%d, and the offset of #%d".formatted(name, visible.last(), record.committed()));
+                    "%s has the records of #%d, and the offset of #%d"
+                            .formatted(name, visible.last(), record.committed()));
         }
         for (Ended end : record.told()) {
             String which = "%s#%d, which ended %s,".formatted(name, end.transaction(), Clock.format(end.doneUs()));
@@ -54,7 +55,8 @@ public final class NeighbourCheck {
             }
             if ((!committed || tookUs > LONGEST_US) && !metItsRegionsLoss(record.neighbour(), end)) {
                 findings.add(
-                        Rule.NEIGHBOUR_LEFT_ALONE, "%s took %.1f s. %s".formatted(which, Clock.seconds(tookUs), end.error()));
+                        Rule.NEIGHBOUR_LEFT_ALONE,
+                        "%s took %.1f s. %s".formatted(which, Clock.seconds(tookUs), end.error()));
             }
         }
     }

@@ -71,7 +71,8 @@ enum Dial {
             create(admin, name + "-" + counter);
             List<Long> numbers = numbers(admin, name);
             if (!numbers.contains(counter)) {
-                throw new ExecutionException(new UnknownTopicOrPartitionException("This broker may lack older ones too."));
+                throw new ExecutionException(
+                        new UnknownTopicOrPartitionException("This broker may lack older ones too."));
             }
             admin.deleteTopics(numbers.stream()
                             .filter(number -> number < counter)
@@ -92,7 +93,9 @@ enum Dial {
     abstract void set(Admin admin, String name, long counter) throws ExecutionException, InterruptedException;
 
     private static void create(Admin admin, String topic) throws ExecutionException, InterruptedException {
-        admin.createTopics(List.of(new NewTopic(topic, 1, Topics.REPLICAS))).all().get();
+        admin.createTopics(List.of(new NewTopic(topic, 1, Topics.REPLICAS)))
+                .all()
+                .get();
     }
 
     private static ClientQuotaEntity user(String name) {

@@ -84,7 +84,8 @@ final class NeighbourPipeline implements Callable<NeighboursRecord> {
             while (running.getAsBoolean()) {
                 long number = told.size() + 1L;
                 Runnable records = () -> {
-                    partitions.forEach(to -> producer.send(new ProducerRecord<>(to.topic(), to.partition(), null, number)));
+                    partitions.forEach(
+                            to -> producer.send(new ProducerRecord<>(to.topic(), to.partition(), null, number)));
                     producer.flush();
                 };
                 Runnable offset = () -> producer.sendOffsetsToTransaction(
@@ -117,7 +118,8 @@ final class NeighbourPipeline implements Callable<NeighboursRecord> {
             reader.assign(partitions);
             reader.seekToBeginning(partitions);
             Await.within(READ_LIMIT, () -> {
-                reader.poll(Duration.ofMillis(200)).forEach(record -> found.get(record.partition()).add(record.value()));
+                reader.poll(Duration.ofMillis(200))
+                        .forEach(record -> found.get(record.partition()).add(record.value()));
                 return ends.entrySet().stream().allMatch(end -> reader.position(end.getKey()) >= end.getValue());
             });
         }

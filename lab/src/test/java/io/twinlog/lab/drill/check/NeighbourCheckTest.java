@@ -54,7 +54,8 @@ class NeighbourCheckTest {
 
     private static List<String> brokenByTwoCommits(List<List<Long>> partitions, long offset) {
         List<Ended> told = List.of(ended(1, Outcome.COMMITTED, 48, 49), ended(2, Outcome.COMMITTED, 49, 52));
-        return broken(Step.FAILOVER, new NeighboursRecord(new Neighbour(Site.WEST, false, 1), told, partitions, offset));
+        return broken(
+                Step.FAILOVER, new NeighboursRecord(new Neighbour(Site.WEST, false, 1), told, partitions, offset));
     }
 
     private static Ended ended(long number, Outcome outcome, int began, int done) {
