@@ -1,5 +1,5 @@
 """Kafka silently leaves out what the login may not describe. A cut-over must then neither fence a group that also reads a
-hidden topic, nor take the groups of a coordinator that is down for deleted."""
+hidden topic, nor take the groups of a coordinator that is down for deleted, nor miss transactions."""
 
 import time
 
@@ -9,6 +9,7 @@ from lib import create_topic, main, named, need, until
 from stock import movers_rights, source_and_destination
 
 GROUPS = named("app-", 0, 10)
+HIDDEN_IDS = "deny mover all transactional_id secret-+"
 
 
 def check():
@@ -40,7 +41,11 @@ def check():
         until(lambda: brokers() == 2, "the broker is back", 120)
         old.grant("allow mover describe topic __consumer_offsets")
         new.refuses_unfenced("Describe on every topic")
-        old.grant("allow mover describe topic *")
+        old.grant("allow mover describe topic *", HIDDEN_IDS)
+        old.transaction("secret-1", "orders").commit_transaction(60)
+        new.refuses_unfenced("every transactional ID")
+        old.revoke(HIDDEN_IDS)
+        until(lambda: HIDDEN_IDS not in old.acls() | second.acls(), "the denial is gone")
         new.cut_over()
         need(not lost(), f"these groups lost their offsets: {lost()}")
         need(old.commit("app-0", "audit", 6, "alice") is None, "a group that reads a topic that stays is fenced")

@@ -1,24 +1,71 @@
-"""A request that lifts an earlier fence may reach the source after a later cut-over, which this case stands in for. The
-source must then not go on taking records."""
+"""A cut-over is given up by a driver that cannot know what became of the last one's requests. One that lifts that fence may
+reach the source after a later cut-over, which this case stands in for. The source must then not go on taking records.
+Behind the fence a super user's transaction must still be able to end, and the smallest record must not pass."""
 
-import time
+from confluent_kafka import KafkaException, Producer
+from confluent_kafka.admin import ConfigResource
 
-from lib import Short, main, need
-from stock import source_and_destination
+from lib import main, need, until
+from nodes import begin
+from stock import need_all, soon, source_and_destination
+
+
+def settings(old):
+    topic = ConfigResource("topic", "orders")
+    found = old.admin.describe_configs([topic])[topic].result(30)
+    return {key: found[key].value for key in ("max.message.bytes", "compression.type")}
+
+
+def takes(producer):
+    errors = []
+    producer.produce("orders", None, partition=0, on_delivery=lambda error, _: errors.append(error))
+    producer.flush(30)
+    return errors == [None]
+
+
+def aborts(old):
+    producer = Producer({**old.login(), "transactional.id": "late"})
+    producer.init_transactions(60)
+    producer.begin_transaction()
+    need(not takes(producer), "the fence let a transaction's record pass")
+    try:
+        producer.abort_transaction(30)
+        Producer({**old.login(), "transactional.id": "late"}).init_transactions(30)
+        return True
+    except KafkaException:
+        return False
 
 
 def check():
     with source_and_destination() as (old, new):
-        old.topic("orders")
+        old.topic("orders", settings={"compression.type": "uncompressed"})
+        before = settings(old)
         new.begin(old)
+        slow = old.transaction("slow", "orders")
+        where = ("--bootstrap-server", new.address, "--command-config", new.command_config)
+        command = begin("migrate", "cutover", *where, "--transaction-wait", "5m", "--timeout", "20s")
+        until(lambda: settings(old) != before, "the first fence")
+        new.stop()
+        command.kill()
+        new.start()
+        new.ready()
+        until(lambda: new.migrate("status")[1].get("state") == "copying", "the cut-over is given up", 120)
+        need(soon(lambda: settings(old) == before), "the source's settings were not put back")
+        slow.commit_transaction(60)
+
         new.cut_over()
-        old.configure("topic", "orders", "max.message.bytes", "1000000")
-        time.sleep(8)
-        try:
-            old.write("orders", ["stray"])
-        except Short:
-            return "the source is fenced again"
-        need(False, "the source takes records after the cut-over")
+        checks = {
+            "the smallest record passes the fence": not takes(Producer(old.login())),
+            "a super user's transaction hangs on the source": aborts(old),
+            "a marker is reported as records": new.migrate("status")[0] == 0,
+        }
+        fence = settings(old)
+        for key, value in before.items():
+            old.configure("topic", "orders", key, value)
+        old.grant("allow bob read topic other")  # The broker has those changes once it has this one.
+        closed = soon(lambda: settings(old) == fence, 45) and soon(lambda: not takes(Producer(old.login())), 5)
+        need_all({**checks, "the source takes records after the cut-over": closed})
+        return "the source is fenced again, and its transactions end"
 
 
-main(check, known="the source takes records after the cut-over")
+main(check)

@@ -38,11 +38,12 @@ AUTHORIZER = ("--set", f"authorizer.class.name={STANDARD}", "--set", "super.user
 MODULE = "org.apache.kafka.common.security.plain.PlainLoginModule required"
 
 
+def libs(version):
+    return os.path.abspath(f"{lib.PROGRAMS}/../../../../../kafka-{version}/target/libs") if version else f"{RELEASE}/kafka"
+
+
 def jars(version):
-    kafka = (
-        os.path.abspath(f"{lib.PROGRAMS}/../../../../../kafka-{version}/target/libs") if version else f"{RELEASE}/kafka"
-    )
-    return f"{RELEASE}/lib/slf4j-simple-1.7.36.jar:{kafka}/*"
+    return f"{RELEASE}/lib/slf4j-simple-1.7.36.jar:{libs(version)}/*"
 
 
 def movers_rights(topic):
@@ -195,16 +196,17 @@ class Node:
         self.admin = AdminClient(self.login())
         until(lambda: self.admin.list_topics(timeout=60).brokers, "a broker answers")
 
-    def second_broker(self):
-        """Starts broker 2 of a KRaft source. It stops with this node."""
+    def second_broker(self, number=2):
+        """Starts broker 2 of a KRaft source, or a later one. It stops with this node."""
+        port = self.port + 2 * number
         other = Node(
-            f"{self.folder}-2",
-            self.port + 4,
+            f"{self.folder}-{number}",
+            port,
             settings={
-                "node.id": 2,
+                "node.id": number,
                 "process.roles": "broker",
                 "controller.quorum.voters": f"1@127.0.0.1:{self.port + 1}",
-                "listeners": f"MAIN://127.0.0.1:{self.port + 4}",
+                "listeners": f"MAIN://127.0.0.1:{port}",
                 "early.start.listeners": None,
             },
         )
@@ -212,7 +214,7 @@ class Node:
         other.start()
         self.processes += other.processes
         other.ready()
-        until(lambda: len(self.admin.list_topics(timeout=30).brokers) == 2, "two brokers")
+        until(lambda: len(self.admin.list_topics(timeout=30).brokers) == number, f"{number} brokers")
         return other
 
     def stop(self):
@@ -357,6 +359,37 @@ def source_and_destination(version=None, zookeeper=False, source=None, destinati
             shutil.rmtree(folder, ignore_errors=True)
 
 
+@contextmanager
+def cluster(brokers):
+    """One cluster without the agent. Its first node is also the controller."""
+    folder = tempfile.mkdtemp(prefix="case-")
+    first = Node(f"{folder}/node", BASE)
+    everyone = [first]
+    try:
+        first.start()
+        first.ready()
+        everyone += [first.second_broker(number) for number in range(2, brokers + 1)]
+        yield everyone
+    finally:
+        for node in everyone:
+            node.stop()
+        if not os.environ.get("KEEP"):
+            shutil.rmtree(folder, ignore_errors=True)
+
+
+def java_arguments():
+    return [f"{key}={value}" for key, value in java_login("admin").items()]
+
+
 def need_all(checks):
     """Takes what would be wrong, with whether it is not, and names all that is."""
     need(all(checks.values()), "; ".join(wrong for wrong, holds in checks.items() if not holds))
+
+
+def soon(condition, seconds=30):
+    """For `need_all`: whether it came to hold."""
+    try:
+        until(condition, "", seconds)
+        return True
+    except lib.Short:
+        return False

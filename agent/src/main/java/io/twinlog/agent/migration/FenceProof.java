@@ -46,7 +46,7 @@ record FenceProof(SourceCluster source, FencePlan fence, Level level) {
                 broker,
                 List.of(
                         SourceAcls.request(),
-                        SourceSettings.request(layout.topics().keySet(), List.of(SourceFence.LIMIT))));
+                        SourceSettings.request(layout.topics().keySet(), List.of(SourceFence.LIMIT, SourceFence.CODEC))));
         return lackOfAcls((DescribeAclsResponse) answers.get(0))
                 .or(() -> lackOfLimits((DescribeConfigsResponse) answers.get(1)))
                 .or(() -> takenWrite(broker, layout))
@@ -68,7 +68,7 @@ record FenceProof(SourceCluster source, FencePlan fence, Level level) {
                     return fence.sizes()
                             && (level == Level.NONE
                                     ? SourceFence.isOwn(limit)
-                                    : !limit.equals(SourceFence.limit(fence, topic.getKey(), level)));
+                                    : !SourceFence.refuses(fence, topic.getKey(), level, topic.getValue().own()));
                 })
                 .findFirst()
                 .map(topic -> "the settings of " + topic.getKey());

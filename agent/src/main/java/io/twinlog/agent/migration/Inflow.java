@@ -122,7 +122,7 @@ final class Inflow {
         sourceStart = source.start();
         backlog = Math.max(0, source.end() - from());
         if (refused || (own.isEmpty() && source.start() < own.start())) {
-            return spoil("the source's log has gone back to before offset " + own.end());
+            return lose(0, "the source's log has gone back to before offset " + own.end());
         }
         boolean fromNothing = own.isEmpty() || source.start() >= own.end();
         if (fromNothing) {
@@ -141,6 +141,11 @@ final class Inflow {
 
     synchronized void starve() {
         trouble = "the source gives no records from offset " + from() + ", as when its remote storage is too slow";
+    }
+
+    private boolean lose(long from, String why) {
+        DroppedRecords.keep(leader, from, false);
+        return spoil(why);
     }
 
     private boolean spoil(String why) {
@@ -218,10 +223,10 @@ final class Inflow {
         long keepBelow = Math.min(itsEnd, own.endOf(sharedEpoch));
         // Compaction on either side may have removed older values for the sake of what is now lost.
         if (leader.log().config().compact || keepBelow < own.start() || keepBelow >= own.end()) {
-            return spoil("the source has lost the records from offset " + keepBelow + " on");
+            return lose(keepBelow, "the source has lost the records from offset " + keepBelow + " on");
         }
-        LOG.warn(
-                "The source of {} has lost offsets {} to {}, so its copy drops them",
+        DroppedRecords.keep(leader, keepBelow, true);
+ LOG.warn( "The source of {} has lost offsets {} to {}, so its copy drops them",
                 leader.name(),
                 keepBelow,
                 own.end() - 1);
@@ -241,7 +246,7 @@ final class Inflow {
         if (ours != null
                 && theirs.baseOffset() < log.logEndOffset()
                 && !ours.matches(BatchHeaders.idOf(theirs, log.config().compact))) {
-            return spoil("the source has another batch at offset " + ours.lastOffset());
+            return lose(0, "the source has another batch at offset " + ours.lastOffset());
         }
         stage = Stage.FLOWING;
         return true;

@@ -120,7 +120,7 @@ final class MigrationDriver {
             lag(followed);
         } else if (migration.step() == Step.OPEN) {
             watch(migration);
-        } else {
+ cutover.keepFenced(migration); } else {
             cutover.tidy(migration);
         }
         long now = nanos.getAsLong();
@@ -179,16 +179,20 @@ final class MigrationDriver {
         SourceLayout all = cluster.whole(migration.topics().keySet());
         SourceLayout layout = all.only(name -> all.has(name, migration.topics().get(name)));
         Map<PartitionId, Position> grown = new TreeMap<>();
+ Map<UUID, String> names = migration.names();
         PlainSource.byLocalId(migration, cluster.rangesWithLeaders(layout)).forEach((partition, range) -> {
             Position cut = outcome.cuts().get(partition);
-            if (range.end() > (cut == null ? 0 : cut.offset())) {
+            long from = cut == null ? 0 : cut.offset();
+            if (range.end() > from
+                    && (outcome.grown().get(partition) != null
+                            || hasRecords(layout, new TopicPartition(names.get(partition.topic()), partition.index()), from, range))) {
                 grown.put(partition, new Position(range.end(), -1));
             }
         });
         Positions seen = outcome.grown().with(new Positions(grown));
         List<MigrationCalls.Growth> strays = strays(migration, outcome.strays());
         Migration next = migration.opened(
-                new Migration.Outcome(outcome.cuts(), outcome.pauseMs(), seen, strays, outcome.offsets()));
+                new Migration.Outcome(outcome.cuts(), outcome.pauseMs(), seen, strays, outcome.offsets(), outcome.liftingMayCome()));
         // A source that goes on growing must not fill the metadata log.
         if (seen.byPartition().size() > outcome.grown().byPartition().size()
                 || strays.size() > outcome.strays().size()) {
@@ -201,6 +205,14 @@ final class MigrationDriver {
             }
         }
         return next;
+    }
+
+    private boolean hasRecords(SourceLayout layout, TopicPartition log, long from, SourceRange range) {
+        try {
+            return range.start() > from || new SourceMarkers(cluster).hasRecords(layout.only(log.topic()::equals), log, from, range.end());
+        } catch (Refusal mayNoLongerRead) {
+            return true;
+        }
     }
 
     /** The fence has only the topics that there were, and Kafka makes others for any producer. */
@@ -220,10 +232,8 @@ final class MigrationDriver {
 
     /** Blocks. The opened topics that the source still has, without all of their fence. */
     Set<String> unfenced(Migration migration) {
-        FencePlan fence = migration.fence();
-        Set<String> topics = cluster.whole(migration.topics().keySet()).topics().keySet();
-        return fence == null ? Set.of() : new SourceFence(cluster).unfenced(fence, topics);
-    }
+        return source.unfenced(migration);
+ }
 
     /** Blocks. The groups that the fence leaves out, and that have gone on committing on the source. */
     List<String> committing(Migration migration) {

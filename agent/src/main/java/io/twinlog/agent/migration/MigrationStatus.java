@@ -38,6 +38,9 @@ final class MigrationStatus {
             problems.add("The source was told to abort the transactions of "
                     + Names.some(order.unsettled().keySet()) + ", and has not shown whether they committed first.");
         }
+        if (measure) {
+            DroppedRecords.problem(driver.destination.broker()).ifPresent(problems::add);
+        }
         Set<String> unfenced = Set.of();
         MigrationDriver.Lag lag = null;
         try {

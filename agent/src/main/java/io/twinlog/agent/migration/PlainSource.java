@@ -46,7 +46,11 @@ final class PlainSource implements Cutover.Source, AutoCloseable {
                                 && group.getValue().stream().allMatch(offset -> migration.copies(offset.topic())))
                         .map(Map.Entry::getKey)
                         .collect(Collectors.toSet());
-        return fence.plan(migration, groups);
+        FencePlan plan = fence.plan(migration, groups);
+        if (!Objects.requireNonNull(migration.order()).terms().producersStopped()) {
+            SourceAcls.read(cluster).ifPresent(transactions::refuseHidden);
+        }
+        return plan;
     }
 
     @Override
@@ -63,6 +67,13 @@ final class PlainSource implements Cutover.Source, AutoCloseable {
             new FenceProof(cluster, plan, level)
                     .require(level != FencePlan.Level.NONE && !order.terms().producersStopped());
         }
+    }
+
+    @Override
+    public Set<String> unfenced(Migration migration) {
+        FencePlan plan = migration.fence();
+        Set<String> topics = cluster.whole(migration.topics().keySet()).topics().keySet();
+        return plan == null ? Set.of() : fence.unfenced(plan, topics);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.twinlog.agent.migration;
 
+import java.util.List;
 import io.twinlog.agent.controller.AccessCodec;
 import io.twinlog.core.link.Internal;
 import io.twinlog.core.migration.FencePlan;
@@ -56,16 +57,22 @@ record SourceAcls(Set<AclBinding> all) {
         return entries(own);
     }
 
-    /** A name for each way in which they can judge a topic: one for every name and prefix, and one that has none. */
     Set<String> kindsOfTopics() {
+        return kinds(ResourceType.TOPIC).stream()
+                .filter(name -> Topic.isValid(name) && !Internal.isInternal(name))
+                .collect(Collectors.toSet());
+    }
+
+    /** A name for each way in which they can judge a resource: one for every name and prefix, and one that has none. */
+    List<String> kinds(ResourceType type) {
         String madeUp = "twinlog-trial";
         return Stream.concat(
                         Stream.of(madeUp),
                         entries(all).stream()
-                                .filter(acl -> acl.key().get(3).equals(ResourceType.TOPIC.name()))
+                                .filter(acl -> acl.key().get(3).equals(type.name()))
                                 .map(acl -> acl.prefix() == null ? acl.key().get(5) : acl.prefix() + madeUp))
-                .filter(name -> Topic.isValid(name) && !Internal.isInternal(name))
-                .collect(Collectors.toSet());
+                .distinct()
+                .toList();
     }
 
     private static Set<AccessEntry> entries(Set<AclBinding> acls) {

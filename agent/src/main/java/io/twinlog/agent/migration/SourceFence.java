@@ -1,5 +1,6 @@
 package io.twinlog.agent.migration;
 
+import java.util.function.Predicate;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.migration.FencePlan;
 import io.twinlog.core.migration.FencePlan.Level;
@@ -33,13 +34,16 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /**
- * Stops a source's writers with what stock Kafka offers. ACLs stop all but super users. A size limit stops those too, but
- * it stops markers as well, so it goes down to nothing only once no transaction is open.
+ * Stops a source's writers with what stock Kafka offers. ACLs stop all but super users. A size limit stops those too. It must
+ * let markers pass, which is room for a tiny record, so the broker also compresses: no batch is that small with gzip's frame.
  */
 final class SourceFence {
     static final String LIMIT = TopicConfig.MAX_MESSAGE_BYTES_CONFIG;
 
-    private static final int MARKER_BYTES = 78;
+    static final String CODEC = TopicConfig.COMPRESSION_TYPE_CONFIG;
+
+ private static final String GZIP = "gzip";
+ private static final int MARKER_BYTES = 78;
 
     /** A KRaft controller takes 10,000 changes at once, and ZooKeeper must get through them in time. */
     private static final int CHANGES_A_REQUEST = 1_000;
@@ -59,8 +63,20 @@ final class SourceFence {
         return switch (level) {
             case NONE -> fence.limits().getOrDefault(topic, "");
             case RECORDS -> String.valueOf(MARKER_BYTES);
-            case EVERYTHING -> "0";
+            case EVERYTHING -> fence.codecs().containsKey(topic) ? String.valueOf(MARKER_BYTES) : "0";
         };
+    }
+
+    /** Whether a topic with these settings of its own refuses what the level calls for. */
+    static boolean refuses(FencePlan fence, String topic, Level level, Map<String, String> own) {
+        return own.entrySet().containsAll(settings(fence, topic, level).entrySet());
+    }
+
+    private static Map<String, String> settings(FencePlan fence, String topic, Level level) {
+        String codec = fence.codecs().get(topic);
+        return codec == null
+                ? Map.of(LIMIT, limit(fence, topic, level))
+                : Map.of(LIMIT, limit(fence, topic, level), CODEC, level == Level.NONE ? codec : GZIP);
     }
 
     /** Why a topic cannot be migrated, if an earlier cut-over has fenced it. */
@@ -85,22 +101,24 @@ final class SourceFence {
             throw cannotFence("its brokers " + silent + " are down or cut off, and would not learn of the fence");
         }
         Map<String, String> limits = new TreeMap<>();
+ Map<String, String> codecs = new TreeMap<>();
         SourceSettings.read(source, topics).forEach((topic, settings) -> {
             earlier(topic, settings).ifPresent(why -> {
                 throw new Refusal(why);
             });
             limits.put(topic, settings.own().getOrDefault(LIMIT, ""));
+ codecs.put(topic, settings.own().getOrDefault(CODEC, ""));
         });
-        FencePlan bare = new FencePlan(limits, true, false, Set.of(), Set.of(), Set.of());
+        FencePlan bare = new FencePlan(limits, true, false, Set.of(), Set.of(), Set.of(), codecs);
         Optional<SourceAcls> acls = SourceAcls.read(source);
         if (acls.isEmpty() && !stopped) {
             throw cannotFence("it has no authorizer");
         }
-        boolean sizes = isAllowed(stopped, () -> setLimits(bare, topics, Level.EVERYTHING, true));
+        boolean sizes = isAllowed(stopped, () -> restrict(bare, topics, Level.EVERYTHING, true));
         AtomicBoolean shutsOut = new AtomicBoolean();
         if (acls.isEmpty()
                 || !isAllowed(stopped, () -> shutsOut.set(new UnguardedNames(source).firstAclShutsOut(migration)))) {
-            return new FencePlan(limits, sizes, false, Set.of(), Set.of(), Set.of());
+            return new FencePlan(limits, sizes, false, Set.of(), Set.of(), Set.of(), codecs);
         }
         Set<String> unguarded = new TreeSet<>();
         Set<String> groups = fenceable(readers, acls.get(), stopped);
@@ -111,12 +129,12 @@ final class SourceFence {
                             .filter(acls.get().guards(type).negate())
                             .forEach(name -> unguarded.add(FenceAcls.key(type, name))));
         }
-        FencePlan whole = new FencePlan(limits, sizes, true, groups, unguarded, Set.of());
+        FencePlan whole = new FencePlan(limits, sizes, true, groups, unguarded, Set.of(), codecs);
         Set<String> present = FenceAcls.denials(whole, Level.EVERYTHING).stream()
                 .filter(acls.get().all()::contains)
                 .map(FenceAcls::key)
                 .collect(Collectors.toSet());
-        return new FencePlan(limits, sizes, true, groups, unguarded, present);
+        return new FencePlan(limits, sizes, true, groups, unguarded, present, codecs);
     }
 
     private static boolean isAllowed(boolean producersStopped, Runnable trial) {
@@ -162,12 +180,10 @@ final class SourceFence {
             return;
         }
         if (level == Level.NONE) {
-            // A broker that shows the old limit may be behind, and any third value is an operator's.
-            BiPredicate<String, String> ours =
-                    (topic, limit) -> isOwn(limit) || limit.equals(limit(fence, topic, level));
+            
             // One topic's refused setting must not leave the denials on all.
             source.together(
-                    () -> setLimits(fence, withLimit(fence, ours), level, false),
+                    () -> restore(fence, own -> true),
                     () -> lift(FenceAcls.all(fence).toList()));
         } else {
             create(FenceAcls.grants(fence).stream()
@@ -176,7 +192,7 @@ final class SourceFence {
             source.together(
                     () -> FenceAcls.missing(fence, level, acls, CHANGES_A_REQUEST)
                             .forEach(this::create),
-                    () -> setLimits(fence, fence.limits().keySet(), level, false));
+                    () -> restrict(fence, fence.limits().keySet(), level, false));
         }
     }
 
@@ -188,27 +204,25 @@ final class SourceFence {
         return limit.equals("0") || limit.equals(String.valueOf(MARKER_BYTES));
     }
 
-    /** Of the fence's topics that still exist. The test takes a topic and its own limit, which is empty for none. */
-    private Set<String> withLimit(FencePlan fence, BiPredicate<String, String> test) {
-        Set<String> existing =
-                fence.sizes() ? source.layout(fence.limits().keySet()).topics().keySet() : Set.of();
-        return SourceSettings.read(source, existing).entrySet().stream()
-                .filter(topic ->
-                        test.test(topic.getKey(), topic.getValue().own().getOrDefault(LIMIT, "")))
-                .map(Map.Entry::getKey)
-                .collect(Collectors.toSet());
+    private static boolean hasOwnLimit(Map<String, String> own) {
+        return isOwn(own.getOrDefault(LIMIT, ""));
+    }
+
+    /** By topic, for those of the fence that still exist. */
+    private Map<String, SourceSettings> current(FencePlan fence) {
+        return SourceSettings.read(source, fence.sizes() ? source.layout(fence.limits().keySet()).topics().keySet() : Set.of());
     }
 
     boolean hasReturned(FencePlan lifted) {
         return !returnedAcls(lifted).isEmpty()
-                || !withLimit(lifted, (topic, limit) -> isOwn(limit)).isEmpty();
+                || current(lifted).values().stream().anyMatch(topic -> hasOwnLimit(topic.own()));
     }
 
     void liftAgain(FencePlan lifted) {
         LoggerFactory.getLogger(SourceFence.class)
                 .warn("Part of a lifted fence has returned on the source, and is lifted again");
         source.together(
-                () -> setLimits(lifted, withLimit(lifted, (topic, limit) -> isOwn(limit)), Level.NONE, false),
+                () -> restore(lifted, SourceFence::hasOwnLimit),
                 () -> lift(returnedAcls(lifted)));
     }
 
@@ -227,8 +241,10 @@ final class SourceFence {
 
     /** Those of these topics that lack part of the whole fence. */
     Set<String> unfenced(FencePlan fence, Set<String> topics) {
-        Set<String> open =
-                new TreeSet<>(withLimit(fence, (topic, limit) -> !limit.equals(limit(fence, topic, Level.EVERYTHING))));
+        Set<String> open = current(fence).entrySet().stream()
+                .filter(topic -> !refuses(fence, topic.getKey(), Level.EVERYTHING, topic.getValue().own()))
+                .map(Map.Entry::getKey)
+                .collect(Collectors.toCollection(TreeSet::new));
         Set<AclBinding> acls = acls();
         FenceAcls.denials(fence, Level.RECORDS).stream()
                 .filter(acl -> !acls.contains(acl))
@@ -251,19 +267,42 @@ final class SourceFence {
                         "delete ACLs", admin -> admin.deleteAcls(some).all()));
     }
 
-    private void setLimits(FencePlan fence, Set<String> all, Level level, boolean dryRun) {
-        inParts(fence.sizes() ? List.copyOf(all) : List.<String>of(), topics -> {
-            Map<ConfigResource, Collection<AlterConfigOp>> changes = new HashMap<>();
-            for (String topic : topics) {
-                String limit = limit(fence, topic, level);
-                changes.put(
-                        new ConfigResource(ConfigResource.Type.TOPIC, topic),
-                        List.of(new AlterConfigOp(
-                                new ConfigEntry(LIMIT, limit),
-                                limit.isEmpty() ? AlterConfigOp.OpType.DELETE : AlterConfigOp.OpType.SET)));
+    private void restrict(FencePlan fence, Set<String> topics, Level level, boolean dryRun) {
+        if (fence.sizes()) {
+            set(topics.stream().collect(Collectors.toMap(topic -> topic, topic -> settings(fence, topic, level))), dryRun);
+        }
+    }
+
+    /** A broker that shows the old value may be behind, and any third one is an operator's. */
+    private void restore(FencePlan fence, Predicate<Map<String, String>> chosen) {
+        Map<String, Map<String, String>> byTopic = new HashMap<>();
+        current(fence).forEach((topic, now) -> {
+            Map<String, String> old = new HashMap<>(settings(fence, topic, Level.NONE));
+            old.entrySet().removeIf(setting -> {
+                String value = now.own().getOrDefault(setting.getKey(), "");
+                return !isOwn(value) && !value.equals(GZIP) && !value.equals(setting.getValue());
+            });
+            if (chosen.test(now.own()) && !old.isEmpty()) {
+                byTopic.put(topic, old);
             }
-            source.admin(
-                    "change " + LIMIT,
+        });
+        set(byTopic, false);
+    }
+
+    /** An empty value removes the setting. */
+    private void set(Map<String, Map<String, String>> byTopic, boolean dryRun) {
+        inParts(List.copyOf(byTopic.entrySet()), topics -> {
+            Map<ConfigResource, Collection<AlterConfigOp>> changes = new HashMap<>();
+            for (var topic : topics) {
+                changes.put(
+                        new ConfigResource(ConfigResource.Type.TOPIC, topic.getKey()),
+                        topic.getValue().entrySet().stream()
+                                .map(setting -> new AlterConfigOp(
+                                        new ConfigEntry(setting.getKey(), setting.getValue()),
+                                        setting.getValue().isEmpty() ? AlterConfigOp.OpType.DELETE : AlterConfigOp.OpType.SET))
+                                .toList());
+            }
+            source.admin( "change " + LIMIT + " and " + CODEC,
                     admin -> admin.incrementalAlterConfigs(changes, new AlterConfigsOptions().validateOnly(dryRun))
                             .all());
         });

@@ -36,6 +36,25 @@ record SourceMarkers(SourceCluster source) {
         return outcomes;
     }
 
+    /** Whether anything but markers follows that offset. The fence lets a super user's aborted transactions end. */
+    boolean hasRecords(SourceLayout layout, TopicPartition log, long from, long end) {
+        var led = layout.byLeader(route -> route.name().equals(log)).entrySet().iterator().next();
+        return source.on(led.getKey(), leader -> {
+            long next = from;
+            for (long asked = -1; asked < next && next < end; ) {
+                asked = next;
+                for (RecordBatch batch : SourceCluster.batches(leader, led.getValue().get(0).topicId(), log, asked, FETCH_BYTES)) {
+                    // A gap is what compaction has removed.
+                    if (!batch.isControlBatch() || batch.baseOffset() > next) {
+                        return true;
+                    }
+                    next = batch.nextOffset();
+                }
+            }
+            return next < end;
+        });
+    }
+
     private static Map<String, Boolean> read(
             KafkaConnection leader, SourceLayout.Route log, Map<String, Migration.Undecided> transactions) {
         Map<String, Boolean> outcomes = new HashMap<>();

@@ -1,5 +1,10 @@
 package io.twinlog.agent.migration;
 
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.resource.ResourceType;
+import org.apache.kafka.common.message.DescribeTransactionsRequestData;
+import org.apache.kafka.common.requests.DescribeTransactionsResponse;
+import org.apache.kafka.common.requests.DescribeTransactionsRequest;
 import io.twinlog.core.NoAnswer;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.sync.Names;
@@ -100,8 +105,31 @@ final class SourceTransactions implements AutoCloseable {
         }
     }
 
+    /** Kafka lists only the IDs that the login may describe, and says nothing of the rest. */
+    void refuseHidden(SourceAcls acls) {
+        String log = Topic.TRANSACTION_STATE_TOPIC_NAME;
+        if (source.layout(List.of(log)).errors().get(log) == Errors.UNKNOWN_TOPIC_OR_PARTITION || !listsThem()) {
+            return;
+        }
+        var trial = new DescribeTransactionsRequest.Builder(
+                new DescribeTransactionsRequestData().setTransactionalIds(acls.kinds(ResourceType.TRANSACTIONAL_ID)));
+        DescribeTransactionsResponse answer = source.onAny(broker -> broker.call(trial, SourceCluster.TIMEOUT));
+        List<String> hidden = answer.data().transactionStates().stream()
+                .filter(id -> id.errorCode() == Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED.code())
+                .map(id -> id.transactionalId())
+                .toList();
+        if (!hidden.isEmpty()) {
+            throw SourceFence.cannotFence("the login needs Write on every transactional ID, and cannot see names such as "
+                    + Names.some(hidden));
+        }
+    }
+
+    private boolean listsThem() {
+        return source.onAny(broker -> broker.serves(ApiKeys.LIST_TRANSACTIONS, SourceCluster.TIMEOUT));
+    }
+
     private Map<String, Unfinished> ofCoordinators() {
-        if (!source.onAny(broker -> broker.serves(ApiKeys.LIST_TRANSACTIONS, SourceCluster.TIMEOUT))) {
+        if (!listsThem()) {
             return tail.unfinished();
         }
         List<String> ids = source

@@ -47,6 +47,9 @@ public final class Cutover {
         /** Returns if each of its brokers shows the fence that the step calls for. */
         void prove(Migration migration);
 
+        /** The opened topics that it still has, without all of their fence. */
+        Set<String> unfenced(Migration migration);
+
         /** Whether any part of a lifted fence is in force again. */
         boolean hasReturned(FencePlan lifted);
 
@@ -153,6 +156,14 @@ public final class Cutover {
         return next;
     }
 
+    /** For each round after the opening. Where no request of this cluster can have lifted the fence, an operator has. */
+    public void keepFenced(Migration now) {
+        if (Objects.requireNonNull(now.outcome()).liftingMayCome() && !source.unfenced(now).isEmpty()) {
+            confirm(now);
+            source.impose(now, now.fence(), now.step().fence);
+        }
+    }
+
     private void keepLifted(Migration now) {
         FencePlan lifted = now.lifted();
         if (lifted != null && source.hasReturned(lifted)) {
@@ -245,7 +256,7 @@ public final class Cutover {
         Map<PartitionId, SourceRange> before = source.ranges(now);
         Map<String, Migration.Undecided> open = source.openTransactions(now, before);
         if (open.isEmpty()) {
-            // A super user's smallest records still pass, and the next step would tear its next transaction.
+            // Behind the fence of a release before 0.5.1, a super user's smallest records still pass.
             requireStill(now, before);
             return now.to(Step.SEALING, settled(order));
         }
@@ -276,7 +287,7 @@ public final class Cutover {
         requireStill(now, ranges);
         offsets.keySet().removeAll(Objects.requireNonNull(order.fence()).groups());
         long pauseMs = Math.max(0, wallMillis.getAsLong() - order.fencedAtMs());
-        return now.opened(new Migration.Outcome(SourceRange.ends(ranges), pauseMs, Positions.NONE, List.of(), offsets));
+        return now.opened(new Migration.Outcome(SourceRange.ends(ranges), pauseMs, Positions.NONE, List.of(), offsets, now.lifted() != null));
     }
 
     private void requireStill(Migration now, Map<PartitionId, SourceRange> before) {

@@ -1,5 +1,6 @@
 package io.twinlog.core.migration;
 
+import java.util.Objects;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param groups those whose commits are denied
  * @param unguarded the resources, as {@code TYPE:NAME}, that are open to all only for as long as they have no ACL
  * @param present the ACLs of the fence that the source had already, and so keeps
+ * @param codecs each topic's own {@code compression.type}, likewise. A release before 0.5.1 fenced without it
  */
 public record FencePlan(
         Map<String, String> limits,
@@ -22,11 +24,11 @@ public record FencePlan(
         boolean acls,
         Set<String> groups,
         Set<String> unguarded,
-        Set<String> present) {
+        Set<String> present, Map<String, String> codecs) {
     /** What the source refuses. */
     public enum Level {
         NONE,
-        /** Markers still pass, so that transactions end whole. */
+        /** Groups still commit, so that transactions end whole. */
         RECORDS,
         EVERYTHING
     }
@@ -36,6 +38,7 @@ public record FencePlan(
         groups = new TreeSet<>(groups);
         unguarded = new TreeSet<>(unguarded);
         present = new TreeSet<>(present);
+ codecs = new TreeMap<>(Objects.requireNonNullElse(codecs, Map.of()));
     }
 
     /** All that either changes. What was there before is as this one found it. */
@@ -44,8 +47,9 @@ public record FencePlan(
             return this;
         }
         FencePlan both =
-                new FencePlan(earlier.limits, sizes || earlier.sizes, acls || earlier.acls, groups, unguarded, present);
-        both.limits.putAll(limits);
+                new FencePlan(earlier.limits, sizes || earlier.sizes, acls || earlier.acls, groups, unguarded, present, earlier.codecs);
+ both.limits.putAll(limits);
+ both.codecs.putAll(codecs);
         both.groups.addAll(earlier.groups);
         both.unguarded.addAll(earlier.unguarded);
         both.present.addAll(earlier.present);

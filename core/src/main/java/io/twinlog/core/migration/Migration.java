@@ -162,13 +162,14 @@ public record Migration(
      * @param grown the later ends that the source has been seen with
      * @param strays what it has taken in chosen topics that it has made since
      * @param offsets a digest of the last offsets of each group that the fence leaves out
+     * @param liftingMayCome whether a request that lifts an earlier fence may still be on its way
      */
     public record Outcome(
             Positions cuts,
             long pauseMs,
             Positions grown,
             List<MigrationCalls.Growth> strays,
-            Map<String, Integer> offsets) {
+            Map<String, Integer> offsets, boolean liftingMayCome) {
         public Outcome {
             strays = Objects.requireNonNullElse(strays, List.of());
             offsets = Objects.requireNonNullElse(offsets, Map.of());

@@ -22,6 +22,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 /** Cut-overs against a model of a source, with drivers that die or pause between any two calls. */
 class CutoverTest {
     private static final int SEEDS = 2_000;
+ private static final MigrationCalls.OrderCutover TERMS = new MigrationCalls.OrderCutover(false, 1_000, 6_000);
 
     private enum Weakening {
         NO_PROOF,
@@ -29,8 +30,7 @@ class CutoverTest {
         NO_COMPARISON,
         NO_SYNC,
         NO_MENDING,
-        NO_SECOND_LIFTING,
-        NO_OUTCOMES,
+        NO_SECOND_LIFTING, NO_SECOND_FENCE, NO_OUTCOMES,
         NO_WALL_CLOCK
     }
 
@@ -38,6 +38,11 @@ class CutoverTest {
     void everyOrderEndsWithOneWriterAndNothingLostOrTorn() {
         assertThat(IntStream.range(0, SEEDS).mapToObj(seed -> new World(seed, Set.of()).run()))
                 .containsOnly(Step.OPEN, Step.COPYING, Step.ABORTED);
+    }
+
+    @Test
+    void aLateLiftingLeavesTheNextCutoversSourceFenced() {
+        IntStream.range(0, SEEDS).forEach(seed -> new World(seed, Set.of()).runTwice());
     }
 
     @Test
@@ -56,9 +61,7 @@ class CutoverTest {
         assertThatThrownBy(() -> IntStream.range(0, SEEDS).forEach(seed -> {
                     World world = new World(seed, Set.of(weakening));
                     world.broken = weakening == Weakening.NO_WALL_CLOCK;
-                    world.run();
-                }))
-                .isInstanceOf(AssertionError.class);
+                    world.runTwice(); })) .isInstanceOf(AssertionError.class);
     }
 
     private static final class Killed extends Error {
@@ -98,7 +101,18 @@ class CutoverTest {
             random = new SplittableRandom(seed);
             var choice = new Migration.Choice(List.of(), NameFilter.ALL, NameFilter.ALL, NameFilter.ALL);
             stored = Migration.begin(new Migration.Spec(new UUID(0, 2), choice, "old", 1, List.of()), null)
-                    .to(Step.PREPARING, new Migration.Order(new MigrationCalls.OrderCutover(false, 1_000, 6_000)));
+                    .to(Step.PREPARING, new Migration.Order(TERMS));
+        }
+
+        /** Another order after one whose requests may yet arrive. Its lifting then comes after the opening. */
+        void runTwice() {
+            if (run() == Step.COPYING && stored.lifted() != null) {
+                late = null;
+ // The first order is judged before its late request lands.
+ torn = false;
+ stored = stored.to(Step.PREPARING, new Migration.Order(TERMS));
+                assertThat(run() != Step.OPEN || stored.outcome().liftingMayCome()).as("seed %d", seed).isTrue();
+            }
         }
 
         Step run() {
@@ -108,6 +122,9 @@ class CutoverTest {
                     .isFalse();
             if (stored.step() != Step.OPEN) {
                 ordered = late == null ? ordered : late;
+                tidy();
+            } else if (stored.outcome().liftingMayCome()) {
+                ordered = Level.NONE;
                 tidy();
             }
             if (stored.order() != null && !stored.order().seenAborted().isEmpty()) {
@@ -127,7 +144,11 @@ class CutoverTest {
 
         private void tidy() {
             try {
-                newDriver().tidy(stored);
+                if (stored.step() == Step.OPEN) {
+                    newDriver().keepFenced(stored);
+                } else {
+                    newDriver().tidy(stored);
+                }
             } catch (Killed | NoAnswer e) {
                 tidy();
             }
@@ -191,7 +212,7 @@ class CutoverTest {
         @Override
         public FencePlan plan(Migration migration) {
             meanwhile();
-            return new FencePlan(Map.of(), true, true, Set.of(), Set.of(), Set.of());
+            return new FencePlan(Map.of(), true, true, Set.of(), Set.of(), Set.of(), Map.of());
         }
 
         @Override
@@ -202,6 +223,12 @@ class CutoverTest {
                 throw new NoAnswer("timed out");
             }
             ordered = fence == null ? ordered : level;
+        }
+
+        @Override
+        public Set<String> unfenced(Migration migration) {
+            meanwhile();
+            return ordered == Level.EVERYTHING || weakened.contains(Weakening.NO_SECOND_FENCE) ? Set.of() : Set.of("log");
         }
 
         @Override
