@@ -8,7 +8,6 @@ from workers import STORES, Worker, release
 
 EXACTLY_ONCE = {"exactly.once.source.support": "enabled"}
 RENAMED = {"client.id": "own", "group.id": "own", **{f"{store}.storage.topic": f"own-{store}" for store in STORES}}
-FOUND = "Discovered group coordinator"
 
 
 def check():
@@ -23,19 +22,14 @@ def check():
         p.command("failover", p.west, "--depose-live-writer")
         # The worker is at rest on the new writer by then.
         time.sleep(10)
-        looks = worker.logged(FOUND)
         release(p, 200)
         end = time.monotonic() + 60
-        while len(log := read(p.west, "numbers")) < 200:
-            late = time.monotonic() > end
-            need(not late or worker.logged(FOUND) - looks < 3, "the worker kept finding its hidden coordinator")
-            need(not late, f"{len(log)} of 200 are written, and the task is {worker.state('numbers')}")
-            time.sleep(1)
-        need(log == named("", 0, 200), f"the log has {log}")
-        others = read(p.west, "others")
-        need(others == named("", 0, max(100, len(others))), f"the renamed worker's log has {others}")
-        need(len(others) == 200, f"the renamed worker's task is {renamed.state('others')}")
+        for topic, its in ("numbers", worker), ("others", renamed):
+            while len(log := read(p.west, topic)) < 200:
+                need(time.monotonic() < end, f"{topic} has {len(log)} of 200, and the task is {its.state(topic)}")
+                time.sleep(1)
+            need(log == named("", 0, 200), f"{topic} has {log}")
         return "it went on, and wrote each number once"
 
 
-main(check, known="the renamed worker's task|kept finding its hidden coordinator", race=True, mode="async")
+main(check, mode="async")

@@ -62,8 +62,8 @@ class Worker:
         except OSError:
             return None
 
-    def add_source(self, topic):
-        settings = {"connector.class": "Numbers", "topic": topic, "file": f"{self.p.folder}/count"}
+    def add_source(self, topic, **more):
+        settings = {"connector.class": "Numbers", "topic": topic, "file": f"{self.p.folder}/count", **more}
         until(lambda: self.call("PUT", f"/connectors/{topic}/config", settings), f"the source {topic}", 180)
         until(lambda: self.state(topic) == "RUNNING", f"the task of {topic}", 120)
 

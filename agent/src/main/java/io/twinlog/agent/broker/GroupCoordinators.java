@@ -1,5 +1,6 @@
 package io.twinlog.agent.broker;
 
+import io.twinlog.core.call.Done;
 import io.twinlog.core.Call;
 import io.twinlog.core.NoAnswer;
 import io.twinlog.core.call.Address;
@@ -11,6 +12,9 @@ import org.apache.kafka.metadata.PartitionRegistration;
 
 /** Finds the brokers that lead this cluster's offsets log, and so coordinate its groups. */
 public final class GroupCoordinators {
+    /** To a group's coordinator, which refuses unless the members are Kafka Connect's workers. */
+    public record ConfirmWorkers(String group) implements Call<Done> {}
+
     private GroupCoordinators() {}
 
     /** The log's partitions by their index; none until Kafka has made it. */

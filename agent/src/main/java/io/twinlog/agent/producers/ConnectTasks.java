@@ -1,5 +1,11 @@
 package io.twinlog.agent.producers;
 
+import io.twinlog.core.call.Unsupported;
+import java.util.Map;
+import java.util.UUID;
+import io.twinlog.core.link.Link;
+import io.twinlog.agent.broker.GroupCoordinators;
+import io.twinlog.core.Futures;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Clients;
 import io.twinlog.agent.call.Access;
@@ -36,17 +42,32 @@ final class ConnectTasks {
     /** A worker that lost its coordinator with the old writer is restarting the task already. */
     private static final Duration GRACE = Duration.ofSeconds(5);
 
-    /** By default a worker hears of it within 3 s, may sleep for 3 s more, and then looks for 3 s. */
-    private static final Duration HIDDEN = Duration.ofSeconds(10);
+    /**
+     * By default a worker hears of it within 3 s, may sleep for 3 s more, and then looks for 3 s. The second try is for one
+     * with a longer interval, or one that was told all the same.
+     */
+    private static final List<Duration> HIDDEN = List.of(Duration.ofSeconds(10), Duration.ofSeconds(30));
+    /** For the workers to join again, and start their tasks. */
+    private static final Duration RESTART = Duration.ofSeconds(20);
 
     private static final Duration BEAT = Duration.ofSeconds(1);
 
-    /** To each broker. */
-    record HideCoordinator(String group) implements Call<Done> {}
+    /**
+     * To each broker.
+     *
+     * @param forMs 0 before release 0.5.1
+     */
+    record HideCoordinator(String group, long forMs) implements Call<Done> {}
+
+    /** To any broker of the other cluster, which names this one's coordinators too. */
+    record HideCoordinatorThere(HideCoordinator call) implements Call<Done> {}
+
+    
 
     private final Broker broker;
-    private final Set<String> watched = ConcurrentHashMap.newKeySet();
-    private final Set<String> hidden = ConcurrentHashMap.newKeySet();
+    private final Set<List<Object>> watched = ConcurrentHashMap.newKeySet();
+    /** By group, the latest order. */
+    private final Map<String, UUID> hidden = new ConcurrentHashMap<>();
     private final Set<String> keptAlive = ConcurrentHashMap.newKeySet();
 
     ConnectTasks(Broker broker) {
@@ -54,8 +75,9 @@ final class ConnectTasks {
     }
 
     void register() {
-        broker.calls().serve(HideCoordinator.class, Access.NODE, (call, caller) -> hide(call.group()));
-        broker.requests().before(ApiKeys.FIND_COORDINATOR, this::withhold);
+        broker.calls().serve(HideCoordinator.class, Access.NODE, (call, caller) -> hide(call));
+        broker.calls().serve(HideCoordinatorThere.class, Access.NODE, (there, caller) -> tellBrokers(there.call()));
+        broker.requests().after(ApiKeys.FIND_COORDINATOR, this::withhold);
         broker.requests().after(ApiKeys.HEARTBEAT, this::turnAway);
     }
 
@@ -63,21 +85,51 @@ final class ConnectTasks {
     void aborted(Request request, TransactionRequest abort) {
         String transactionalId = abort.id();
         String task = Clients.connectTask(request.context());
-        if (task != null && transactionalId.endsWith(task) && watched.add(transactionalId)) {
+        if (task != null && transactionalId.endsWith(task) && watched.add(producer(abort))) {
             String group = transactionalId.substring(0, transactionalId.length() - task.length());
-            after(GRACE, () -> {
-                watched.remove(transactionalId);
-                if (!hidden.contains(group) && !hasRestarted(abort)) {
-                    LOG.info(
-                            "Having the workers of {} restart their tasks, since {} has failed",
-                            group,
-                            transactionalId);
-                    broker.liveBrokers()
-                            .forEach(id ->
-                                    broker.network().call(new Address.Broker(id), new HideCoordinator(group), GRACE));
+            after(GRACE, () -> restart(group, abort, generations(), 0));
+        }
+    }
+
+    private static List<Object> producer(TransactionRequest abort) {
+        return List.of(abort.id(), abort.producerId(), abort.producerEpoch());
+    }
+
+    private List<Integer> generations() {
+        return broker.links().stream().map(Link::generation).toList();
+    }
+
+    private void restart(String group, TransactionRequest abort, List<Integer> generations, int attempt) {
+        // Another coordinator would have seen the new task.
+        boolean canTell = generations.equals(generations())
+                && Shard.coordinator(broker).transactionManager().getTransactionMetadata(abort.id()).isPresent();
+        if (attempt == HIDDEN.size() || (attempt > 0 && !canTell) || hasRestarted(abort)) {
+            watched.remove(producer(abort));
+            return;
+        }
+        after(HIDDEN.get(attempt).plus(RESTART), () -> restart(group, abort, generations, attempt + 1));
+        if (!hidden.containsKey(group)) {
+            // A client chooses its own IDs, and so could name any group.
+            GroupCoordinators.ask(broker, group, new GroupCoordinators.ConfirmWorkers(group), GRACE).whenComplete((workers, failure) -> {
+                if (failure == null || Futures.cause(failure) instanceof Unsupported) {
+                    LOG.info("Having the workers of {} restart their tasks, since {} has failed", group, abort.id());
+                    tellBothClusters(new HideCoordinator(group, HIDDEN.get(attempt).toMillis()));
                 }
             });
         }
+    }
+
+    private void tellBothClusters(HideCoordinator call) {
+        tellBrokers(call);
+        Link link = broker.view().linkOfGroup(call.group());
+        if (link != null) {
+            broker.network().call(Address.peer(link.spec()), new HideCoordinatorThere(call), GRACE);
+        }
+    }
+
+    private Done tellBrokers(HideCoordinator call) {
+        broker.liveBrokers().forEach(id -> broker.network().call(new Address.Broker(id), call, GRACE));
+        return Done.DONE;
     }
 
     /** The failed task's own producer may have kept its identity, or taken another. */
@@ -93,32 +145,29 @@ final class ConnectTasks {
                 .isPresent();
     }
 
-    private Done hide(String group) {
-        if (hidden.add(group)) {
-            after(HIDDEN, () -> hidden.remove(group));
-        }
+    private Done hide(HideCoordinator call) {
+        UUID order = UUID.randomUUID();
+        hidden.put(call.group(), order);
+        after(call.forMs() == 0 ? HIDDEN.get(0) : Duration.ofMillis(call.forMs()), () -> hidden.remove(call.group(), order));
         return Done.DONE;
     }
 
-    private boolean withhold(Request request) {
-        if (hidden.isEmpty() || !Clients.isConnectWorker(request.context())) {
-            return false;
+    private AbstractResponse withhold(Request request, AbstractResponse response) {
+        if (hidden.isEmpty()) {
+            return response;
         }
         FindCoordinatorRequestData asked =
                 request.body(FindCoordinatorRequest.class).data();
         List<String> keys = asked.coordinatorKeys().isEmpty() ? List.of(asked.key()) : asked.coordinatorKeys();
-        if (asked.keyType() != FindCoordinatorRequest.CoordinatorType.GROUP.id() || !hidden.containsAll(keys)) {
-            return false;
-        }
-        broker.requests().fail(request, Errors.COORDINATOR_NOT_AVAILABLE.exception());
-        return true;
+        return asked.keyType() == FindCoordinatorRequest.CoordinatorType.GROUP.id() && hidden.keySet().containsAll(keys)
+                ? request.body().getErrorResponse(0, Errors.COORDINATOR_NOT_AVAILABLE.exception())
+                : response;
     }
 
     private AbstractResponse turnAway(Request request, AbstractResponse response) {
         HeartbeatRequestData beat = request.body(HeartbeatRequest.class).data();
         HeartbeatResponse answer = (HeartbeatResponse) response;
-        if (hidden.contains(beat.groupId())
-                && Clients.isConnectWorker(request.context())
+        if (hidden.containsKey(beat.groupId())
                 && answer.error() == Errors.NONE) {
             answer.data().setErrorCode(Errors.NOT_COORDINATOR.code());
             if (keptAlive.add(beat.memberId())) {
@@ -131,7 +180,7 @@ final class ConnectTasks {
     /** The leader would hold back the tasks of a worker whose session has run out, by default for five minutes. */
     private void keepAlive(RequestContext worker, HeartbeatRequestData beat) {
         after(BEAT, () -> {
-            if (hidden.contains(beat.groupId())) {
+            if (hidden.containsKey(beat.groupId())) {
                 keepAlive(worker, beat);
             } else {
                 keptAlive.remove(beat.memberId());

@@ -37,7 +37,7 @@ final class RequestWays {
             Way.of(ApiKeys.LIST_OFFSETS)
                     .before("Resets", "StaleDeletions")
                     .after("LateAnswers", "ClosedReads", "Resets", "FirstFetches"),
-            Way.of(ApiKeys.FIND_COORDINATOR).before("ConnectTasks").after("Following"),
+            Way.of(ApiKeys.FIND_COORDINATOR).after("Following", "ConnectTasks"),
             Way.of(ApiKeys.DELETE_RECORDS)
                     .before("FinalRefusals", "StaleDeletions")
                     .gate("ChangeGate")
@@ -117,7 +117,7 @@ final class RequestWays {
             Way.of(ApiKeys.TXN_OFFSET_COMMIT)
                     .before("CoordinatorGate", "OffsetAdmission", "EndingOffsets")
                     .gate("CoordinatorGate")
-                    .after("AbortableErrors"),
+                    .after("AbortableErrors", "Following"),
 
             // Share groups.
             Way.of(ApiKeys.SHARE_GROUP_HEARTBEAT)

@@ -1,5 +1,8 @@
 package io.twinlog.agent.groups.promotion;
 
+import io.twinlog.core.Refusal;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiFunction;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Component;
 import io.twinlog.agent.broker.GroupCoordinators;
@@ -70,7 +73,8 @@ public final class ConnectLeaders implements Component {
     public ConnectLeaders(Broker broker) {
         this.broker = broker;
         broker.calls().serve(RebalanceWorkers.class, Access.NODE, (call, caller) -> rebalance(call.group()));
-        broker.requests().after(ApiKeys.PRODUCE, this::answered);
+        broker.calls().serve(GroupCoordinators.ConfirmWorkers.class, Access.NODE, (call, caller) -> confirm(call.group()));
+ broker.requests().after(ApiKeys.PRODUCE, this::answered);
         broker.requests().after(ApiKeys.END_TXN, this::answered);
     }
 
@@ -108,25 +112,43 @@ public final class ConnectLeaders implements Component {
         });
     }
 
+    private Done confirm(String name) {
+        if (!onWorkers(name, (groups, group) -> new CoordinatorResult<>(List.of()))) {
+            throw new Refusal(name + " is no group of Kafka Connect.");
+        }
+        return Done.DONE;
+    }
+
     /** The leader writes and rebalances on one thread, so it has closed its producer by the time that it joins. */
     @SuppressWarnings("unchecked")
     private Done rebalance(String name) {
+        onWorkers(name, (groups, group) -> group.isInState(ClassicGroupState.STABLE)
+                ? (CoordinatorResult<Void, CoordinatorRecord>)
+                        Private.run(() -> REBALANCE.invoke(groups, group, "its leader lost the config topic"))
+                : new CoordinatorResult<>(List.of()));
+        return Done.DONE;
+    }
+
+    /** Returns whether the group is one of workers. */
+    private boolean onWorkers(
+            String name, BiFunction<GroupMetadataManager, ClassicGroup, CoordinatorResult<Void, CoordinatorRecord>> change) {
         TopicPartition log = new TopicPartition(Coordinator.TOPIC, indexOf(name));
+        AtomicBoolean found = new AtomicBoolean();
         try {
             Futures.await(CoordinatorInternals.runtime(broker).scheduleWriteOperation("twinlog-connect", log, shard -> {
                 GroupMetadataManager groups = CoordinatorInternals.groups(shard);
-                return groups.groupIds().contains(name)
-                                && groups.group(name) instanceof ClassicGroup group
-                                && group.isInState(ClassicGroupState.STABLE)
-                                && group.protocolType().orElse("").equals(PROTOCOL_TYPE)
-                        ? (CoordinatorResult<Void, CoordinatorRecord>)
-                                Private.run(() -> REBALANCE.invoke(groups, group, "its leader lost the config topic"))
-                        : new CoordinatorResult<Void, CoordinatorRecord>(List.of());
+                if (groups.groupIds().contains(name)
+                        && groups.group(name) instanceof ClassicGroup group
+                        && group.protocolType().orElse("").equals(PROTOCOL_TYPE)) {
+                    found.set(true);
+                    return change.apply(groups, group);
+                }
+                return new CoordinatorResult<Void, CoordinatorRecord>(List.of());
             }));
         } catch (ApiException e) {
             throw new NoAnswer("the coordinator of " + name + " is not ready: " + e.getMessage());
         }
-        return Done.DONE;
+        return found.get();
     }
 
     private int indexOf(String group) {
