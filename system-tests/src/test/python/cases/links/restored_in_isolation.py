@@ -1,27 +1,9 @@
 """A writer's volumes go back to a snapshot from a clean stop, which no broker can tell from its own disk. It starts out of
 reach of its standby and the witness, and must give clients no end and no offset. One that only restarted opens by itself."""
 
-import shutil
-from pathlib import Path
-
 from lib import committed, main, named, need, pair, read, write
 from logs import commit
-from restores import await_problem, shown
-
-
-def disks(p):
-    east = p.layout["clusters"]["east"]
-    return [Path(node["log_dir"]) for node in east["brokers"] + east["controllers"]]
-
-
-def roll_back(disk):
-    """A broker tells a copy by the change time of meta.properties, which a volume's snapshot keeps."""
-    for entry in disk.iterdir():
-        if entry.is_dir():
-            shutil.rmtree(entry)
-        elif entry.name != "meta.properties":
-            entry.unlink()
-    shutil.copytree(f"{disk}.snapshot", disk, ignore=shutil.ignore_patterns("meta.properties"), dirs_exist_ok=True)
+from restores import await_problem, roll_back, shown, take_snapshot
 
 
 def check():
@@ -30,8 +12,7 @@ def check():
         write(p.east, "t", named("base", 0, 10))
         commit(p.east, "g", "t", 10)
         p.act("stop", "east")
-        for disk in disks(p):
-            shutil.copytree(disk, f"{disk}.snapshot")
+        take_snapshot(p, "east")
         p.act("start", "east")
         need(len(read(p.east, "t")) == committed(p.east, "g", "t") == 10, "a writer that only restarted lacks records")
 
@@ -40,8 +21,7 @@ def check():
         p.settle()
         p.act("kill", "east")
         p.act("isolate", "east")
-        for disk in disks(p):
-            roll_back(disk)
+        roll_back(p, "east")
         p.act("start", "east")
         for _ in range(3):
             stale = shown(p.east, "g", "t")

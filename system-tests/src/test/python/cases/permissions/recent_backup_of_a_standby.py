@@ -1,10 +1,24 @@
-"""Behind a cut line, the standby is backed up, is given a denial, and is restored. It must not serve the denied user."""
+"""Behind a cut line, the standby is saved, is given a denial, and is restored: from its volumes' snapshots, and from a copy
+of its files. It must neither serve the denied user, nor describe a linked group to her."""
 
 import time
 
-from lib import main, need, pair, until
+from confluent_kafka import KafkaException
+from confluent_kafka.admin import AdminClient
+
+from lib import main, pair, until
+from restores import roll_back, take_snapshot
 from rights import PASSWORD, crossed, linked, reads, topic
 from secured import Keys
+from stock import need_all
+
+
+def describes(keys, group):
+    client = AdminClient({"bootstrap.servers": keys.p.west, **keys.login("eve", PASSWORD)})
+    try:
+        return bool(client.describe_consumer_groups([group], request_timeout=5)[group].result())
+    except KafkaException:
+        return False
 
 
 def check():
@@ -14,16 +28,29 @@ def check():
         linked(keys, "eu", "east", "west", "--mode", "sync")
         keys.set_password("east", "eve", PASSWORD)
         keys.grant("east", "eve", "TOPIC", "eu.pay", "READ")
+        keys.grant("east", "eve", "GROUP", "eu.billing", "DESCRIBE")
         crossed(keys, "eve")
+        keys.grant("west", "eve", "GROUP", "local", "DESCRIBE")
         p.lag()
         time.sleep(4)
         p.act("backup", "west")
+        p.act("stop", "west")
+        take_snapshot(p, "west")
+        p.act("start", "west")
+        checks = {"a standby that only restarted stays closed": reads(keys, "west", "eve", "eu.pay", silence=60)}
+        until(lambda: describes(keys, "eu.billing"), "the group is described")
         keys.grant("west", "eve", "TOPIC", "eu.pay", permission="DENY")
         until(lambda: not reads(keys, "west", "eve", "eu.pay"), "the denial applies")
-        p.act("restore", "west")
-        p.act("start", "west")
-        need(not reads(keys, "west", "eve", "eu.pay", silence=40), "the restored standby served a denied user")
+        time.sleep(3)  # The witness hears of a broker's disks once a second.
+        for kind, restore in ("snapshot", lambda: roll_back(p, "west")), ("backup", lambda: p.act("restore", "west")):
+            p.act("kill", "west")
+            restore()
+            p.act("start", "west")
+            until(lambda: describes(keys, "local"), "an unlinked group is described")
+            checks[f"the {kind} served a denied user"] = not reads(keys, "west", "eve", "eu.pay", silence=20)
+            checks[f"the {kind} described a linked group"] = not describes(keys, "eu.billing")
+        need_all(checks)
         return "the denial held"
 
 
-main(check, known="the restored standby served a denied user", race=True)
+main(check)

@@ -1,6 +1,7 @@
 """For cases in which the writer is restored, or loses the ends of its logs."""
 
 import os
+import shutil
 import struct
 import time
 from pathlib import Path
@@ -16,6 +17,27 @@ def tear_shadows(p):
     """A loss of power may spare one, and a standby that had yet to hear of the handover then rightly settles from it."""
     for segment in Path(nodes(p, "west")[0]["log_dir"]).glob("__twinlog.main.*/*.log"):
         os.truncate(segment, max(0, segment.stat().st_size - 1))
+
+
+def disks(p, cluster):
+    both = p.layout["clusters"][cluster]
+    return {Path(node["log_dir"]) for node in both["brokers"] + both["controllers"]}
+
+
+def take_snapshot(p, cluster):
+    for disk in disks(p, cluster):
+        shutil.copytree(disk, f"{disk}.snapshot", ignore=shutil.ignore_patterns("meta.properties"))
+
+
+def roll_back(p, cluster):
+    """A broker tells a copy by the change time of meta.properties, which a volume's snapshot keeps."""
+    for disk in disks(p, cluster):
+        for entry in disk.iterdir():
+            if entry.is_dir():
+                shutil.rmtree(entry)
+            elif entry.name != "meta.properties":
+                entry.unlink()
+        shutil.copytree(f"{disk}.snapshot", disk, dirs_exist_ok=True)
 
 
 def await_problem(cluster, code, *logs):

@@ -11,4 +11,7 @@ public interface Unconfirmed {
 
     /** This broker has applied the permissions that the other cluster has just offered. */
     void permissionsCopied(String peerClusterId);
+
+    /** The witness knows of no later run of this broker than the one that its disks show. */
+    void disksAreCurrent(Link link);
 }

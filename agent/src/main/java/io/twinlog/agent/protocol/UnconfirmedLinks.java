@@ -47,7 +47,8 @@ final class UnconfirmedLinks implements Unconfirmed {
     void see(LinkView view) {
         if (startedNanos == null && broker.isCurrent(view)) {
             startedNanos = nanos.getAsLong();
-            old.startedWith(view.protocol() >= ProtocolVersion.FIFTH ? view.links() : List.of());
+            view.links().forEach(link -> old.disksAreCurrent(link, false));
+ old.startedWith(view.protocol() >= ProtocolVersion.FIFTH ? view.links() : List.of());
         }
     }
 
@@ -64,6 +65,11 @@ final class UnconfirmedLinks implements Unconfirmed {
     @Override
     public void permissionsCopied(String peerClusterId) {
         old.permissionsCopied(peerClusterId);
+    }
+
+    @Override
+    public void disksAreCurrent(Link link) {
+        old.disksAreCurrent(link, true);
     }
 
     private boolean isClosedStandby(@Nullable Link link) {

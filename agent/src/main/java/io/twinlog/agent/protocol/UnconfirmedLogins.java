@@ -1,5 +1,9 @@
 package io.twinlog.agent.protocol;
 
+import org.apache.kafka.common.message.ShareGroupDescribeRequestData;
+import org.apache.kafka.common.message.StreamsGroupDescribeRequestData;
+import org.apache.kafka.common.message.ConsumerGroupDescribeRequestData;
+import org.apache.kafka.common.message.DescribeGroupsRequestData;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Unconfirmed;
 import io.twinlog.agent.fence.Listeners;
@@ -18,7 +22,8 @@ import org.apache.kafka.network.Request;
 
 /**
  * Hangs up on a link's users while this broker's metadata may be a backup's, since they may have been revoked. A listener
- * that can also serve unlinked topics stays open, so that an ordinary restart does not close those.
+ * that can also serve unlinked topics stays open, so that an ordinary restart does not close those, but it describes
+ * no linked group.
  */
 final class UnconfirmedLogins {
     private final Broker broker;
@@ -50,7 +55,18 @@ final class UnconfirmedLogins {
                         .coversPrincipal(request.context().principal().toString())
                 && (followed != null
                         ? followed.name().equals(link.name())
-                        : AccessScope.includes(link.spec().topics(), "") && !administers(request));
+                        : (AccessScope.includes(link.spec().topics(), "") || describedGroups(request).stream().anyMatch(link.spec()::coversGroup)) && !administers(request));
+    }
+
+    private static List<String> describedGroups(Request request) {
+        Object asked = request.body().data();
+        return switch (request.header().apiKey()) {
+            case DESCRIBE_GROUPS -> ((DescribeGroupsRequestData) asked).groups();
+            case CONSUMER_GROUP_DESCRIBE -> ((ConsumerGroupDescribeRequestData) asked).groupIds();
+            case STREAMS_GROUP_DESCRIBE -> ((StreamsGroupDescribeRequestData) asked).groupIds();
+            case SHARE_GROUP_DESCRIBE -> ((ShareGroupDescribeRequestData) asked).groupIds();
+            default -> List.of();
+        };
     }
 
     /** Rights on the cluster do not cross, so the other cluster cannot have revoked them. */

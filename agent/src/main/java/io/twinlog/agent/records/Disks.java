@@ -57,7 +57,9 @@ final class Disks implements LastRun {
         asideId = identify(aside);
         this.all = all;
         this.boot = boot;
-        flaw = Custody.flawOf(all.stream().map(this::inspect).toList());
+        List<Custody.Disk> found = all.stream().map(this::inspect).toList();
+        copied |= found.stream().anyMatch(Custody.Disk::copied);
+        flaw = Custody.flawOf(found);
         unnoted = flaw != null || copied || all.stream().anyMatch(disk -> Files.exists(disk.resolve(DOUBT)));
     }
 
@@ -65,6 +67,11 @@ final class Disks implements LastRun {
     @Nullable
     Flaw doubt() {
         return flaw;
+    }
+
+    /** Whether any one's files were put there since the last run, as from a backup. */
+    boolean areCopies() {
+        return copied;
     }
 
     /** Whether no broker has run on any of them. */

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * either side  its own lease: a grant names the standby's stamp, and a cluster that restarts as a whole gives itself none
  * a standby    the other cluster's permissions have been copied afresh
- * a standby    it has the stamp that the witness expects of it, in the generation that it started in
+ * a standby    it has the stamp that the witness expects of it, in the generation that it started in, on disks that are current
  * a standby    a fellow broker is confirmed
  * </pre>
  */
@@ -27,7 +27,8 @@ public final class OldMetadata {
     private final LeaseKeeper leases;
     private final Set<UUID> unconfirmed = ConcurrentHashMap.newKeySet();
     private final Map<UUID, Integer> generationsAtStart = new ConcurrentHashMap<>();
-    private volatile boolean started;
+    private final Set<UUID> doubtedDisks = ConcurrentHashMap.newKeySet();
+ private volatile boolean started;
 
     /** To any broker of this cluster. */
     public record AskIfConfirmed(UUID link) implements Call<Confirmed> {}
@@ -47,6 +48,15 @@ public final class OldMetadata {
             links.forEach(link -> generationsAtStart.put(link.spec().id(), link.generation()));
             started = true;
             site.loop.execute(this::askFellows);
+        }
+    }
+
+    /** The stamp stands still behind a cut line, while the standby still takes denials. For any thread. */
+    public void disksAreCurrent(Link link, boolean proven) {
+        if (proven) {
+            doubtedDisks.remove(link.spec().id());
+        } else {
+            doubtedDisks.add(link.spec().id());
         }
     }
 
@@ -76,6 +86,7 @@ public final class OldMetadata {
         Long expected = witness.standbyStamp();
         if (expected != null
                 && link.phase().mirrors()
+ && !doubtedDisks.contains(link.spec().id())
                 && generationsAtStart.getOrDefault(link.spec().id(), -1) == link.generation()
                 && witness.floor().generation() == link.generation()
                 && site.stamp(link) >= expected) {
