@@ -1,12 +1,12 @@
 """`link apply` must refuse a file whose two new links overlap, before it makes either. The webhook must not send its secret
-over a TLS version that its settings leave out."""
+over a TLS version that its settings leave out, and must send what waited meanwhile, also after its broker's death."""
 
 import json
 import ssl
 
-from lib import attempt, main, pair, until
+from lib import attempt, main, need, pair, until
 from nodes import checked, configure, nodes
-from stock import need_all
+from stock import need_all, soon
 from webhooks import Receiver, receive
 
 
@@ -45,8 +45,14 @@ def check():
                 "the webhook was called over TLS 1.2": not Receiver.events,
             }
         )
+        p.act("kill", "east")
         allow("TLSv1.2")
-        until(lambda: Receiver.events, "the call, once its version is allowed")
+        p.act("start", "east")
+        east = p.layout["clusters"]["east"]["cluster_id"]
+        need(
+            soon(lambda: any((e["cluster_id"], e["kind"]) == (east, "link-altered") for e in Receiver.events), 60),
+            "an event that waited when its broker died was never sent",
+        )
         return "the file was refused whole, and the webhook kept to its TLS version"
 
 

@@ -12,17 +12,17 @@ import java.util.function.Function;
 /** The history topic and the webhook, for a driver that must not block. */
 final class HistoryArchive implements Driver.Archive {
     private final Broker broker;
-    private final Webhook webhook;
+    private final UnsentEvents unsent;
 
-    HistoryArchive(Broker broker, Webhook webhook) {
-        this.webhook = webhook;
+    HistoryArchive(Broker broker, UnsentEvents unsent) {
+        this.unsent = unsent;
         this.broker = broker;
     }
 
     @Override
     public CompletableFuture<Done> record(Event event) {
-        webhook.tell(event);
-        return onWorker(history -> history.record(event)).thenCompose(recorded -> recorded);
+        CompletableFuture<?> kept = unsent.tell(event);
+        return onWorker(history -> history.record(event)).thenCompose(recorded -> kept.thenCompose(stored -> recorded));
     }
 
     @Override

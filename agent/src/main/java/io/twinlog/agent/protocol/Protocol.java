@@ -57,6 +57,7 @@ public final class Protocol implements Component {
     private final Loop driverLoop;
     private final Driver driver;
     private final UnconfirmedLinks unconfirmed;
+ private final UnsentEvents unsent;
 
     /** Leases have a thread of their own, so that no work of the driver can delay one. */
     public Protocol(Broker broker) {
@@ -67,7 +68,8 @@ public final class Protocol implements Component {
         logs.add(link -> PowerLosses.isNoted(broker.view(), link)
                 ? Optional.of("a broker of the standby has lost power")
                 : Optional.empty());
-        driver = new Driver(broker.network(), driverLoop, broker, leases, logs, archive(broker), UUID::randomUUID);
+        unsent = unsentEvents(broker);
+ driver = new Driver(broker.network(), driverLoop, broker, leases, logs, new HistoryArchive(broker, unsent), UUID::randomUUID);
         LeasedProtections protections = new LeasedProtections(broker::view, leases, driver, logs);
         broker.provide(Protections.class, protections);
         broker.provide(Levels.class, protections);
@@ -86,6 +88,7 @@ public final class Protocol implements Component {
         leases.onStamp(broker.service(Restores.class)::standbyHas);
         leases.start();
         driver.start();
+ broker.threads().repeat("unsent-events", UnsentEvents.EVERY, unsent::tend);
         broker.threads().repeat("witness-tls", RELOAD_EVERY, this::reloadCertificates);
     }
 
@@ -149,12 +152,12 @@ public final class Protocol implements Component {
         }
     }
 
-    private static HistoryArchive archive(Broker broker) {
+    private static UnsentEvents unsentEvents(Broker broker) {
         Webhook webhook = new Webhook(
                 () -> Agent.settings().webhook(),
                 broker.clusterId(),
                 broker.threads().loop("webhook"));
         broker.health().register(webhook::report);
-        return new HistoryArchive(broker, webhook);
+        return new UnsentEvents(broker, webhook);
     }
 }

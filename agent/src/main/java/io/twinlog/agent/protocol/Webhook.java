@@ -1,5 +1,7 @@
 package io.twinlog.agent.protocol;
 
+import io.twinlog.core.call.Done;
+import java.util.concurrent.CompletableFuture;
 import io.twinlog.agent.NodeSettings;
 import io.twinlog.agent.broker.Health;
 import io.twinlog.core.call.Loop;
@@ -47,16 +49,21 @@ final class Webhook {
             String kind,
             String summary,
             @Nullable Boolean lossless,
-            String text) {}
+            String text) {
+        /** A failover is told again if its verdict changes. */
+        boolean repeats(Message other) {
+            return id.equals(other.id) && Objects.equals(lossless, other.lossless);
+        }
+    }
 
-    private record Waiting(Message message, long untilNanos) {}
+    private record Waiting(Message message, long untilNanos, CompletableFuture<Done> ended) {}
 
     private final Supplier<Map<String, String>> settings;
     private final String clusterId;
     private final Loop loop;
     private final Deque<Waiting> waiting = new ArrayDeque<>();
     /** An event is recorded again until the history has it, and when its report gains something. */
-    private final Deque<Message> known = new ArrayDeque<>();
+    private final Deque<Waiting> known = new ArrayDeque<>();
 
     private volatile @Nullable String failure;
 
@@ -66,11 +73,15 @@ final class Webhook {
         this.loop = loop;
     }
 
-    void tell(Event event) {
+    boolean isSet() {
+        return settings.get().containsKey(NodeSettings.WEBHOOK_URL);
+    }
+
+    Message messageOf(Event event) {
         FlipReport report = event.report();
         Boolean lossless =
                 report != null && report.kind() == FlipReport.Kind.FAILOVER ? Boolean.valueOf(report.lossless()) : null;
-        Message message = new Message(
+        return new Message(
                 clusterId + "/" + event.id(),
                 Instant.ofEpochMilli(event.timeMs()).toString(),
                 clusterId,
@@ -80,7 +91,11 @@ final class Webhook {
                 event.summary(),
                 lossless,
                 "Twinlog link %s, cluster %s: %s".formatted(event.link(), clusterId, event.summary()));
-        loop.execute(() -> add(message));
+        }
+
+    /** Ends once it has arrived or is given up. */
+    CompletableFuture<Done> tell(Message message) {
+        return CompletableFuture.supplyAsync(() -> add(message), loop).thenCompose(ended -> ended);
     }
 
     void report(Link link, Health.Report report) {
@@ -95,19 +110,21 @@ final class Webhook {
         }
     }
 
-    private void add(Message message) {
-        if (known.stream()
-                .anyMatch(told ->
-                        told.id().equals(message.id()) && Objects.equals(told.lossless(), message.lossless()))) {
-            return;
+    private CompletableFuture<Done> add(Message message) {
+        for (Waiting told : known) {
+            if (told.message().repeats(message)) {
+                return told.ended();
+            }
         }
         boolean idle = waiting.isEmpty();
-        known.add(message);
-        waiting.add(new Waiting(message, loop.nanos() + PATIENCE.toNanos()));
-        Stream.of(known, waiting).filter(queue -> queue.size() > MOST_EVENTS).forEach(Deque::remove);
+        Waiting added = new Waiting(message, loop.nanos() + PATIENCE.toNanos(), new CompletableFuture<>());
+        known.add(added);
+        waiting.add(added);
+        Stream.of(known, waiting).filter(queue -> queue.size() > MOST_EVENTS).forEach(queue -> queue.remove().ended().complete(Done.DONE));
         if (idle) {
             deliver();
         }
+        return added.ended();
     }
 
     private void deliver() {
@@ -123,8 +140,7 @@ final class Webhook {
                         next.message().kind(),
                         failure);
             }
-            waiting.remove();
-        }
+            waiting.remove().ended().complete(Done.DONE); }
         failure = null;
     }
 
