@@ -27,8 +27,7 @@ final class Stores {
     record Contents(List<Certificate> presented, List<Certificate> trusted) {}
 
     Contents of(Map<String, ?> settings) {
-        Map<String, Object> tls = new HashMap<>(settings);
-        tls.keySet().retainAll(TLS.names());
+        Map<String, Object> tls = ofTls(settings);
         if (read.size() > MAX_REMEMBERED) {
             read.clear();
         }
@@ -40,13 +39,24 @@ final class Stores {
                 key -> load(tls));
     }
 
+    private static Map<String, Object> ofTls(Map<String, ?> settings) {
+        Map<String, Object> tls = new HashMap<>(settings);
+        tls.keySet().retainAll(TLS.names());
+        return tls;
+    }
+
+    static DefaultSslEngineFactory open(Map<String, ?> settings) {
+        DefaultSslEngineFactory kafka = new DefaultSslEngineFactory();
+        kafka.configure(TLS.parse(ofTls(settings)));
+        return kafka;
+    }
+
     private static long modified(@Nullable Object location) {
         return location == null ? 0 : new File(location.toString()).lastModified();
     }
 
     private static Contents load(Map<String, Object> tls) {
-        try (DefaultSslEngineFactory kafka = new DefaultSslEngineFactory()) {
-            kafka.configure(TLS.parse(tls));
+        try (DefaultSslEngineFactory kafka = open(tls)) {
             return new Contents(certificates(kafka.keystore(), true), certificates(kafka.truststore(), false));
         } catch (KafkaException | KeyStoreException e) {
             return new Contents(List.of(), List.of());
