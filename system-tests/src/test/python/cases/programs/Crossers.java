@@ -12,7 +12,7 @@ public class Crossers {
 
     public static void main(String[] args) throws Exception {
         Map<String, Object> settings = new HashMap<>(Map.of("bootstrap.servers", args[0]));
-        for (int i = 3; i < args.length; i++) settings.put(args[i].split("=")[0], args[i].split("=")[1]);
+        for (int i = 3; i < args.length; i++) settings.put(args[i].split("=")[0], args[i].split("=", 2)[1]);
         int partitions = Integer.parseInt(args[2]);
         for (int i = 0; i < Integer.parseInt(args[1]); i++) {
             int id = i;
