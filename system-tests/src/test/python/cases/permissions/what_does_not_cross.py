@@ -7,6 +7,7 @@ import json
 from lib import Short, attempt, main, need, pair, until, write
 from rights import PASSWORD, topic, unset
 from secured import Keys
+from stock import soon
 
 
 def said(p, keys):
@@ -41,10 +42,12 @@ def check():
         until(lambda: keys.logs_in("west", "admin", "only-for-west"), "west's administrator keeps its password")
         unset(keys, "east", "shop", "TOPIC", "eu.pay", "WRITE", permission="DENY")
         keys.grant("east", "admin", "TOPIC", "eu.pay", "READ", permission="DENY")
-        try:
-            until(lambda: "User:admin" in said(p, keys)[1], "the denial is named", 30)
-        except Short:
-            raise Short("check does not block for a denial that a flip would lift") from None
+        need(
+            soon(lambda: "DENY READ TOPIC eu.pay" in keys.grants("west", "admin")),
+            "the standby lacks a denial that a flip would lift",
+        )
+        unset(keys, "west", "admin", "TOPIC", "eu.pay", "READ", permission="DENY")
+        need(soon(lambda: "User:admin" in said(p, keys)[1]), "check does not block for a denial that a flip would lift")
         keys.grant("west", "admin", "TOPIC", "eu.pay", "READ", permission="DENY")
         unset(keys, "east", "mighty", "BROKER", "kafka-cluster", "ALL")
         until(lambda: said(p, keys)[0] == 0, "check passes after its remedies", 90)

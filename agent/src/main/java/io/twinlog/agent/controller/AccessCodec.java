@@ -76,6 +76,10 @@ public final class AccessCodec {
         return superUsersAnd(nodeSettings, acls, acl -> acl.allowsOnCluster("CLUSTER_ACTION"));
     }
 
+    public static Set<String> superUsers(Map<?, ?> nodeSettings) {
+        return superUsersAnd(nodeSettings, List.of(), acl -> false);
+    }
+
     private static Set<String> superUsersAnd(
             Map<?, ?> nodeSettings, Collection<StandardAcl> acls, Predicate<AccessEntry> admits) {
         Set<String> principals = new TreeSet<>();

@@ -227,9 +227,14 @@ final class PermissionGuard {
         }
         Stamp after = before.after(
                 before.changedAgain(clusterId, now),
-                !covering.isEmpty() && (change.restricts() || replacesPassword(change)));
+                covering.isEmpty()
+                        ? change.kind() == AccessEntry.Kind.ACL && revokesWhatCrossed(change, writtenNow()) : change.restricts() || replacesPassword(change));
         // A removed ACL stays narrow, since Kafka's authorizer drops it a moment after Twinlog reads this.
         return List.of(PermissionNotes.note(change.with(null, change.exists() ? after.reaching(false, 0) : after)));
+    }
+
+    private List<LinkSpec> writtenNow() {
+        return log.links().stream().filter(link -> link.state().inOffice()).map(Link::spec).toList();
     }
 
     private boolean replacesPassword(Permission change) {

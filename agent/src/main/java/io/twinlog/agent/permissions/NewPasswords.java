@@ -1,5 +1,6 @@
 package io.twinlog.agent.permissions;
 
+import io.twinlog.core.permissions.ReachPermissions;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.call.Access;
 import io.twinlog.core.Call;
@@ -29,8 +30,7 @@ final class NewPasswords {
     /** To the driver: returns once the other clusters have the permissions that this one had committed. */
     record SharePermissions() implements Call<Done> {}
 
-    /** To the other cluster's driver. */
-    record ReachPermissions(String clusterId, UUID revision) implements Call<Done> {}
+    
 
     NewPasswords(Broker broker, Permissions permissions) {
         this.broker = broker;

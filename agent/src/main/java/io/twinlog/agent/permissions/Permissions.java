@@ -1,5 +1,6 @@
 package io.twinlog.agent.permissions;
 
+import io.twinlog.core.permissions.ReachPermissions;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Component;
 import io.twinlog.agent.broker.Health;
@@ -55,11 +56,12 @@ public final class Permissions implements Component {
     public Permissions(Broker broker) {
         this.broker = broker;
         inventory = new Inventory(broker);
-        broker.calls().serveOnDriver(Offers.ReadPermissions.class, Access.NODE, (call, caller) -> offer(call));
+        broker.calls().serveOnDriver(Offers.ReadPermissions.class, Access.NODE, (call, caller) -> offer(call, caller.principal()));
         broker.calls().serveOnDriver(Ownership.ListPermissions.class, Access.READ, (call, caller) -> list(call));
         broker.health().register(this::report);
         broker.provide(PermissionMerges.class, this::awaitMergeBy);
         new NewPasswords(broker, this).register();
+ UsedIds.serve(broker);
     }
 
     @Override
@@ -87,7 +89,7 @@ public final class Permissions implements Component {
         broker.network()
                 .await(
                         Address.peer(link.spec()),
-                        new NewPasswords.ReachPermissions(broker.clusterId(), UUID.randomUUID()),
+                        ReachPermissions.present(broker.clusterId()),
                         CALL_TIMEOUT);
     }
 
@@ -133,11 +135,11 @@ public final class Permissions implements Component {
                 .toList();
     }
 
-    private Offers.Offer offer(Offers.ReadPermissions call) {
+    private Offers.Offer offer(Offers.ReadPermissions call, String caller) {
         if (call.committed()) {
             committedRevision();
         }
-        return offers.answer(call, inventory.current());
+        return offers.answer(call, caller, inventory.current());
     }
 
     private void poll() {
@@ -187,7 +189,7 @@ public final class Permissions implements Component {
     }
 
     private PeerPermissions peer(String clusterId) {
-        return peers.computeIfAbsent(clusterId, id -> new PeerPermissions(broker, id, inventory, this::change));
+        return peers.computeIfAbsent(clusterId, id -> new PeerPermissions(broker, id, inventory, offers, this::change));
     }
 
     /** Blocks until the controller has made a change and this broker has applied it. */
@@ -221,7 +223,7 @@ public final class Permissions implements Component {
             return;
         }
         Inventory.Snapshot local = inventory.current();
-        AccessScope scope = new AccessScope(link.spec(), local.view().links(), local.staying());
+        AccessScope scope = new AccessScope(link.spec(), local.view().links(), offers.untouchable(local));
         List<String> pending = local.permissions().values().stream()
                 .filter(permission -> permission.stamp().pending() && scope.covers(permission.entry()))
                 .map(Permission::toString)

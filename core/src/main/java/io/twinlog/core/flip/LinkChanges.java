@@ -1,5 +1,7 @@
 package io.twinlog.core.flip;
 
+import io.twinlog.core.NoAnswer;
+import io.twinlog.core.permissions.ReachPermissions;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.twinlog.core.Refusal;
@@ -87,9 +89,26 @@ final class LinkChanges {
                 .thenCompose(fit -> request(link, change, fit).map(this::change).orElseGet(() -> tune(link, change)))
                 // So that the effect shows on both clusters. A standby that is away copies it later.
                 .thenCompose(done -> pilots.contacts(link).awaitRevision(revision, Site.QUICK))
-                .thenCompose(copied -> isHarmless(link, change)
+                .thenCompose(copied -> movesProtectedAccess(link, change) ? sharePermissions(link, copied) : completedFuture(Done.DONE))
+                .thenCompose(shared -> isHarmless(link, change)
                         ? completedFuture(Done.DONE)
                         : Joining.await(site, pilots.contacts(link), link));
+    }
+
+    /** Whether permissions may enter a link whose standby counts as having them all. */
+    private static boolean movesProtectedAccess(Link link, Change change) {
+        return !link.state().protection().degraded()
+                && !change.spec().principals().isWithin(link.spec().principals());
+    }
+
+    private CompletableFuture<Done> sharePermissions(Link link, boolean hasSettings) {
+        CompletableFuture<Done> merged = hasSettings
+                ? site.call(Address.peer(link.spec()), ReachPermissions.present(site.cluster.clusterId()), Site.LONG)
+                : CompletableFuture.failedFuture(new NoAnswer("the standby is silent"));
+        return merged.exceptionally(silence -> {
+            throw new Refusal("The writer has the change, but the standby may lack the new principals' permissions, also after a"
+                    + " failover; once it answers, see that 'twinlog permissions' lists them there.");
+        });
     }
 
     static Change wanted(Link link, Operator.AlterLink call, String orderedBy) {
@@ -124,7 +143,9 @@ final class LinkChanges {
     /** Checks both clusters as for a new link, if the change needs that. */
     CompletableFuture<Optional<LinkCreation.Fit>> check(Link link, Change change) {
         if (isHarmless(link, change) && !Alteration.gainsListeners(link, change)) {
-            return completedFuture(Optional.empty());
+            return movesProtectedAccess(link, change)
+                    ? pilots.contacts(link).require(link, "a protected link gains principals only while it does").thenApply(news -> Optional.empty())
+                    : completedFuture(Optional.empty());
         }
         if (!change.spec().topics().equals(link.spec().topics())) {
             checkAllCut(link);

@@ -1,5 +1,7 @@
 package io.twinlog.core.permissions;
 
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.sync.AccessEntry;
 import io.twinlog.core.sync.AccessScope;
@@ -15,7 +17,8 @@ import java.util.Set;
 public final class MergePlan {
     private final List<Link> links;
     private final Set<String> staying;
-    private final Set<String> peerWrites;
+    private final Set<String> untouchable;
+ private final Set<String> peerWrites;
     private final Set<String> ledger;
 
     /**
@@ -25,8 +28,14 @@ public final class MergePlan {
      * @param ledger the fingerprints of what a release before 0.3.0 copied
      */
     public MergePlan(List<Link> links, Set<String> staying, Set<String> peerWrites, Set<String> ledger) {
+        this(links, staying, staying, peerWrites, ledger);
+    }
+
+    /** @param untouchable the staying principals of whom not even a revocation crosses: super users, and the link's logins */
+    public MergePlan(List<Link> links, Set<String> staying, Set<String> untouchable, Set<String> peerWrites, Set<String> ledger) {
         this.links = links;
         this.staying = staying;
+        this.untouchable = untouchable;
         this.peerWrites = peerWrites;
         this.ledger = ledger;
     }
@@ -55,8 +64,7 @@ public final class MergePlan {
         List<Link> covering = covering(ours.entry());
         List<Boolean> mirrored = covering.stream().map(this::mirrors).toList();
         if (mirrored.isEmpty()) {
-            Stamp stamp = ours.stamp();
-            return ours.with(ours.value(), stamp.after(stamp.changed(), false));
+            return restricted(ours, theirs);
         }
         Merge.Standing writing = mirrored.contains(true) ? Merge.Standing.BOTH : Merge.Standing.WRITER;
         return Merge.of(
@@ -65,6 +73,47 @@ public final class MergePlan {
                 covering.get(0).spec().peerClusterId(),
                 mirrored.get(0) ? Merge.Standing.STANDBY : writing,
                 ledgered);
+    }
+
+    /**
+     * A principal with a broker's rights may be an application. So it loses what a writer takes from it, and gains nothing.
+     * What a standby does to it stays there, since nothing keeps a tool from pruning that.
+     */
+    private Permission restricted(Permission ours, Permission theirs) {
+        List<Link> carrying = restricting(ours.entry());
+        Stamp stamp = ours.stamp();
+        boolean pending = stamp.pending() && !carrying.isEmpty() && !theirs.stamp().includes(stamp);
+        Permission kept = ours.with(ours.value(), stamp.after(stamp.changed(), pending));
+        if (carrying.isEmpty()) {
+            return kept;
+        }
+        String peer = carrying.get(0).spec().peerClusterId();
+        boolean follows = carrying.stream().anyMatch(this::mirrors);
+        // The last two are an old writer's change, and this cluster's own from before a restore.
+        boolean byWriter = follows
+                || theirs.stamp().pending()
+                || theirs.stamp().lastChanger().filter(last -> !last.equals(peer)).isPresent();
+        Permission next = Merge.of(ours, theirs, peer, follows ? Merge.Standing.STANDBY : Merge.Standing.WRITER, false);
+        return byWriter && (ours.entry().denies() || !next.exists()) ? next : kept;
+    }
+
+    /** What the writer has revoked of such a principal, and only an operator may here, since brokers may log in by it. */
+    public List<Permission> usersDeletedOnWriter(Map<String, Permission> local, Map<String, Permission> peer, Set<String> nodes) {
+        Set<String> granted = local.values().stream()
+                .filter(acl -> acl.kind() == AccessEntry.Kind.ACL && staying.contains(acl.key().get(0)))
+                .filter(acl -> acl.exists() && !acl.restricts() && !restricting(acl.entry()).isEmpty())
+                .map(acl -> acl.key().get(0))
+                .collect(Collectors.toSet());
+        return peer.entrySet().stream()
+                .filter(theirs -> theirs.getValue().kind() == AccessEntry.Kind.SCRAM && !theirs.getValue().exists())
+                .flatMap(theirs -> Stream.ofNullable(local.get(theirs.getKey())))
+                .filter(ours -> ours.exists() && covering(ours.entry()).isEmpty())
+                .filter(ours -> {
+                    String user = "User:" + ours.key().get(0);
+                    return (!nodes.contains(user) || granted.contains(user))
+                            && within(untouchable, ours.entry()).stream().anyMatch(this::mirrors);
+                })
+                .toList();
     }
 
     /** What the writer has never had, or lost before it was linked. */
@@ -120,8 +169,17 @@ public final class MergePlan {
     }
 
     public List<Link> covering(AccessEntry entry) {
+        return within(staying, entry);
+    }
+
+    /** The links that carry at least its revocation. */
+    public List<Link> restricting(AccessEntry entry) {
+        return within(entry.kind() == AccessEntry.Kind.ACL ? untouchable : staying, entry);
+    }
+
+    private List<Link> within(Set<String> leftOut, AccessEntry entry) {
         return links.stream()
-                .filter(link -> new AccessScope(link.spec(), links, staying).covers(entry))
+                .filter(link -> new AccessScope(link.spec(), links, leftOut).covers(entry))
                 .toList();
     }
 }

@@ -1,5 +1,7 @@
 package io.twinlog.core.permissions;
 
+import java.util.function.Predicate;
+import java.util.function.Function;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.sync.AccessEntry;
 import java.util.HashSet;
@@ -16,6 +18,7 @@ import java.util.stream.Stream;
  */
 public final class Placeholders {
     private static final String NOBODY = "User:twinlog-placeholder";
+ private static final String IDS = "TRANSACTIONAL_ID";
 
     private Placeholders() {}
 
@@ -42,9 +45,12 @@ public final class Placeholders {
     /**
      * The standby's own ACLs on linked names that the writer leaves open. After a flip they would close those
      * names to everybody else.
+     *
+     * @param used gives the transactional IDs that the writer has under some ACLs. Others may be the standby's own
      */
     public static List<AccessEntry> closedOnStandbyAlone(
-            MergePlan plan, Map<String, Permission> local, Map<String, Permission> peer, List<AccessEntry> withheld) {
+            MergePlan plan, Map<String, Permission> local, Map<String, Permission> peer, List<AccessEntry> withheld,
+            Function<List<AccessEntry>, Set<String>> used) {
         Set<List<String>> closed = peer.values().stream()
                 .filter(theirs -> theirs.kind() == AccessEntry.Kind.ACL
                         && theirs.exists()
@@ -55,20 +61,26 @@ public final class Placeholders {
                 .filter(denial -> !denial.spans())
                 .map(Placeholders::names)
                 .forEach(closed::add);
-        return Stream.concat(
-                        local.values().stream().filter(own -> stays(plan, own)),
+        List<AccessEntry> closing = Stream.concat( local.values().stream().filter(own -> stays(plan, own)),
                         plan.onlyOnStandby(local, peer).stream()
                                 .filter(own -> !own.entry().denies()))
                 .map(Permission::entry)
                 .filter(acl -> acl.kind() == AccessEntry.Kind.ACL
-                        // Other ACLs on transactional IDs may be those of the standby's own applications.
-                        && (List.of("TOPIC", "GROUP").contains(acl.key().get(3)) || "".equals(acl.prefix())))
-                .filter(acl -> {
-                    List<Link> covering = plan.covering(beside(acl.key()));
-                    return !covering.isEmpty() && covering.stream().allMatch(plan::mirrors);
-                })
-                .filter(acl -> !isAmong(acl, closed))
+                        && List.of("TOPIC", "GROUP", IDS).contains(acl.key().get(3)))
+                .filter(acl -> plan.covering(beside(acl.key())).stream().anyMatch(plan::mirrors))
+                .filter(acl -> !isAmong(names(acl), closed))
                 .toList();
+        Predicate<AccessEntry> certain = acl -> (!isOnIds(acl) || "".equals(acl.prefix()))
+                && plan.covering(beside(acl.key())).stream().allMatch(plan::mirrors);
+        List<AccessEntry> asked = closing.stream().filter(certain.negate()).filter(Placeholders::isOnIds).toList();
+        List<String> open = (asked.isEmpty() ? Set.<String>of() : used.apply(asked)).stream()
+                .filter(id -> !isAmong(List.of(IDS, "LITERAL", id), closed))
+                .toList();
+        return closing.stream().filter(certain.or(acl -> isOnIds(acl) && open.stream().anyMatch(acl::appliesTo))).toList();
+    }
+
+    private static boolean isOnIds(AccessEntry acl) {
+        return acl.key().get(3).equals(IDS);
     }
 
     /**
@@ -97,7 +109,7 @@ public final class Placeholders {
                 .map(acl -> names(acl.entry()))
                 .collect(Collectors.toSet());
         return withheld.stream()
-                .filter(denial -> plan.covering(denial).stream().anyMatch(plan::mirrors) && !isAmong(denial, closed))
+                .filter(denial -> plan.covering(denial).stream().anyMatch(plan::mirrors) && !isAmong(names(denial), closed))
                 .map(denial -> denial.key().get(3) + " " + denial.prefix() + "*")
                 .toList();
     }
@@ -118,8 +130,7 @@ public final class Placeholders {
                 prefix == null ? acl.key().get(5) : prefix);
     }
 
-    private static boolean isAmong(AccessEntry acl, Set<List<String>> closed) {
-        List<String> names = names(acl);
+    private static boolean isAmong(List<String> names, Set<List<String>> closed) {
         String name = names.get(2);
         return closed.contains(names)
                 || IntStream.rangeClosed(0, name.length())

@@ -40,6 +40,12 @@ public record AccessEntry(Kind kind, List<String> key, String value, boolean imp
         return key.get(5).equals("*") ? "" : null;
     }
 
+    /** For an ACL, and a name of its type of resource. */
+    public boolean appliesTo(String name) {
+        String prefix = prefix();
+        return prefix == null ? name.equals(key.get(5)) : name.startsWith(prefix);
+    }
+
     /** Whether this is an ACL on many topics or groups, which may reach beyond a link. */
     public boolean spans() {
         return prefix() != null && List.of("TOPIC", "GROUP").contains(key.get(3));

@@ -42,6 +42,9 @@ class PlaceholdersTest {
         "TOPIC, LITERAL, eu.pay, PREFIXED, eu.p, 0",
         "TOPIC, PREFIXED, eu.p, LITERAL, *, 0",
         "TOPIC, LITERAL, us.pay, LITERAL, eu.other, 0",
+        "TRANSACTIONAL_ID, PREFIXED, pay-, LITERAL, other, 1",
+        "TRANSACTIONAL_ID, PREFIXED, pay-, LITERAL, pay-1, 0",
+        "TRANSACTIONAL_ID, PREFIXED, own-, LITERAL, other, 0",
         "TOPIC, LITERAL, unlinked, LITERAL, eu.other, 0"
     })
     void namesWhatOnlyTheStandbyCloses(
@@ -49,14 +52,9 @@ class PlaceholdersTest {
         assertThat(Placeholders.closedOnStandbyAlone(
                         PLAN,
                         grant(STAYING, type, pattern, name),
-                        grant("User:shop", type, writersPattern, writersName),
-                        List.of()))
-                .hasSize(expected);
-    }
+                        grant("User:shop", type, writersPattern, writersName), List.of(), acls -> Set.of("pay-1"))) .hasSize(expected); }
 
-    @ParameterizedTest
-    @CsvSource({
-        "TRANSACTIONAL_ID, PREFIXED, pay-, LITERAL, other, 1",
+ @ParameterizedTest @CsvSource({ "TRANSACTIONAL_ID, PREFIXED, pay-, LITERAL, other, 1",
         "TRANSACTIONAL_ID, LITERAL, *, PREFIXED, pay-, 1",
         "TOPIC, LITERAL, *, LITERAL, eu.pay, 1",
         "TRANSACTIONAL_ID, PREFIXED, pay-, PREFIXED, pay, 0",

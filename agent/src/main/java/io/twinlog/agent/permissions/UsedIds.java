@@ -1,0 +1,56 @@
+package io.twinlog.agent.permissions;
+
+import java.util.stream.Collectors;
+import io.twinlog.agent.broker.Broker;
+import java.util.Set;
+import java.time.Duration;
+import io.twinlog.core.sync.AccessEntry;
+import io.twinlog.core.link.Link;
+import java.util.concurrent.CompletableFuture;
+import io.twinlog.agent.call.Access;
+import io.twinlog.core.Call;
+import io.twinlog.core.call.Address;
+import io.twinlog.core.Futures;
+import java.util.List;
+import scala.jdk.javaapi.CollectionConverters;
+
+/** Finds the transactional IDs that the other cluster's coordinators have under some ACLs. */
+final class UsedIds {
+    private static final Duration TIMEOUT = Duration.ofSeconds(1);
+    private static final int MOST_PER_BROKER = 1_000;
+
+    /** To the other cluster's driver. */
+    record GatherIds(List<AccessEntry> acls) implements Call<Ids> {}
+
+    /** To each broker. */
+    record ListIds(List<AccessEntry> acls) implements Call<Ids> {}
+
+    record Ids(Set<String> names) {}
+
+    private UsedIds() {}
+
+    static void serve(Broker broker) {
+        broker.calls().serveOnDriver(GatherIds.class, Access.NODE, (call, caller) -> gather(broker, new ListIds(call.acls())));
+        broker.calls().serve(ListIds.class, Access.NODE, (call, caller) -> list(broker, call.acls()));
+    }
+
+    static CompletableFuture<Ids> ofPeer(Broker broker, Link link, List<AccessEntry> acls) {
+        return broker.network().call(Address.peer(link.spec()), new GatherIds(acls), TIMEOUT.multipliedBy(2));
+    }
+
+    private static Ids gather(Broker broker, ListIds call) {
+        List<Ids> all = Futures.await(Futures.all(broker.liveBrokers().stream()
+                .map(id -> broker.network().call(new Address.Broker(id), call, TIMEOUT))
+                .toList()));
+        return new Ids(all.stream().flatMap(some -> some.names().stream()).collect(Collectors.toSet()));
+    }
+
+    private static Ids list(Broker broker, List<AccessEntry> acls) {
+        var coordinators = broker.requests().apis().txnCoordinator().transactionManager().transactionMetadataCache();
+        return new Ids(CollectionConverters.asJava(coordinators).values().stream()
+                .flatMap(coordinator -> coordinator.metadataPerTransactionalId().keySet().stream())
+                .filter(id -> acls.stream().anyMatch(acl -> acl.appliesTo(id)))
+                .limit(MOST_PER_BROKER)
+                .collect(Collectors.toSet()));
+    }
+}
