@@ -103,7 +103,7 @@ record FenceProof(SourceCluster source, FencePlan fence, Level level) {
     /** A batch just over the limit, with a wrong checksum. Kafka looks at the size first, and stores it in neither case. */
     private MemoryRecords unstorable() {
         MemoryRecords records = MemoryRecords.withRecords(
-                Compression.NONE, new SimpleRecord(new byte[level == Level.RECORDS ? 11 : 0]));
+                Compression.NONE, new SimpleRecord(new byte[level == Level.EVERYTHING && fence.codecs().isEmpty() ? 0 : 11]));
         ByteBuffer bytes = records.buffer();
         bytes.putInt(DefaultRecordBatch.CRC_OFFSET, ~bytes.getInt(DefaultRecordBatch.CRC_OFFSET));
         return records;
