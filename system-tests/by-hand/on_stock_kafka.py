@@ -29,7 +29,15 @@ SURVIVOR, OTHERS = 1, [2, 3, 4, 5, 6]
 def clients(nodes, kind, count, *settings):
     servers = ",".join(node.address for node in nodes)
     program = Java(
-        nodes[0], kind, "StockClients", kind, servers, str(count), nodes[0].folder, *java_arguments(), *settings,
+        nodes[0],
+        kind,
+        "StockClients",
+        kind,
+        servers,
+        str(count),
+        nodes[0].folder,
+        *java_arguments(),
+        *settings,
         jars=f"{JARS}:{STREAMS}",
     )
     until(lambda: len(said(program, "ready")) == count, f"each {kind} works", 180)

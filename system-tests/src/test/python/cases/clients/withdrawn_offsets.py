@@ -23,7 +23,11 @@ def check():
         wires = [Wire(p.layout["clusters"]["east"]["clients"], name=name, software=name) for name in right]
         for wire in wires:
             wire.coordinate(10, 1, text("g") + b"\0", 4)
-            codes = wire.start(), wire.coordinate(25, 1, wire.identity() + text("g"), 4), wire.coordinate(*offsets(wire))
+            codes = (
+                wire.start(),
+                wire.coordinate(25, 1, wire.identity() + text("g"), 4),
+                wire.coordinate(*offsets(wire)),
+            )
             need(codes == (0, 0, 0), f"inconclusive: a transaction with offsets got {codes}")
         p.lag()
         told = {wire.name: wire.error(*offsets(wire)) for wire in wires}

@@ -22,15 +22,18 @@ public class StockClients {
         for (int i = 0; i < Integer.parseInt(args[2]); i++) {
             int id = i;
             Map<String, Object> settings = new HashMap<>(Map.of("bootstrap.servers", args[1]));
-            Arrays.stream(args, 4, args.length).map(each -> each.split("=", 2)).forEach(pair -> settings.put(pair[0], pair[1]));
+            Arrays.stream(args, 4, args.length)
+                    .map(each -> each.split("=", 2))
+                    .forEach(pair -> settings.put(pair[0], pair[1]));
             new Thread(() -> {
-                switch (args[0]) {
-                    case "transactor" -> transact(id, settings);
-                    case "streams" -> stream(id, settings, args[3]);
-                    case "reader" -> read(id, settings);
-                    default -> list(id, settings);
-                }
-            }).start();
+                        switch (args[0]) {
+                            case "transactor" -> transact(id, settings);
+                            case "streams" -> stream(id, settings, args[3]);
+                            case "reader" -> read(id, settings);
+                            default -> list(id, settings);
+                        }
+                    })
+                    .start();
         }
         System.in.read();
         markedMs = System.currentTimeMillis();
@@ -62,7 +65,8 @@ public class StockClients {
             long beganMs = System.currentTimeMillis();
             try {
                 producer.beginTransaction();
-                for (var each : producer.partitionsFor("out")) producer.send(new ProducerRecord<>("out", each.partition(), null, "v"));
+                for (var each : producer.partitionsFor("out"))
+                    producer.send(new ProducerRecord<>("out", each.partition(), null, "v"));
                 insist(producer::commitTransaction);
                 worked(id, beganMs);
             } catch (KafkaException e) {
@@ -79,11 +83,10 @@ public class StockClients {
         boolean newer = settings.containsKey("group.protocol");
         if (newer) settings.put("main.consumer.retry.backoff.ms", 100 + 100 * id);
         StreamsBuilder builder = new StreamsBuilder();
-        builder.stream("t", Consumed.with(Serdes.String(), Serdes.String())
-                        .withTimestampExtractor((record, before) -> {
-                            worked(id, record.timestamp());
-                            return record.timestamp();
-                        }))
+        builder.stream("t", Consumed.with(Serdes.String(), Serdes.String()).withTimestampExtractor((record, before) -> {
+                    worked(id, record.timestamp());
+                    return record.timestamp();
+                }))
                 .to("out");
         var application = new KafkaStreams(builder.build(), new StreamsConfig(settings));
         application.setUncaughtExceptionHandler(failure -> {
@@ -96,13 +99,16 @@ public class StockClients {
     static void read(int id, Map<String, Object> settings) {
         settings.put("auto.offset.reset", "none");
         var consumer = new KafkaConsumer<>(settings, new StringDeserializer(), new StringDeserializer());
-        var all = consumer.partitionsFor("wide").stream().map(each -> new TopicPartition("wide", each.partition())).toList();
+        var all = consumer.partitionsFor("wide").stream()
+                .map(each -> new TopicPartition("wide", each.partition()))
+                .toList();
         consumer.assign(all);
         all.forEach(partition -> consumer.seek(partition, 0));
         Map<Integer, Long> latestMs = new HashMap<>();
         while (true) {
             try {
-                consumer.poll(Duration.ofMillis(100)).forEach(record -> latestMs.put(record.partition(), record.timestamp()));
+                consumer.poll(Duration.ofMillis(100))
+                        .forEach(record -> latestMs.put(record.partition(), record.timestamp()));
                 if (latestMs.size() == all.size()) worked(id, Collections.min(latestMs.values()));
             } catch (LogTruncationException e) {
                 e.divergentOffsets().forEach(consumer::seek);

@@ -22,7 +22,8 @@ public class Tailers implements ConsumerRebalanceListener {
                     false,
                     "auto.offset.reset",
                     "earliest"));
-            Arrays.stream(args, 2, args.length).forEach(each -> settings.put(each.split("=")[0], each.split("=", 2)[1]));
+            Arrays.stream(args, 2, args.length)
+                    .forEach(each -> settings.put(each.split("=")[0], each.split("=", 2)[1]));
             new Thread(() -> tail(settings)).start();
         }
     }

@@ -39,7 +39,9 @@ MODULE = "org.apache.kafka.common.security.plain.PlainLoginModule required"
 
 
 def libs(version):
-    return os.path.abspath(f"{lib.PROGRAMS}/../../../../../kafka-{version}/target/libs") if version else f"{RELEASE}/kafka"
+    return (
+        os.path.abspath(f"{lib.PROGRAMS}/../../../../../kafka-{version}/target/libs") if version else f"{RELEASE}/kafka"
+    )
 
 
 def jars(version):

@@ -1,9 +1,9 @@
 package io.twinlog.agent.broker;
 
-import io.twinlog.core.call.Done;
 import io.twinlog.core.Call;
 import io.twinlog.core.NoAnswer;
 import io.twinlog.core.call.Address;
+import io.twinlog.core.call.Done;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;

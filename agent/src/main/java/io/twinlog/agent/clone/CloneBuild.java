@@ -73,7 +73,7 @@ final class CloneBuild {
     private final Map<Integer, ClonedGroups> groups = new TreeMap<>();
     private final ClonePart.Origin origin = new ClonePart.Origin(new HashMap<>(), new HashMap<>());
     private final Map<PartitionId, Long> startsBefore = new HashMap<>();
- private Coverage coverage;
+    private Coverage coverage;
 
     CloneBuild(Broker broker, Coverage coverage, Loop clock, PrepareClone order) {
         this.broker = broker;
@@ -101,7 +101,7 @@ final class CloneBuild {
         }
         folder().write(new CloneFolder.Terms(id(), order.link(), broker.brokerId(), order.expiresMs(), keepFree));
         List<Leader> leaders = Leader.of(broker, link());
- leaders.forEach(leader -> startsBefore.put(leader.id(), leader.log().logStartOffset()));
+        leaders.forEach(leader -> startsBefore.put(leader.id(), leader.log().logStartOffset()));
         leaders.forEach(leader -> leader.shared(() -> true, () -> ClonedLog.closeSegment(leader.log())));
         awaitPoint(leaders);
         Map<String, String> advertised = new LinkedHashMap<>();
@@ -198,7 +198,10 @@ final class CloneBuild {
             Path disk = Objects.requireNonNull(
                     logDirs.get(Path.of(leader.log().parentDir()).toAbsolutePath()));
             ClonedLog made = ClonedLog.make(
-                    leader.log(), startsBefore.getOrDefault(leader.id(), Long.MAX_VALUE), cut.getValue(), disk.resolve(leader.name().toString()));
+                    leader.log(),
+                    startsBefore.getOrDefault(leader.id(), Long.MAX_VALUE),
+                    cut.getValue(),
+                    disk.resolve(leader.name().toString()));
             if (!leader.leads()) {
                 throw new NoAnswer(leader.name() + " has a new leader");
             }

@@ -52,7 +52,7 @@ record ClonedLog(long start, long ownFrom, long end, List<Path> shared, List<Abo
     }
 
     /** @param startBefore where the log began before the point. A later deletion may rest on results beyond the cuts */
- static ClonedLog make(UnifiedLog log, long startBefore, long cut, Path to) throws IOException {
+    static ClonedLog make(UnifiedLog log, long startBefore, long cut, Path to) throws IOException {
         name(to, log.topicId().orElseThrow());
         List<Path> shared = new ArrayList<>();
         LogSegment last = null;
@@ -60,7 +60,8 @@ record ClonedLog(long start, long ownFrom, long end, List<Path> shared, List<Abo
         // Retention and the cleaner replace segments under this lock.
         synchronized (Internals.lock(log)) {
             List<LogSegment> segments = List.copyOf(log.logSegments());
-            start = Math.max(Math.min(startBefore, log.logStartOffset()), segments.get(0).baseOffset());
+            start = Math.max(
+                    Math.min(startBefore, log.logStartOffset()), segments.get(0).baseOffset());
             for (LogSegment segment : segments) {
                 if (segment.baseOffset() <= cut) {
                     if (last != null) {

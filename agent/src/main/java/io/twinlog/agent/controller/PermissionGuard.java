@@ -228,13 +228,17 @@ final class PermissionGuard {
         Stamp after = before.after(
                 before.changedAgain(clusterId, now),
                 covering.isEmpty()
-                        ? change.kind() == AccessEntry.Kind.ACL && revokesWhatCrossed(change, writtenNow()) : change.restricts() || replacesPassword(change));
+                        ? change.kind() == AccessEntry.Kind.ACL && revokesWhatCrossed(change, writtenNow())
+                        : change.restricts() || replacesPassword(change));
         // A removed ACL stays narrow, since Kafka's authorizer drops it a moment after Twinlog reads this.
         return List.of(PermissionNotes.note(change.with(null, change.exists() ? after.reaching(false, 0) : after)));
     }
 
     private List<LinkSpec> writtenNow() {
-        return log.links().stream().filter(link -> link.state().inOffice()).map(Link::spec).toList();
+        return log.links().stream()
+                .filter(link -> link.state().inOffice())
+                .map(Link::spec)
+                .toList();
     }
 
     private boolean replacesPassword(Permission change) {

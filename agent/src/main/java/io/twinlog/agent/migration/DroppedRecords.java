@@ -1,29 +1,29 @@
 package io.twinlog.agent.migration;
 
-import java.util.UUID;
 import io.twinlog.agent.broker.Broker;
-import java.util.ArrayList;
-import io.twinlog.agent.log.Leader;
-import io.twinlog.core.call.Address;
 import io.twinlog.agent.call.Access;
-import io.twinlog.core.Futures;
-import org.apache.kafka.common.utils.Utils;
-import java.nio.file.Path;
-import java.io.IOException;
-import java.util.Optional;
-import java.util.List;
+import io.twinlog.agent.log.Leader;
 import io.twinlog.core.Call;
-import java.time.Duration;
-import org.apache.kafka.storage.internals.log.LogSegment;
+import io.twinlog.core.Futures;
 import io.twinlog.core.NoAnswer;
-import java.nio.file.Files;
-import org.apache.kafka.storage.internals.log.UnifiedLog;
+import io.twinlog.core.call.Address;
 import io.twinlog.core.sync.Names;
-import java.nio.channels.FileChannel;
+import java.io.IOException;
 import java.io.InputStream;
 import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import org.apache.kafka.common.utils.Utils;
+import org.apache.kafka.storage.internals.log.LogSegment;
+import org.apache.kafka.storage.internals.log.UnifiedLog;
 
 /**
  * What a copy gives up because its source has lost it. A migration has no quarantine, so the copy's leader keeps it in its
@@ -69,7 +69,8 @@ final class DroppedRecords {
             }
             Utils.flushDir(Path.of(log.parentDir()));
         } catch (IOException e) {
-            throw new NoAnswer("the source has lost records, and they cannot be saved in " + log.parentDir() + ": " + e);
+            throw new NoAnswer(
+                    "the source has lost records, and they cannot be saved in " + log.parentDir() + ": " + e);
         }
     }
 
@@ -97,8 +98,9 @@ final class DroppedRecords {
                 .toList();
         return paths.isEmpty()
                 ? Optional.empty()
-                : Optional.of("The source has lost records that were copied, and they are now only in " + Names.some(paths)
-                        + "; read each *" + SUFFIX + " with kafka-dump-log.sh --print-data-log, and then delete it.");
+                : Optional.of("The source has lost records that were copied, and they are now only in "
+                        + Names.some(paths) + "; read each *" + SUFFIX
+                        + " with kafka-dump-log.sh --print-data-log, and then delete it.");
     }
 
     private static DroppedFiles list(Broker broker) throws IOException {

@@ -46,7 +46,8 @@ record FenceProof(SourceCluster source, FencePlan fence, Level level) {
                 broker,
                 List.of(
                         SourceAcls.request(),
-                        SourceSettings.request(layout.topics().keySet(), List.of(SourceFence.LIMIT, SourceFence.CODEC))));
+                        SourceSettings.request(
+                                layout.topics().keySet(), List.of(SourceFence.LIMIT, SourceFence.CODEC))));
         return lackOfAcls((DescribeAclsResponse) answers.get(0))
                 .or(() -> lackOfLimits((DescribeConfigsResponse) answers.get(1)))
                 .or(() -> takenWrite(broker, layout))
@@ -68,7 +69,11 @@ record FenceProof(SourceCluster source, FencePlan fence, Level level) {
                     return fence.sizes()
                             && (level == Level.NONE
                                     ? SourceFence.isOwn(limit)
-                                    : !SourceFence.refuses(fence, topic.getKey(), level, topic.getValue().own()));
+                                    : !SourceFence.refuses(
+                                            fence,
+                                            topic.getKey(),
+                                            level,
+                                            topic.getValue().own()));
                 })
                 .findFirst()
                 .map(topic -> "the settings of " + topic.getKey());
@@ -103,7 +108,9 @@ record FenceProof(SourceCluster source, FencePlan fence, Level level) {
     /** A batch just over the limit, with a wrong checksum. Kafka looks at the size first, and stores it in neither case. */
     private MemoryRecords unstorable() {
         MemoryRecords records = MemoryRecords.withRecords(
-                Compression.NONE, new SimpleRecord(new byte[level == Level.EVERYTHING && fence.codecs().isEmpty() ? 0 : 11]));
+                Compression.NONE,
+                new SimpleRecord(
+                        new byte[level == Level.EVERYTHING && fence.codecs().isEmpty() ? 0 : 11]));
         ByteBuffer bytes = records.buffer();
         bytes.putInt(DefaultRecordBatch.CRC_OFFSET, ~bytes.getInt(DefaultRecordBatch.CRC_OFFSET));
         return records;

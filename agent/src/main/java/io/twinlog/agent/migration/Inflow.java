@@ -226,7 +226,8 @@ final class Inflow {
             return lose(keepBelow, "the source has lost the records from offset " + keepBelow + " on");
         }
         DroppedRecords.keep(leader, keepBelow, true);
- LOG.warn( "The source of {} has lost offsets {} to {}, so its copy drops them",
+        LOG.warn(
+                "The source of {} has lost offsets {} to {}, so its copy drops them",
                 leader.name(),
                 keepBelow,
                 own.end() - 1);

@@ -8,7 +8,6 @@ import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Position;
 import io.twinlog.core.link.Positions;
 import io.twinlog.core.migration.Cutover;
-import io.twinlog.core.migration.FencePlan;
 import io.twinlog.core.migration.Migration;
 import io.twinlog.core.migration.Migration.Step;
 import io.twinlog.core.migration.MigrationCalls;
@@ -120,7 +119,8 @@ final class MigrationDriver {
             lag(followed);
         } else if (migration.step() == Step.OPEN) {
             watch(migration);
- cutover.keepFenced(migration); } else {
+            cutover.keepFenced(migration);
+        } else {
             cutover.tidy(migration);
         }
         long now = nanos.getAsLong();
@@ -179,20 +179,24 @@ final class MigrationDriver {
         SourceLayout all = cluster.whole(migration.topics().keySet());
         SourceLayout layout = all.only(name -> all.has(name, migration.topics().get(name)));
         Map<PartitionId, Position> grown = new TreeMap<>();
- Map<UUID, String> names = migration.names();
+        Map<UUID, String> names = migration.names();
         PlainSource.byLocalId(migration, cluster.rangesWithLeaders(layout)).forEach((partition, range) -> {
             Position cut = outcome.cuts().get(partition);
             long from = cut == null ? 0 : cut.offset();
             if (range.end() > from
                     && (outcome.grown().get(partition) != null
-                            || hasRecords(layout, new TopicPartition(names.get(partition.topic()), partition.index()), from, range))) {
+                            || hasRecords(
+                                    layout,
+                                    new TopicPartition(names.get(partition.topic()), partition.index()),
+                                    from,
+                                    range))) {
                 grown.put(partition, new Position(range.end(), -1));
             }
         });
         Positions seen = outcome.grown().with(new Positions(grown));
         List<MigrationCalls.Growth> strays = strays(migration, outcome.strays());
-        Migration next = migration.opened(
-                new Migration.Outcome(outcome.cuts(), outcome.pauseMs(), seen, strays, outcome.offsets(), outcome.liftingMayCome()));
+        Migration next = migration.opened(new Migration.Outcome(
+                outcome.cuts(), outcome.pauseMs(), seen, strays, outcome.offsets(), outcome.liftingMayCome()));
         // A source that goes on growing must not fill the metadata log.
         if (seen.byPartition().size() > outcome.grown().byPartition().size()
                 || strays.size() > outcome.strays().size()) {
@@ -209,7 +213,8 @@ final class MigrationDriver {
 
     private boolean hasRecords(SourceLayout layout, TopicPartition log, long from, SourceRange range) {
         try {
-            return range.start() > from || new SourceMarkers(cluster).hasRecords(layout.only(log.topic()::equals), log, from, range.end());
+            return range.start() > from
+                    || new SourceMarkers(cluster).hasRecords(layout.only(log.topic()::equals), log, from, range.end());
         } catch (Refusal mayNoLongerRead) {
             return true;
         }
@@ -233,7 +238,7 @@ final class MigrationDriver {
     /** Blocks. The opened topics that the source still has, without all of their fence. */
     Set<String> unfenced(Migration migration) {
         return source.unfenced(migration);
- }
+    }
 
     /** Blocks. The groups that the fence leaves out, and that have gone on committing on the source. */
     List<String> committing(Migration migration) {

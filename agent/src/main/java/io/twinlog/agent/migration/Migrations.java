@@ -67,7 +67,7 @@ public final class Migrations implements Component {
                     : new CopyReport(List.of(), Set.of(), List.of());
         });
         SyncedCopies.serve(broker);
- DroppedRecords.serve(broker);
+        DroppedRecords.serve(broker);
         new MigrationOrders(state, offsets, source -> connect(source, null), this::driverOf).register(broker.calls());
     }
 

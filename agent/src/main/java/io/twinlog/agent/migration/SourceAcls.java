@@ -1,12 +1,12 @@
 package io.twinlog.agent.migration;
 
-import java.util.List;
 import io.twinlog.agent.controller.AccessCodec;
 import io.twinlog.core.link.Internal;
 import io.twinlog.core.migration.FencePlan;
 import io.twinlog.core.migration.MigratedNames;
 import io.twinlog.core.sync.AccessEntry;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;

@@ -1,6 +1,5 @@
 package io.twinlog.agent.migration;
 
-import java.util.function.Predicate;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.migration.FencePlan;
 import io.twinlog.core.migration.FencePlan.Level;
@@ -16,8 +15,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.BiPredicate;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.AlterConfigOp;
@@ -42,8 +41,8 @@ final class SourceFence {
 
     static final String CODEC = TopicConfig.COMPRESSION_TYPE_CONFIG;
 
- private static final String GZIP = "gzip";
- private static final int MARKER_BYTES = 78;
+    private static final String GZIP = "gzip";
+    private static final int MARKER_BYTES = 78;
 
     /** A KRaft controller takes 10,000 changes at once, and ZooKeeper must get through them in time. */
     private static final int CHANGES_A_REQUEST = 1_000;
@@ -101,13 +100,13 @@ final class SourceFence {
             throw cannotFence("its brokers " + silent + " are down or cut off, and would not learn of the fence");
         }
         Map<String, String> limits = new TreeMap<>();
- Map<String, String> codecs = new TreeMap<>();
+        Map<String, String> codecs = new TreeMap<>();
         SourceSettings.read(source, topics).forEach((topic, settings) -> {
             earlier(topic, settings).ifPresent(why -> {
                 throw new Refusal(why);
             });
             limits.put(topic, settings.own().getOrDefault(LIMIT, ""));
- codecs.put(topic, settings.own().getOrDefault(CODEC, ""));
+            codecs.put(topic, settings.own().getOrDefault(CODEC, ""));
         });
         FencePlan bare = new FencePlan(limits, true, false, Set.of(), Set.of(), Set.of(), codecs);
         Optional<SourceAcls> acls = SourceAcls.read(source);
@@ -180,7 +179,7 @@ final class SourceFence {
             return;
         }
         if (level == Level.NONE) {
-            
+
             // One topic's refused setting must not leave the denials on all.
             source.together(
                     () -> restore(fence, own -> true),
@@ -210,7 +209,9 @@ final class SourceFence {
 
     /** By topic, for those of the fence that still exist. */
     private Map<String, SourceSettings> current(FencePlan fence) {
-        return SourceSettings.read(source, fence.sizes() ? source.layout(fence.limits().keySet()).topics().keySet() : Set.of());
+        return SourceSettings.read(
+                source,
+                fence.sizes() ? source.layout(fence.limits().keySet()).topics().keySet() : Set.of());
     }
 
     boolean hasReturned(FencePlan lifted) {
@@ -221,9 +222,7 @@ final class SourceFence {
     void liftAgain(FencePlan lifted) {
         LoggerFactory.getLogger(SourceFence.class)
                 .warn("Part of a lifted fence has returned on the source, and is lifted again");
-        source.together(
-                () -> restore(lifted, SourceFence::hasOwnLimit),
-                () -> lift(returnedAcls(lifted)));
+        source.together(() -> restore(lifted, SourceFence::hasOwnLimit), () -> lift(returnedAcls(lifted)));
     }
 
     private List<AclBinding> returnedAcls(FencePlan lifted) {
@@ -242,7 +241,11 @@ final class SourceFence {
     /** Those of these topics that lack part of the whole fence. */
     Set<String> unfenced(FencePlan fence, Set<String> topics) {
         Set<String> open = current(fence).entrySet().stream()
-                .filter(topic -> !refuses(fence, topic.getKey(), Level.EVERYTHING, topic.getValue().own()))
+                .filter(topic -> !refuses(
+                        fence,
+                        topic.getKey(),
+                        Level.EVERYTHING,
+                        topic.getValue().own()))
                 .map(Map.Entry::getKey)
                 .collect(Collectors.toCollection(TreeSet::new));
         Set<AclBinding> acls = acls();
@@ -269,7 +272,9 @@ final class SourceFence {
 
     private void restrict(FencePlan fence, Set<String> topics, Level level, boolean dryRun) {
         if (fence.sizes()) {
-            set(topics.stream().collect(Collectors.toMap(topic -> topic, topic -> settings(fence, topic, level))), dryRun);
+            set(
+                    topics.stream().collect(Collectors.toMap(topic -> topic, topic -> settings(fence, topic, level))),
+                    dryRun);
         }
     }
 
@@ -299,10 +304,13 @@ final class SourceFence {
                         topic.getValue().entrySet().stream()
                                 .map(setting -> new AlterConfigOp(
                                         new ConfigEntry(setting.getKey(), setting.getValue()),
-                                        setting.getValue().isEmpty() ? AlterConfigOp.OpType.DELETE : AlterConfigOp.OpType.SET))
+                                        setting.getValue().isEmpty()
+                                                ? AlterConfigOp.OpType.DELETE
+                                                : AlterConfigOp.OpType.SET))
                                 .toList());
             }
-            source.admin( "change " + LIMIT + " and " + CODEC,
+            source.admin(
+                    "change " + LIMIT + " and " + CODEC,
                     admin -> admin.incrementalAlterConfigs(changes, new AlterConfigsOptions().validateOnly(dryRun))
                             .all());
         });

@@ -38,12 +38,16 @@ record SourceMarkers(SourceCluster source) {
 
     /** Whether anything but markers follows that offset. The fence lets a super user's aborted transactions end. */
     boolean hasRecords(SourceLayout layout, TopicPartition log, long from, long end) {
-        var led = layout.byLeader(route -> route.name().equals(log)).entrySet().iterator().next();
+        var led = layout.byLeader(route -> route.name().equals(log))
+                .entrySet()
+                .iterator()
+                .next();
         return source.on(led.getKey(), leader -> {
             long next = from;
             for (long asked = -1; asked < next && next < end; ) {
                 asked = next;
-                for (RecordBatch batch : SourceCluster.batches(leader, led.getValue().get(0).topicId(), log, asked, FETCH_BYTES)) {
+                for (RecordBatch batch :
+                        SourceCluster.batches(leader, led.getValue().get(0).topicId(), log, asked, FETCH_BYTES)) {
                     // A gap is what compaction has removed.
                     if (!batch.isControlBatch() || batch.baseOffset() > next) {
                         return true;

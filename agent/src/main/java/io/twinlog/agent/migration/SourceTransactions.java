@@ -1,10 +1,5 @@
 package io.twinlog.agent.migration;
 
-import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.resource.ResourceType;
-import org.apache.kafka.common.message.DescribeTransactionsRequestData;
-import org.apache.kafka.common.requests.DescribeTransactionsResponse;
-import org.apache.kafka.common.requests.DescribeTransactionsRequest;
 import io.twinlog.core.NoAnswer;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.sync.Names;
@@ -23,7 +18,12 @@ import org.apache.kafka.clients.admin.TransactionListing;
 import org.apache.kafka.clients.admin.TransactionState;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.internals.Topic;
+import org.apache.kafka.common.message.DescribeTransactionsRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.DescribeTransactionsRequest;
+import org.apache.kafka.common.requests.DescribeTransactionsResponse;
+import org.apache.kafka.common.resource.ResourceType;
 
 /** Finds and aborts the source's unfinished transactions. For one thread. */
 final class SourceTransactions implements AutoCloseable {
@@ -119,8 +119,9 @@ final class SourceTransactions implements AutoCloseable {
                 .map(id -> id.transactionalId())
                 .toList();
         if (!hidden.isEmpty()) {
-            throw SourceFence.cannotFence("the login needs Write on every transactional ID, and cannot see names such as "
-                    + Names.some(hidden));
+            throw SourceFence.cannotFence(
+                    "the login needs Write on every transactional ID, and cannot see names such as "
+                            + Names.some(hidden));
         }
     }
 

@@ -36,7 +36,8 @@ final class Inventory {
             LinkView view,
             Map<String, Permission> permissions,
             Set<String> staying,
-            Set<String> nodes, Set<String> superUsers) {}
+            Set<String> nodes,
+            Set<String> superUsers) {}
 
     Inventory(Broker broker) {
         this.broker = broker;
@@ -85,6 +86,7 @@ final class Inventory {
                 view,
                 permissions,
                 AccessCodec.staying(settings, acls),
-                AccessCodec.nodes(settings, acls), AccessCodec.superUsers(settings));
+                AccessCodec.nodes(settings, acls),
+                AccessCodec.superUsers(settings));
     }
 }

@@ -1,6 +1,5 @@
 package io.twinlog.agent.permissions;
 
-import io.twinlog.core.permissions.ReachPermissions;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.call.Access;
 import io.twinlog.core.Call;
@@ -8,8 +7,8 @@ import io.twinlog.core.Futures;
 import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Done;
 import io.twinlog.core.link.Link;
+import io.twinlog.core.permissions.ReachPermissions;
 import java.time.Duration;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
@@ -29,8 +28,6 @@ final class NewPasswords {
 
     /** To the driver: returns once the other clusters have the permissions that this one had committed. */
     record SharePermissions() implements Call<Done> {}
-
-    
 
     NewPasswords(Broker broker, Permissions permissions) {
         this.broker = broker;

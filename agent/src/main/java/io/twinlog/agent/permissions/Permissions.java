@@ -1,6 +1,5 @@
 package io.twinlog.agent.permissions;
 
-import io.twinlog.core.permissions.ReachPermissions;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Component;
 import io.twinlog.agent.broker.Health;
@@ -16,6 +15,7 @@ import io.twinlog.core.link.Link;
 import io.twinlog.core.permissions.MergePlan;
 import io.twinlog.core.permissions.Ownership;
 import io.twinlog.core.permissions.Permission;
+import io.twinlog.core.permissions.ReachPermissions;
 import io.twinlog.core.report.Problem;
 import io.twinlog.core.sync.AccessScope;
 import io.twinlog.core.sync.Names;
@@ -56,12 +56,14 @@ public final class Permissions implements Component {
     public Permissions(Broker broker) {
         this.broker = broker;
         inventory = new Inventory(broker);
-        broker.calls().serveOnDriver(Offers.ReadPermissions.class, Access.NODE, (call, caller) -> offer(call, caller.principal()));
+        broker.calls()
+                .serveOnDriver(
+                        Offers.ReadPermissions.class, Access.NODE, (call, caller) -> offer(call, caller.principal()));
         broker.calls().serveOnDriver(Ownership.ListPermissions.class, Access.READ, (call, caller) -> list(call));
         broker.health().register(this::report);
         broker.provide(PermissionMerges.class, this::awaitMergeBy);
         new NewPasswords(broker, this).register();
- UsedIds.serve(broker);
+        UsedIds.serve(broker);
     }
 
     @Override
@@ -86,11 +88,7 @@ public final class Permissions implements Component {
     }
 
     private void awaitMergeBy(Link link) {
-        broker.network()
-                .await(
-                        Address.peer(link.spec()),
-                        ReachPermissions.present(broker.clusterId()),
-                        CALL_TIMEOUT);
+        broker.network().await(Address.peer(link.spec()), ReachPermissions.present(broker.clusterId()), CALL_TIMEOUT);
     }
 
     /** After {@link #reach}: what this cluster lacks all the same, since Kafka refused it or a denial before it. */

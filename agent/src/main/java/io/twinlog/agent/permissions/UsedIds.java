@@ -1,17 +1,17 @@
 package io.twinlog.agent.permissions;
 
-import java.util.stream.Collectors;
 import io.twinlog.agent.broker.Broker;
-import java.util.Set;
-import java.time.Duration;
-import io.twinlog.core.sync.AccessEntry;
-import io.twinlog.core.link.Link;
-import java.util.concurrent.CompletableFuture;
 import io.twinlog.agent.call.Access;
 import io.twinlog.core.Call;
-import io.twinlog.core.call.Address;
 import io.twinlog.core.Futures;
+import io.twinlog.core.call.Address;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.sync.AccessEntry;
+import java.time.Duration;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import scala.jdk.javaapi.CollectionConverters;
 
 /** Finds the transactional IDs that the other cluster's coordinators have under some ACLs. */
@@ -30,7 +30,9 @@ final class UsedIds {
     private UsedIds() {}
 
     static void serve(Broker broker) {
-        broker.calls().serveOnDriver(GatherIds.class, Access.NODE, (call, caller) -> gather(broker, new ListIds(call.acls())));
+        broker.calls()
+                .serveOnDriver(
+                        GatherIds.class, Access.NODE, (call, caller) -> gather(broker, new ListIds(call.acls())));
         broker.calls().serve(ListIds.class, Access.NODE, (call, caller) -> list(broker, call.acls()));
     }
 
@@ -46,7 +48,8 @@ final class UsedIds {
     }
 
     private static Ids list(Broker broker, List<AccessEntry> acls) {
-        var coordinators = broker.requests().apis().txnCoordinator().transactionManager().transactionMetadataCache();
+        var coordinators =
+                broker.requests().apis().txnCoordinator().transactionManager().transactionMetadataCache();
         return new Ids(CollectionConverters.asJava(coordinators).values().stream()
                 .flatMap(coordinator -> coordinator.metadataPerTransactionalId().keySet().stream())
                 .filter(id -> acls.stream().anyMatch(acl -> acl.appliesTo(id)))

@@ -1,21 +1,21 @@
 package io.twinlog.agent.producers;
 
-import io.twinlog.core.call.Unsupported;
-import java.util.Map;
-import java.util.UUID;
-import io.twinlog.core.link.Link;
-import io.twinlog.agent.broker.GroupCoordinators;
-import io.twinlog.core.Futures;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Clients;
+import io.twinlog.agent.broker.GroupCoordinators;
 import io.twinlog.agent.call.Access;
 import io.twinlog.agent.fence.TransactionRequest;
 import io.twinlog.core.Call;
+import io.twinlog.core.Futures;
 import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Done;
+import io.twinlog.core.call.Unsupported;
+import io.twinlog.core.link.Link;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -62,12 +62,11 @@ final class ConnectTasks {
     /** To any broker of the other cluster, which names this one's coordinators too. */
     record HideCoordinatorThere(HideCoordinator call) implements Call<Done> {}
 
-    
-
     private final Broker broker;
     private final Set<List<Object>> watched = ConcurrentHashMap.newKeySet();
     /** By group, the latest order. */
     private final Map<String, UUID> hidden = new ConcurrentHashMap<>();
+
     private final Set<String> keptAlive = ConcurrentHashMap.newKeySet();
 
     ConnectTasks(Broker broker) {
@@ -102,7 +101,10 @@ final class ConnectTasks {
     private void restart(String group, TransactionRequest abort, List<Integer> generations, int attempt) {
         // Another coordinator would have seen the new task.
         boolean canTell = generations.equals(generations())
-                && Shard.coordinator(broker).transactionManager().getTransactionMetadata(abort.id()).isPresent();
+                && Shard.coordinator(broker)
+                        .transactionManager()
+                        .getTransactionMetadata(abort.id())
+                        .isPresent();
         if (attempt == HIDDEN.size() || (attempt > 0 && !canTell) || hasRestarted(abort)) {
             watched.remove(producer(abort));
             return;
@@ -110,12 +112,17 @@ final class ConnectTasks {
         after(HIDDEN.get(attempt).plus(RESTART), () -> restart(group, abort, generations, attempt + 1));
         if (!hidden.containsKey(group)) {
             // A client chooses its own IDs, and so could name any group.
-            GroupCoordinators.ask(broker, group, new GroupCoordinators.ConfirmWorkers(group), GRACE).whenComplete((workers, failure) -> {
-                if (failure == null || Futures.cause(failure) instanceof Unsupported) {
-                    LOG.info("Having the workers of {} restart their tasks, since {} has failed", group, abort.id());
-                    tellBothClusters(new HideCoordinator(group, HIDDEN.get(attempt).toMillis()));
-                }
-            });
+            GroupCoordinators.ask(broker, group, new GroupCoordinators.ConfirmWorkers(group), GRACE)
+                    .whenComplete((workers, failure) -> {
+                        if (failure == null || Futures.cause(failure) instanceof Unsupported) {
+                            LOG.info(
+                                    "Having the workers of {} restart their tasks, since {} has failed",
+                                    group,
+                                    abort.id());
+                            tellBothClusters(new HideCoordinator(
+                                    group, HIDDEN.get(attempt).toMillis()));
+                        }
+                    });
         }
     }
 
@@ -148,7 +155,9 @@ final class ConnectTasks {
     private Done hide(HideCoordinator call) {
         UUID order = UUID.randomUUID();
         hidden.put(call.group(), order);
-        after(call.forMs() == 0 ? HIDDEN.get(0) : Duration.ofMillis(call.forMs()), () -> hidden.remove(call.group(), order));
+        after(
+                call.forMs() == 0 ? HIDDEN.get(0) : Duration.ofMillis(call.forMs()),
+                () -> hidden.remove(call.group(), order));
         return Done.DONE;
     }
 
@@ -159,7 +168,8 @@ final class ConnectTasks {
         FindCoordinatorRequestData asked =
                 request.body(FindCoordinatorRequest.class).data();
         List<String> keys = asked.coordinatorKeys().isEmpty() ? List.of(asked.key()) : asked.coordinatorKeys();
-        return asked.keyType() == FindCoordinatorRequest.CoordinatorType.GROUP.id() && hidden.keySet().containsAll(keys)
+        return asked.keyType() == FindCoordinatorRequest.CoordinatorType.GROUP.id()
+                        && hidden.keySet().containsAll(keys)
                 ? request.body().getErrorResponse(0, Errors.COORDINATOR_NOT_AVAILABLE.exception())
                 : response;
     }
@@ -167,8 +177,7 @@ final class ConnectTasks {
     private AbstractResponse turnAway(Request request, AbstractResponse response) {
         HeartbeatRequestData beat = request.body(HeartbeatRequest.class).data();
         HeartbeatResponse answer = (HeartbeatResponse) response;
-        if (hidden.containsKey(beat.groupId())
-                && answer.error() == Errors.NONE) {
+        if (hidden.containsKey(beat.groupId()) && answer.error() == Errors.NONE) {
             answer.data().setErrorCode(Errors.NOT_COORDINATOR.code());
             if (keptAlive.add(beat.memberId())) {
                 keepAlive(request.context(), beat);

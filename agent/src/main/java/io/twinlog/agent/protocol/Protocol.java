@@ -57,7 +57,7 @@ public final class Protocol implements Component {
     private final Loop driverLoop;
     private final Driver driver;
     private final UnconfirmedLinks unconfirmed;
- private final UnsentEvents unsent;
+    private final UnsentEvents unsent;
 
     /** Leases have a thread of their own, so that no work of the driver can delay one. */
     public Protocol(Broker broker) {
@@ -69,7 +69,14 @@ public final class Protocol implements Component {
                 ? Optional.of("a broker of the standby has lost power")
                 : Optional.empty());
         unsent = unsentEvents(broker);
- driver = new Driver(broker.network(), driverLoop, broker, leases, logs, new HistoryArchive(broker, unsent), UUID::randomUUID);
+        driver = new Driver(
+                broker.network(),
+                driverLoop,
+                broker,
+                leases,
+                logs,
+                new HistoryArchive(broker, unsent),
+                UUID::randomUUID);
         LeasedProtections protections = new LeasedProtections(broker::view, leases, driver, logs);
         broker.provide(Protections.class, protections);
         broker.provide(Levels.class, protections);
@@ -88,7 +95,7 @@ public final class Protocol implements Component {
         leases.onStamp(broker.service(Restores.class)::standbyHas);
         leases.start();
         driver.start();
- broker.threads().repeat("unsent-events", UnsentEvents.EVERY, unsent::tend);
+        broker.threads().repeat("unsent-events", UnsentEvents.EVERY, unsent::tend);
         broker.threads().repeat("witness-tls", RELOAD_EVERY, this::reloadCertificates);
     }
 

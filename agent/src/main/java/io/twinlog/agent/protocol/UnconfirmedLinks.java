@@ -48,7 +48,7 @@ final class UnconfirmedLinks implements Unconfirmed {
         if (startedNanos == null && broker.isCurrent(view)) {
             startedNanos = nanos.getAsLong();
             view.links().forEach(link -> old.disksAreCurrent(link, false));
- old.startedWith(view.protocol() >= ProtocolVersion.FIFTH ? view.links() : List.of());
+            old.startedWith(view.protocol() >= ProtocolVersion.FIFTH ? view.links() : List.of());
         }
     }
 

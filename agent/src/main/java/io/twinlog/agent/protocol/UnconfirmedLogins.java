@@ -1,9 +1,5 @@
 package io.twinlog.agent.protocol;
 
-import org.apache.kafka.common.message.ShareGroupDescribeRequestData;
-import org.apache.kafka.common.message.StreamsGroupDescribeRequestData;
-import org.apache.kafka.common.message.ConsumerGroupDescribeRequestData;
-import org.apache.kafka.common.message.DescribeGroupsRequestData;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Unconfirmed;
 import io.twinlog.agent.fence.Listeners;
@@ -15,6 +11,10 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.message.ConsumerGroupDescribeRequestData;
+import org.apache.kafka.common.message.DescribeGroupsRequestData;
+import org.apache.kafka.common.message.ShareGroupDescribeRequestData;
+import org.apache.kafka.common.message.StreamsGroupDescribeRequestData;
 import org.apache.kafka.common.resource.Resource;
 import org.apache.kafka.common.resource.ResourceType;
 import org.apache.kafka.common.security.auth.KafkaPrincipal;
@@ -55,7 +55,9 @@ final class UnconfirmedLogins {
                         .coversPrincipal(request.context().principal().toString())
                 && (followed != null
                         ? followed.name().equals(link.name())
-                        : (AccessScope.includes(link.spec().topics(), "") || describedGroups(request).stream().anyMatch(link.spec()::coversGroup)) && !administers(request));
+                        : (AccessScope.includes(link.spec().topics(), "")
+                                        || describedGroups(request).stream().anyMatch(link.spec()::coversGroup))
+                                && !administers(request));
     }
 
     private static List<String> describedGroups(Request request) {

@@ -1,23 +1,24 @@
 package io.twinlog.agent.protocol;
 
-import org.slf4j.LoggerFactory;
-import io.twinlog.core.link.Link;
-import org.slf4j.Logger;
-import io.twinlog.core.Futures;
-import java.util.Set;
-import java.time.Duration;
-import java.util.Comparator;
-import java.time.Instant;
-import io.twinlog.core.report.Event;
-import java.util.concurrent.ConcurrentHashMap;
-import io.twinlog.core.call.Done;
-import io.twinlog.agent.log.Attachments;
-import io.twinlog.agent.broker.LinkView;
-import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import io.twinlog.agent.broker.Broker;
-import io.twinlog.core.sync.Digest;
+import io.twinlog.agent.broker.LinkView;
+import io.twinlog.agent.log.Attachments;
+import io.twinlog.core.Futures;
+import io.twinlog.core.call.Done;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.report.Event;
 import io.twinlog.core.store.Json;
+import io.twinlog.core.sync.Digest;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Comparator;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /** Keeps each of the webhook's messages with its link until it has arrived, so that the next driver sends what this one could not. */
 final class UnsentEvents {
     static final Duration EVERY = Duration.ofSeconds(5);
@@ -58,7 +59,8 @@ final class UnsentEvents {
             LinkView view = broker.view();
             view.links().stream()
                     .flatMap(link -> Attachments.all(view, link, PREFIX, Webhook.Message.class).entrySet().stream())
-                    .sorted(Comparator.comparing(stored -> Instant.parse(stored.getValue().time())))
+                    .sorted(Comparator.comparing(
+                            stored -> Instant.parse(stored.getValue().time())))
                     .forEachOrdered(stored -> send(stored.getKey(), stored.getValue()));
         }
     }
@@ -66,7 +68,9 @@ final class UnsentEvents {
     private void send(String key, Webhook.Message message) {
         if (sending.add(key)) {
             webhook.tell(message)
-                    .thenRunAsync(() -> store(message.link(), key, ""), broker.threads().workers())
+                    .thenRunAsync(
+                            () -> store(message.link(), key, ""),
+                            broker.threads().workers())
                     .whenComplete((removed, failure) -> sending.remove(key));
         }
     }

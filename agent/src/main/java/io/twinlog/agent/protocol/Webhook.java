@@ -1,9 +1,8 @@
 package io.twinlog.agent.protocol;
 
-import io.twinlog.core.call.Done;
-import java.util.concurrent.CompletableFuture;
 import io.twinlog.agent.NodeSettings;
 import io.twinlog.agent.broker.Health;
+import io.twinlog.core.call.Done;
 import io.twinlog.core.call.Loop;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.report.Event;
@@ -21,6 +20,7 @@ import java.util.Deque;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import javax.net.ssl.HttpsURLConnection;
@@ -91,7 +91,7 @@ final class Webhook {
                 event.summary(),
                 lossless,
                 "Twinlog link %s, cluster %s: %s".formatted(event.link(), clusterId, event.summary()));
-        }
+    }
 
     /** Ends once it has arrived or is given up. */
     CompletableFuture<Done> tell(Message message) {
@@ -120,7 +120,9 @@ final class Webhook {
         Waiting added = new Waiting(message, loop.nanos() + PATIENCE.toNanos(), new CompletableFuture<>());
         known.add(added);
         waiting.add(added);
-        Stream.of(known, waiting).filter(queue -> queue.size() > MOST_EVENTS).forEach(queue -> queue.remove().ended().complete(Done.DONE));
+        Stream.of(known, waiting)
+                .filter(queue -> queue.size() > MOST_EVENTS)
+                .forEach(queue -> queue.remove().ended().complete(Done.DONE));
         if (idle) {
             deliver();
         }
@@ -140,7 +142,8 @@ final class Webhook {
                         next.message().kind(),
                         failure);
             }
-            waiting.remove().ended().complete(Done.DONE); }
+            waiting.remove().ended().complete(Done.DONE);
+        }
         failure = null;
     }
 

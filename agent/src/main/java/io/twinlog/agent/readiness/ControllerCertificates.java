@@ -1,24 +1,24 @@
 package io.twinlog.agent.readiness;
 
-import org.slf4j.LoggerFactory;
-import org.apache.kafka.common.KafkaException;
-import org.slf4j.Logger;
-import java.util.List;
-import org.apache.kafka.server.RaftControllerNodeProvider;
-import java.util.Set;
-import org.apache.kafka.server.ControllerInformation;
-import java.util.concurrent.ConcurrentHashMap;
-import kafka.server.KafkaConfig;
-import java.util.Map;
-import java.security.cert.Certificate;
-import java.util.HashMap;
-import org.apache.kafka.common.security.ssl.DefaultSslEngineFactory;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.core.readiness.Expiry;
 import java.io.IOException;
-import javax.net.ssl.SSLSocket;
 import java.net.InetSocketAddress;
+import java.security.cert.Certificate;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import javax.net.ssl.SSLSocket;
+import kafka.server.KafkaConfig;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Node;
+import org.apache.kafka.common.security.ssl.DefaultSslEngineFactory;
+import org.apache.kafka.server.ControllerInformation;
+import org.apache.kafka.server.RaftControllerNodeProvider;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Sees what each of this cluster's controllers presents on its listener. No broker has their key stores. */
 final class ControllerCertificates {
@@ -44,17 +44,30 @@ final class ControllerCertificates {
     /** Blocks. */
     void refresh() {
         KafkaConfig config = broker.server().config();
-        ControllerInformation way = RaftControllerNodeProvider.create(broker.server().raftManager(), config).get();
-        Set<Integer> controllers = broker.isDriver() && !broker.links().isEmpty() && way.securityProtocol().name.endsWith("SSL")
+        ControllerInformation way = RaftControllerNodeProvider.create(
+                        broker.server().raftManager(), config)
+                .get();
+        Set<Integer> controllers = broker.isDriver()
+                        && !broker.links().isEmpty()
+                        && way.securityProtocol().name.endsWith("SSL")
                 ? broker.view().image().cluster().controllers().keySet()
                 : Set.of();
         Map<Integer, Node> voters = new HashMap<>();
-        controllers.forEach(id -> broker.server().raftManager().client().voterNode(id, way.listenerName()).ifPresent(node -> voters.put(id, node)));
+        controllers.forEach(id -> broker.server()
+                .raftManager()
+                .client()
+                .voterNode(id, way.listenerName())
+                .ifPresent(node -> voters.put(id, node)));
         seen.keySet().retainAll(voters.keySet());
         voters.forEach((id, node) -> {
             Map<String, Object> settings = terms.settingsOf(way.listenerName().value());
             try {
-                seen.put(id, Chains.expiries("of controller " + id, presented(node, settings), stores.of(settings).trusted()));
+                seen.put(
+                        id,
+                        Chains.expiries(
+                                "of controller " + id,
+                                presented(node, settings),
+                                stores.of(settings).trusted()));
             } catch (IOException | KafkaException e) {
                 LOG.debug("Controller {} showed no certificate: {}", id, e.toString());
             }
@@ -63,7 +76,8 @@ final class ControllerCertificates {
 
     private static List<Certificate> presented(Node controller, Map<String, Object> settings) throws IOException {
         try (DefaultSslEngineFactory tls = Stores.open(settings);
-                SSLSocket socket = (SSLSocket) tls.sslContext().getSocketFactory().createSocket()) {
+                SSLSocket socket =
+                        (SSLSocket) tls.sslContext().getSocketFactory().createSocket()) {
             socket.connect(new InetSocketAddress(controller.host(), controller.port()), TIMEOUT_MS);
             socket.setSoTimeout(TIMEOUT_MS);
             socket.startHandshake();

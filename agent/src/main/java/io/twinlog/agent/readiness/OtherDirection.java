@@ -29,7 +29,7 @@ public final class OtherDirection implements Component {
     /** After a try that went well. One that did not is repeated at once, so that its problem goes with its cause. */
     private static final Duration CONNECT_EVERY = Duration.ofSeconds(5);
 
- private static final Duration CONTROLLERS_EVERY = Duration.ofSeconds(30);
+    private static final Duration CONTROLLERS_EVERY = Duration.ofSeconds(30);
 
     private final Broker broker;
     private final Stores stores = new Stores();
@@ -37,7 +37,7 @@ public final class OtherDirection implements Component {
     private final Likeness likeness;
     private final WayBack wayBack;
     private final FreshConnections connections;
- private final ControllerCertificates controllers;
+    private final ControllerCertificates controllers;
     private final Map<LinkSpec, FreshConnections.Outcome> outcomes = new ConcurrentHashMap<>();
     private final Map<LinkSpec, Long> dueNanos = new HashMap<>();
     private volatile List<Expiry> expiries = List.of();
@@ -48,7 +48,7 @@ public final class OtherDirection implements Component {
         likeness = new Likeness(broker, terms);
         wayBack = new WayBack(broker);
         connections = new FreshConnections(broker);
- controllers = new ControllerCertificates(broker, terms, stores);
+        controllers = new ControllerCertificates(broker, terms, stores);
         broker.health().register(this::report);
     }
 
@@ -59,7 +59,7 @@ public final class OtherDirection implements Component {
             wayBack.refresh(broker.links());
         });
         broker.threads().repeat("fresh-connections", PAUSE, this::tryConnections);
- broker.threads().repeat("controller-certificates", CONTROLLERS_EVERY, controllers::refresh);
+        broker.threads().repeat("controller-certificates", CONTROLLERS_EVERY, controllers::refresh);
     }
 
     private void tryConnections() {
@@ -105,7 +105,7 @@ public final class OtherDirection implements Component {
 
     private void report(Link link, Health.Report report) {
         List<Expiry> all = new ArrayList<>(expiries);
- all.addAll(controllers.expiries());
+        all.addAll(controllers.expiries());
         FreshConnections.Outcome outcome = outcomes.get(link.spec());
         if (outcome != null) {
             report.problems().addAll(outcome.problems());

@@ -1,9 +1,8 @@
 package io.twinlog.core.flip;
 
-import io.twinlog.core.NoAnswer;
-import io.twinlog.core.permissions.ReachPermissions;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.twinlog.core.NoAnswer;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Done;
@@ -15,6 +14,7 @@ import io.twinlog.core.link.LinkSpec;
 import io.twinlog.core.link.Links;
 import io.twinlog.core.link.Phase;
 import io.twinlog.core.link.SpecChanges;
+import io.twinlog.core.permissions.ReachPermissions;
 import io.twinlog.core.producers.Settled;
 import java.time.Duration;
 import java.util.List;
@@ -89,7 +89,9 @@ final class LinkChanges {
                 .thenCompose(fit -> request(link, change, fit).map(this::change).orElseGet(() -> tune(link, change)))
                 // So that the effect shows on both clusters. A standby that is away copies it later.
                 .thenCompose(done -> pilots.contacts(link).awaitRevision(revision, Site.QUICK))
-                .thenCompose(copied -> movesProtectedAccess(link, change) ? sharePermissions(link, copied) : completedFuture(Done.DONE))
+                .thenCompose(copied -> movesProtectedAccess(link, change)
+                        ? sharePermissions(link, copied)
+                        : completedFuture(Done.DONE))
                 .thenCompose(shared -> isHarmless(link, change)
                         ? completedFuture(Done.DONE)
                         : Joining.await(site, pilots.contacts(link), link));
@@ -106,8 +108,9 @@ final class LinkChanges {
                 ? site.call(Address.peer(link.spec()), ReachPermissions.present(site.cluster.clusterId()), Site.LONG)
                 : CompletableFuture.failedFuture(new NoAnswer("the standby is silent"));
         return merged.exceptionally(silence -> {
-            throw new Refusal("The writer has the change, but the standby may lack the new principals' permissions, also after a"
-                    + " failover; once it answers, see that 'twinlog permissions' lists them there.");
+            throw new Refusal(
+                    "The writer has the change, but the standby may lack the new principals' permissions, also after a"
+                            + " failover; once it answers, see that 'twinlog permissions' lists them there.");
         });
     }
 
@@ -144,7 +147,9 @@ final class LinkChanges {
     CompletableFuture<Optional<LinkCreation.Fit>> check(Link link, Change change) {
         if (isHarmless(link, change) && !Alteration.gainsListeners(link, change)) {
             return movesProtectedAccess(link, change)
-                    ? pilots.contacts(link).require(link, "a protected link gains principals only while it does").thenApply(news -> Optional.empty())
+                    ? pilots.contacts(link)
+                            .require(link, "a protected link gains principals only while it does")
+                            .thenApply(news -> Optional.empty())
                     : completedFuture(Optional.empty());
         }
         if (!change.spec().topics().equals(link.spec().topics())) {

@@ -28,7 +28,7 @@ public final class OldMetadata {
     private final Set<UUID> unconfirmed = ConcurrentHashMap.newKeySet();
     private final Map<UUID, Integer> generationsAtStart = new ConcurrentHashMap<>();
     private final Set<UUID> doubtedDisks = ConcurrentHashMap.newKeySet();
- private volatile boolean started;
+    private volatile boolean started;
 
     /** To any broker of this cluster. */
     public record AskIfConfirmed(UUID link) implements Call<Confirmed> {}
@@ -86,7 +86,7 @@ public final class OldMetadata {
         Long expected = witness.standbyStamp();
         if (expected != null
                 && link.phase().mirrors()
- && !doubtedDisks.contains(link.spec().id())
+                && !doubtedDisks.contains(link.spec().id())
                 && generationsAtStart.getOrDefault(link.spec().id(), -1) == link.generation()
                 && witness.floor().generation() == link.generation()
                 && site.stamp(link) >= expected) {

@@ -158,7 +158,8 @@ public final class Cutover {
 
     /** For each round after the opening. Where no request of this cluster can have lifted the fence, an operator has. */
     public void keepFenced(Migration now) {
-        if (Objects.requireNonNull(now.outcome()).liftingMayCome() && !source.unfenced(now).isEmpty()) {
+        if (Objects.requireNonNull(now.outcome()).liftingMayCome()
+                && !source.unfenced(now).isEmpty()) {
             confirm(now);
             source.impose(now, now.fence(), now.step().fence);
         }
@@ -287,7 +288,8 @@ public final class Cutover {
         requireStill(now, ranges);
         offsets.keySet().removeAll(Objects.requireNonNull(order.fence()).groups());
         long pauseMs = Math.max(0, wallMillis.getAsLong() - order.fencedAtMs());
-        return now.opened(new Migration.Outcome(SourceRange.ends(ranges), pauseMs, Positions.NONE, List.of(), offsets, now.lifted() != null));
+        return now.opened(new Migration.Outcome(
+                SourceRange.ends(ranges), pauseMs, Positions.NONE, List.of(), offsets, now.lifted() != null));
     }
 
     private void requireStill(Migration now, Map<PartitionId, SourceRange> before) {

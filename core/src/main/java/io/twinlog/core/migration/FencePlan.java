@@ -1,7 +1,7 @@
 package io.twinlog.core.migration;
 
-import java.util.Objects;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -24,7 +24,8 @@ public record FencePlan(
         boolean acls,
         Set<String> groups,
         Set<String> unguarded,
-        Set<String> present, Map<String, String> codecs) {
+        Set<String> present,
+        Map<String, String> codecs) {
     /** What the source refuses. */
     public enum Level {
         NONE,
@@ -38,7 +39,7 @@ public record FencePlan(
         groups = new TreeSet<>(groups);
         unguarded = new TreeSet<>(unguarded);
         present = new TreeSet<>(present);
- codecs = new TreeMap<>(Objects.requireNonNullElse(codecs, Map.of()));
+        codecs = new TreeMap<>(Objects.requireNonNullElse(codecs, Map.of()));
     }
 
     /** All that either changes. What was there before is as this one found it. */
@@ -46,10 +47,16 @@ public record FencePlan(
         if (earlier == null) {
             return this;
         }
-        FencePlan both =
-                new FencePlan(earlier.limits, sizes || earlier.sizes, acls || earlier.acls, groups, unguarded, present, earlier.codecs);
- both.limits.putAll(limits);
- both.codecs.putAll(codecs);
+        FencePlan both = new FencePlan(
+                earlier.limits,
+                sizes || earlier.sizes,
+                acls || earlier.acls,
+                groups,
+                unguarded,
+                present,
+                earlier.codecs);
+        both.limits.putAll(limits);
+        both.codecs.putAll(codecs);
         both.groups.addAll(earlier.groups);
         both.unguarded.addAll(earlier.unguarded);
         both.present.addAll(earlier.present);

@@ -169,7 +169,8 @@ public record Migration(
             long pauseMs,
             Positions grown,
             List<MigrationCalls.Growth> strays,
-            Map<String, Integer> offsets, boolean liftingMayCome) {
+            Map<String, Integer> offsets,
+            boolean liftingMayCome) {
         public Outcome {
             strays = Objects.requireNonNullElse(strays, List.of());
             offsets = Objects.requireNonNullElse(offsets, Map.of());

@@ -1,7 +1,5 @@
 package io.twinlog.core.permissions;
 
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.sync.AccessEntry;
 import io.twinlog.core.sync.AccessScope;
@@ -12,13 +10,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** What a cluster must change to agree with the other one, over all of the links between them. */
 public final class MergePlan {
     private final List<Link> links;
     private final Set<String> staying;
     private final Set<String> untouchable;
- private final Set<String> peerWrites;
+    private final Set<String> peerWrites;
     private final Set<String> ledger;
 
     /**
@@ -32,7 +32,12 @@ public final class MergePlan {
     }
 
     /** @param untouchable the staying principals of whom not even a revocation crosses: super users, and the link's logins */
-    public MergePlan(List<Link> links, Set<String> staying, Set<String> untouchable, Set<String> peerWrites, Set<String> ledger) {
+    public MergePlan(
+            List<Link> links,
+            Set<String> staying,
+            Set<String> untouchable,
+            Set<String> peerWrites,
+            Set<String> ledger) {
         this.links = links;
         this.staying = staying;
         this.untouchable = untouchable;
@@ -82,7 +87,8 @@ public final class MergePlan {
     private Permission restricted(Permission ours, Permission theirs) {
         List<Link> carrying = restricting(ours.entry());
         Stamp stamp = ours.stamp();
-        boolean pending = stamp.pending() && !carrying.isEmpty() && !theirs.stamp().includes(stamp);
+        boolean pending =
+                stamp.pending() && !carrying.isEmpty() && !theirs.stamp().includes(stamp);
         Permission kept = ours.with(ours.value(), stamp.after(stamp.changed(), pending));
         if (carrying.isEmpty()) {
             return kept;
@@ -92,20 +98,28 @@ public final class MergePlan {
         // The last two are an old writer's change, and this cluster's own from before a restore.
         boolean byWriter = follows
                 || theirs.stamp().pending()
-                || theirs.stamp().lastChanger().filter(last -> !last.equals(peer)).isPresent();
+                || theirs.stamp()
+                        .lastChanger()
+                        .filter(last -> !last.equals(peer))
+                        .isPresent();
         Permission next = Merge.of(ours, theirs, peer, follows ? Merge.Standing.STANDBY : Merge.Standing.WRITER, false);
         return byWriter && (ours.entry().denies() || !next.exists()) ? next : kept;
     }
 
     /** What the writer has revoked of such a principal, and only an operator may here, since brokers may log in by it. */
-    public List<Permission> usersDeletedOnWriter(Map<String, Permission> local, Map<String, Permission> peer, Set<String> nodes) {
+    public List<Permission> usersDeletedOnWriter(
+            Map<String, Permission> local, Map<String, Permission> peer, Set<String> nodes) {
         Set<String> granted = local.values().stream()
-                .filter(acl -> acl.kind() == AccessEntry.Kind.ACL && staying.contains(acl.key().get(0)))
-                .filter(acl -> acl.exists() && !acl.restricts() && !restricting(acl.entry()).isEmpty())
+                .filter(acl -> acl.kind() == AccessEntry.Kind.ACL
+                        && staying.contains(acl.key().get(0)))
+                .filter(acl -> acl.exists()
+                        && !acl.restricts()
+                        && !restricting(acl.entry()).isEmpty())
                 .map(acl -> acl.key().get(0))
                 .collect(Collectors.toSet());
         return peer.entrySet().stream()
-                .filter(theirs -> theirs.getValue().kind() == AccessEntry.Kind.SCRAM && !theirs.getValue().exists())
+                .filter(theirs -> theirs.getValue().kind() == AccessEntry.Kind.SCRAM
+                        && !theirs.getValue().exists())
                 .flatMap(theirs -> Stream.ofNullable(local.get(theirs.getKey())))
                 .filter(ours -> ours.exists() && covering(ours.entry()).isEmpty())
                 .filter(ours -> {

@@ -1,13 +1,13 @@
 package io.twinlog.core.permissions;
 
-import java.util.function.Predicate;
-import java.util.function.Function;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.sync.AccessEntry;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -18,7 +18,7 @@ import java.util.stream.Stream;
  */
 public final class Placeholders {
     private static final String NOBODY = "User:twinlog-placeholder";
- private static final String IDS = "TRANSACTIONAL_ID";
+    private static final String IDS = "TRANSACTIONAL_ID";
 
     private Placeholders() {}
 
@@ -49,7 +49,10 @@ public final class Placeholders {
      * @param used gives the transactional IDs that the writer has under some ACLs. Others may be the standby's own
      */
     public static List<AccessEntry> closedOnStandbyAlone(
-            MergePlan plan, Map<String, Permission> local, Map<String, Permission> peer, List<AccessEntry> withheld,
+            MergePlan plan,
+            Map<String, Permission> local,
+            Map<String, Permission> peer,
+            List<AccessEntry> withheld,
             Function<List<AccessEntry>, Set<String>> used) {
         Set<List<String>> closed = peer.values().stream()
                 .filter(theirs -> theirs.kind() == AccessEntry.Kind.ACL
@@ -61,7 +64,8 @@ public final class Placeholders {
                 .filter(denial -> !denial.spans())
                 .map(Placeholders::names)
                 .forEach(closed::add);
-        List<AccessEntry> closing = Stream.concat( local.values().stream().filter(own -> stays(plan, own)),
+        List<AccessEntry> closing = Stream.concat(
+                        local.values().stream().filter(own -> stays(plan, own)),
                         plan.onlyOnStandby(local, peer).stream()
                                 .filter(own -> !own.entry().denies()))
                 .map(Permission::entry)
@@ -72,11 +76,17 @@ public final class Placeholders {
                 .toList();
         Predicate<AccessEntry> certain = acl -> (!isOnIds(acl) || "".equals(acl.prefix()))
                 && plan.covering(beside(acl.key())).stream().allMatch(plan::mirrors);
-        List<AccessEntry> asked = closing.stream().filter(certain.negate()).filter(Placeholders::isOnIds).toList();
-        List<String> open = (asked.isEmpty() ? Set.<String>of() : used.apply(asked)).stream()
-                .filter(id -> !isAmong(List.of(IDS, "LITERAL", id), closed))
+        List<AccessEntry> asked = closing.stream()
+                .filter(certain.negate())
+                .filter(Placeholders::isOnIds)
                 .toList();
-        return closing.stream().filter(certain.or(acl -> isOnIds(acl) && open.stream().anyMatch(acl::appliesTo))).toList();
+        List<String> open = (asked.isEmpty() ? Set.<String>of() : used.apply(asked))
+                .stream()
+                        .filter(id -> !isAmong(List.of(IDS, "LITERAL", id), closed))
+                        .toList();
+        return closing.stream()
+                .filter(certain.or(acl -> isOnIds(acl) && open.stream().anyMatch(acl::appliesTo)))
+                .toList();
     }
 
     private static boolean isOnIds(AccessEntry acl) {
@@ -109,7 +119,8 @@ public final class Placeholders {
                 .map(acl -> names(acl.entry()))
                 .collect(Collectors.toSet());
         return withheld.stream()
-                .filter(denial -> plan.covering(denial).stream().anyMatch(plan::mirrors) && !isAmong(names(denial), closed))
+                .filter(denial ->
+                        plan.covering(denial).stream().anyMatch(plan::mirrors) && !isAmong(names(denial), closed))
                 .map(denial -> denial.key().get(3) + " " + denial.prefix() + "*")
                 .toList();
     }

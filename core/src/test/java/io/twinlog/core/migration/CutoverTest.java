@@ -22,7 +22,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 /** Cut-overs against a model of a source, with drivers that die or pause between any two calls. */
 class CutoverTest {
     private static final int SEEDS = 2_000;
- private static final MigrationCalls.OrderCutover TERMS = new MigrationCalls.OrderCutover(false, 1_000, 6_000);
+    private static final MigrationCalls.OrderCutover TERMS = new MigrationCalls.OrderCutover(false, 1_000, 6_000);
 
     private enum Weakening {
         NO_PROOF,
@@ -30,7 +30,9 @@ class CutoverTest {
         NO_COMPARISON,
         NO_SYNC,
         NO_MENDING,
-        NO_SECOND_LIFTING, NO_SECOND_FENCE, NO_OUTCOMES,
+        NO_SECOND_LIFTING,
+        NO_SECOND_FENCE,
+        NO_OUTCOMES,
         NO_WALL_CLOCK
     }
 
@@ -61,7 +63,9 @@ class CutoverTest {
         assertThatThrownBy(() -> IntStream.range(0, SEEDS).forEach(seed -> {
                     World world = new World(seed, Set.of(weakening));
                     world.broken = weakening == Weakening.NO_WALL_CLOCK;
-                    world.runTwice(); })) .isInstanceOf(AssertionError.class);
+                    world.runTwice();
+                }))
+                .isInstanceOf(AssertionError.class);
     }
 
     private static final class Killed extends Error {
@@ -108,10 +112,12 @@ class CutoverTest {
         void runTwice() {
             if (run() == Step.COPYING && stored.lifted() != null) {
                 late = null;
- // The first order is judged before its late request lands.
- torn = false;
- stored = stored.to(Step.PREPARING, new Migration.Order(TERMS));
-                assertThat(run() != Step.OPEN || stored.outcome().liftingMayCome()).as("seed %d", seed).isTrue();
+                // The first order is judged before its late request lands.
+                torn = false;
+                stored = stored.to(Step.PREPARING, new Migration.Order(TERMS));
+                assertThat(run() != Step.OPEN || stored.outcome().liftingMayCome())
+                        .as("seed %d", seed)
+                        .isTrue();
             }
         }
 
@@ -228,7 +234,9 @@ class CutoverTest {
         @Override
         public Set<String> unfenced(Migration migration) {
             meanwhile();
-            return ordered == Level.EVERYTHING || weakened.contains(Weakening.NO_SECOND_FENCE) ? Set.of() : Set.of("log");
+            return ordered == Level.EVERYTHING || weakened.contains(Weakening.NO_SECOND_FENCE)
+                    ? Set.of()
+                    : Set.of("log");
         }
 
         @Override

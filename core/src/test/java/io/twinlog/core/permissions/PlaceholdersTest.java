@@ -52,9 +52,15 @@ class PlaceholdersTest {
         assertThat(Placeholders.closedOnStandbyAlone(
                         PLAN,
                         grant(STAYING, type, pattern, name),
-                        grant("User:shop", type, writersPattern, writersName), List.of(), acls -> Set.of("pay-1"))) .hasSize(expected); }
+                        grant("User:shop", type, writersPattern, writersName),
+                        List.of(),
+                        acls -> Set.of("pay-1")))
+                .hasSize(expected);
+    }
 
- @ParameterizedTest @CsvSource({ "TRANSACTIONAL_ID, PREFIXED, pay-, LITERAL, other, 1",
+    @ParameterizedTest
+    @CsvSource({
+        "TRANSACTIONAL_ID, PREFIXED, pay-, LITERAL, other, 1",
         "TRANSACTIONAL_ID, LITERAL, *, PREFIXED, pay-, 1",
         "TOPIC, LITERAL, *, LITERAL, eu.pay, 1",
         "TRANSACTIONAL_ID, PREFIXED, pay-, PREFIXED, pay, 0",

@@ -1,8 +1,5 @@
 package io.twinlog.agent.groups.promotion;
 
-import io.twinlog.core.Refusal;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.BiFunction;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Component;
 import io.twinlog.agent.broker.GroupCoordinators;
@@ -15,6 +12,7 @@ import io.twinlog.agent.producers.Handover;
 import io.twinlog.core.Call;
 import io.twinlog.core.Futures;
 import io.twinlog.core.NoAnswer;
+import io.twinlog.core.Refusal;
 import io.twinlog.core.call.Done;
 import io.twinlog.core.call.Unsupported;
 import java.lang.reflect.Method;
@@ -25,6 +23,8 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiFunction;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -73,8 +73,9 @@ public final class ConnectLeaders implements Component {
     public ConnectLeaders(Broker broker) {
         this.broker = broker;
         broker.calls().serve(RebalanceWorkers.class, Access.NODE, (call, caller) -> rebalance(call.group()));
-        broker.calls().serve(GroupCoordinators.ConfirmWorkers.class, Access.NODE, (call, caller) -> confirm(call.group()));
- broker.requests().after(ApiKeys.PRODUCE, this::answered);
+        broker.calls()
+                .serve(GroupCoordinators.ConfirmWorkers.class, Access.NODE, (call, caller) -> confirm(call.group()));
+        broker.requests().after(ApiKeys.PRODUCE, this::answered);
         broker.requests().after(ApiKeys.END_TXN, this::answered);
     }
 
@@ -122,16 +123,19 @@ public final class ConnectLeaders implements Component {
     /** The leader writes and rebalances on one thread, so it has closed its producer by the time that it joins. */
     @SuppressWarnings("unchecked")
     private Done rebalance(String name) {
-        onWorkers(name, (groups, group) -> group.isInState(ClassicGroupState.STABLE)
-                ? (CoordinatorResult<Void, CoordinatorRecord>)
-                        Private.run(() -> REBALANCE.invoke(groups, group, "its leader lost the config topic"))
-                : new CoordinatorResult<>(List.of()));
+        onWorkers(
+                name,
+                (groups, group) -> group.isInState(ClassicGroupState.STABLE)
+                        ? (CoordinatorResult<Void, CoordinatorRecord>)
+                                Private.run(() -> REBALANCE.invoke(groups, group, "its leader lost the config topic"))
+                        : new CoordinatorResult<>(List.of()));
         return Done.DONE;
     }
 
     /** Returns whether the group is one of workers. */
     private boolean onWorkers(
-            String name, BiFunction<GroupMetadataManager, ClassicGroup, CoordinatorResult<Void, CoordinatorRecord>> change) {
+            String name,
+            BiFunction<GroupMetadataManager, ClassicGroup, CoordinatorResult<Void, CoordinatorRecord>> change) {
         TopicPartition log = new TopicPartition(Coordinator.TOPIC, indexOf(name));
         AtomicBoolean found = new AtomicBoolean();
         try {
