@@ -18,7 +18,12 @@ import org.apache.kafka.clients.admin.TransactionListing;
 import org.apache.kafka.clients.admin.TransactionState;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.internals.Topic;
+import org.apache.kafka.common.message.DescribeTransactionsRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.DescribeTransactionsRequest;
+import org.apache.kafka.common.requests.DescribeTransactionsResponse;
+import org.apache.kafka.common.resource.ResourceType;
 
 /** Finds and aborts the source's unfinished transactions. For one thread. */
 final class SourceTransactions implements AutoCloseable {
@@ -100,8 +105,32 @@ final class SourceTransactions implements AutoCloseable {
         }
     }
 
+    /** Kafka lists only the IDs that the login may describe, and says nothing of the rest. */
+    void refuseHidden(SourceAcls acls) {
+        String log = Topic.TRANSACTION_STATE_TOPIC_NAME;
+        if (source.layout(List.of(log)).errors().get(log) == Errors.UNKNOWN_TOPIC_OR_PARTITION || !listsThem()) {
+            return;
+        }
+        var trial = new DescribeTransactionsRequest.Builder(
+                new DescribeTransactionsRequestData().setTransactionalIds(acls.kinds(ResourceType.TRANSACTIONAL_ID)));
+        DescribeTransactionsResponse answer = source.onAny(broker -> broker.call(trial, SourceCluster.TIMEOUT));
+        List<String> hidden = answer.data().transactionStates().stream()
+                .filter(id -> id.errorCode() == Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED.code())
+                .map(id -> id.transactionalId())
+                .toList();
+        if (!hidden.isEmpty()) {
+            throw SourceFence.cannotFence(
+                    "the login needs Write on every transactional ID, and cannot see names such as "
+                            + Names.some(hidden));
+        }
+    }
+
+    private boolean listsThem() {
+        return source.onAny(broker -> broker.serves(ApiKeys.LIST_TRANSACTIONS, SourceCluster.TIMEOUT));
+    }
+
     private Map<String, Unfinished> ofCoordinators() {
-        if (!source.onAny(broker -> broker.serves(ApiKeys.LIST_TRANSACTIONS, SourceCluster.TIMEOUT))) {
+        if (!listsThem()) {
             return tail.unfinished();
         }
         List<String> ids = source
