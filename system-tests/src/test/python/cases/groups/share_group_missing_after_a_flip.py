@@ -16,7 +16,10 @@ def pass_through(servers, group):
     """A member joins a share group for a topic that does not exist, and leaves."""
     for epoch in (0, -1):
         member = b"\0" + compact(group) + compact("member") + struct.pack(">i", epoch)
-        need(Wire(servers).coordinate(76, 1, member + b"\0\x02" + compact("absent") + b"\0", 5) == 0, "inconclusive: no member")
+        need(
+            Wire(servers).coordinate(76, 1, member + b"\0\x02" + compact("absent") + b"\0", 5) == 0,
+            "inconclusive: no member",
+        )
 
 
 def check():

@@ -10,7 +10,6 @@ from linking import await_ready
 from nodes import checked
 from pipelines import Librdkafka, Pipeline, libraries, link_some_topics
 
-
 wrong = []
 
 

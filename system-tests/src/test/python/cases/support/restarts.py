@@ -19,7 +19,9 @@ def restart_and_fail_over(hinder):
         hinder(p)
         is_fenced = not is_silent(lambda seconds: instance(p, first.name).init_transactions(5 * seconds))
         p.act("kill", "east")
-        need(p.command("failover", p.west, "--link", "link-a")["lossless"], "inconclusive: the failover was not lossless")
+        need(
+            p.command("failover", p.west, "--link", "link-a")["lossless"], "inconclusive: the failover was not lossless"
+        )
         first.move(p.west)
         need(not is_fenced or first.add("a") != 0, "the fenced instance is back")
         return "no fenced instance came back"

@@ -44,7 +44,10 @@ class Payer(Wire):
         """For the group of its name, whether it has added that to its transaction or not."""
         self.error(10, 1, text(self.name) + b"\0", 4)
         topics = struct.pack(">i", 1) + text(topic) + struct.pack(">iiq", 1, 0, offset) + text("")
-        need(self.coordinate(28, 1, text(self.name) + self.identity() + topics, 18 + len(topic)) == 0, "inconclusive: no offset")
+        need(
+            self.coordinate(28, 1, text(self.name) + self.identity() + topics, 18 + len(topic)) == 0,
+            "inconclusive: no offset",
+        )
 
     def add_offset(self, topic, offset):
         need(self.coordinate(25, 1, self.identity() + text(self.name), 4) == 0, f"{self.name} cannot add its group")

@@ -1,9 +1,9 @@
 package io.twinlog.agent.broker;
 
-import org.apache.kafka.common.TopicPartition;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Shadow;
+import org.apache.kafka.common.TopicPartition;
 
 /**
  * On a writer: the logs that may lack what the standby holds, or are known to. Such a log serves the link nothing until the

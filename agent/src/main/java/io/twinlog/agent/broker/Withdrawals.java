@@ -1,11 +1,11 @@
 package io.twinlog.agent.broker;
 
-import org.apache.kafka.common.requests.ShareAcknowledgeResponse;
-import org.apache.kafka.common.requests.ShareAcknowledgeRequest;
 import org.apache.kafka.common.message.ShareAcknowledgeResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.ShareAcknowledgeRequest;
+import org.apache.kafka.common.requests.ShareAcknowledgeResponse;
 import org.apache.kafka.network.Request;
 
 /**
@@ -27,7 +27,8 @@ public final class Withdrawals {
     }
 
     public static AbstractResponse answer(Request request) {
-        if (request.body() instanceof ShareAcknowledgeRequest acknowledge && !acknowledge.data().topics().isEmpty()) {
+        if (request.body() instanceof ShareAcknowledgeRequest acknowledge
+                && !acknowledge.data().topics().isEmpty()) {
             return ofEachPartition(acknowledge);
         }
         return request.body()

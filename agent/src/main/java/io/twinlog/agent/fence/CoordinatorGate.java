@@ -113,8 +113,11 @@ final class CoordinatorGate {
         CompletableFuture<Boolean> once = new CompletableFuture<>();
         Futures.all(statement.oneOf().stream()
                         .filter(link -> !logs.isInDoubt(link, statement.log(), statement.partition()))
-                        .map(link ->
-                                crossed(statement, link, LIMIT).thenApply(crossed -> crossed && (logs.awaitsReceipts(link) || statement.oneOf().stream().noneMatch(logs::awaitsReceipts)) && once.complete(true)))
+                        .map(link -> crossed(statement, link, LIMIT)
+                                .thenApply(crossed -> crossed
+                                        && (logs.awaitsReceipts(link)
+                                                || statement.oneOf().stream().noneMatch(logs::awaitsReceipts))
+                                        && once.complete(true)))
                         .toList())
                 .thenRun(() -> once.complete(false));
         return once;

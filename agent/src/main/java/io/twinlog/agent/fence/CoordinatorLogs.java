@@ -1,8 +1,8 @@
 package io.twinlog.agent.fence;
 
-import io.twinlog.agent.broker.Protections;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Doubts;
+import io.twinlog.agent.broker.Protections;
 import io.twinlog.agent.broker.Receipts;
 import io.twinlog.core.NoAnswer;
 import io.twinlog.core.call.Done;

@@ -1,9 +1,9 @@
 package io.twinlog.agent.fence;
 
-import io.twinlog.agent.broker.Clients;
-import java.util.Objects;
 import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.broker.Clients;
 import io.twinlog.core.producers.Recent;
+import java.util.Objects;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
@@ -70,5 +70,4 @@ final class EmptyAborts {
         }
         return response;
     }
-
 }

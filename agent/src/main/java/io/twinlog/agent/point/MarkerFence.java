@@ -1,7 +1,5 @@
 package io.twinlog.agent.point;
 
-import io.twinlog.core.point.MarkerOrder;
-import io.twinlog.agent.producers.LostMarkers;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Clients;
 import io.twinlog.agent.broker.Leases;
@@ -10,10 +8,11 @@ import io.twinlog.agent.broker.Openings;
 import io.twinlog.agent.fence.CoordinatorLogs;
 import io.twinlog.agent.fence.OffsetLinks;
 import io.twinlog.agent.log.Internals;
+import io.twinlog.agent.producers.LostMarkers;
 import io.twinlog.core.call.Loop;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.Shadow;
-import io.twinlog.core.producers.Recent;
+import io.twinlog.core.point.MarkerOrder;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.HashMap;

@@ -106,12 +106,15 @@ final class Careers {
                 writing = new Epoch(id.producerId(), id.producerEpoch());
                 isAlone = id.epochPerTransaction();
             } else if (writing == null && id.state() != State.EMPTY) {
-                boolean raised = id.epochPerTransaction() || (entry.isAborting() && id.producerEpoch() > open.producerEpoch());
+                boolean raised =
+                        id.epochPerTransaction() || (entry.isAborting() && id.producerEpoch() > open.producerEpoch());
                 writing = new Epoch(id.producerId(), id.producerEpoch() - (raised ? 1 : 0));
                 isAlone = false;
             }
             if (entry.unfinished() == null) {
-                if (id.state() != State.EMPTY && id.mark() == null && Epoch.of(open).equals(writing)) {
+                if (id.state() != State.EMPTY
+                        && id.mark() == null
+                        && Epoch.of(open).equals(writing)) {
                     complete(id, record.timestamp());
                 }
                 writing = null;

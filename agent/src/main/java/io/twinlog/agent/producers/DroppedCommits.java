@@ -29,11 +29,14 @@ final class DroppedCommits {
 
     static void serve(Broker broker) {
         broker.calls()
-                .serve(ListDroppedCommits.class, Access.NODE, (call, caller) -> broker.links().stream()
-                        .filter(link -> link.spec().id().equals(call.link()))
-                        .findAny()
-                        .map(link -> here(broker, link))
-                        .orElseThrow(() -> new NoAnswer("the other cluster has no such link")));
+                .serve(
+                        ListDroppedCommits.class,
+                        Access.NODE,
+                        (call, caller) -> broker.links().stream()
+                                .filter(link -> link.spec().id().equals(call.link()))
+                                .findAny()
+                                .map(link -> here(broker, link))
+                                .orElseThrow(() -> new NoAnswer("the other cluster has no such link")));
     }
 
     /** Blocks. */
@@ -54,7 +57,9 @@ final class DroppedCommits {
             all.addAll(here(broker, link).commits());
             if (link.state().arming().bindsWriter()) {
                 var call = new ListDroppedCommits(link.spec().id());
-                all.addAll(broker.network().await(Address.peer(link.spec()), call, TIMEOUT).commits());
+                all.addAll(broker.network()
+                        .await(Address.peer(link.spec()), call, TIMEOUT)
+                        .commits());
             }
         } catch (NoAnswer silence) {
             return Optional.empty();

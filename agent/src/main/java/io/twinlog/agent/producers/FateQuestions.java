@@ -70,7 +70,11 @@ final class FateQuestions {
                         .exceptionally(silence -> new Fates(Set.of(), List.of())))
                 .toList()));
         Map<AbortedTransaction, Set<Fate>> fates = new HashMap<>();
-        if (answers.stream().flatMap(one -> one.coordinators().stream()).distinct().count() == logs.size()) {
+        if (answers.stream()
+                        .flatMap(one -> one.coordinators().stream())
+                        .distinct()
+                        .count()
+                == logs.size()) {
             open.forEach(part -> fates.put(part.transaction(), Set.of(Fate.UNHEARD)));
         }
         answers.forEach(answer -> answer.known().forEach(known -> fates.put(known.transaction(), known.fates())));

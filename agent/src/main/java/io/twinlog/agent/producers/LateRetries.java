@@ -2,7 +2,6 @@ package io.twinlog.agent.producers;
 
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Component;
-import io.twinlog.core.link.EpochBands;
 import io.twinlog.core.producers.Recent;
 import io.twinlog.core.producers.Sequences.Place;
 import java.io.IOException;

@@ -1,27 +1,27 @@
 package io.twinlog.agent.producers;
 
-import kafka.cluster.Partition;
-import io.twinlog.core.link.Cuts;
-import io.twinlog.agent.mirror.writer.LostTails;
-import io.twinlog.agent.broker.Openings;
-import io.twinlog.agent.broker.Protections;
-import io.twinlog.core.producers.OpenPart;
-import io.twinlog.core.sync.Names;
-import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Doubts;
 import io.twinlog.agent.broker.Health;
 import io.twinlog.agent.broker.LinkView;
+import io.twinlog.agent.broker.Openings;
+import io.twinlog.agent.broker.Protections;
+import io.twinlog.agent.log.Internals;
 import io.twinlog.agent.log.Leader;
 import io.twinlog.agent.log.Losses;
+import io.twinlog.agent.mirror.writer.LostTails;
 import io.twinlog.core.Futures;
 import io.twinlog.core.NoAnswer;
+import io.twinlog.core.call.ProtocolVersion;
+import io.twinlog.core.link.Cuts;
 import io.twinlog.core.link.EpochBands;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.Shadow;
 import io.twinlog.core.producers.Fate;
+import io.twinlog.core.producers.OpenPart;
 import io.twinlog.core.report.AbortedTransaction;
 import io.twinlog.core.report.Problem;
+import io.twinlog.core.sync.Names;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -34,6 +34,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import kafka.cluster.Partition;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.message.DescribeProducersResponseData.ProducerState;
@@ -43,7 +44,6 @@ import org.apache.kafka.image.TopicImage;
 import org.apache.kafka.server.common.TransactionVersion;
 import org.apache.kafka.storage.internals.log.ProducerStateEntry;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
-import io.twinlog.agent.log.Internals;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -152,7 +152,8 @@ public final class LostMarkers {
         Suspect suspect = open == null ? null : suspects.get(open);
         if (suspect != null
                 && suspect.stage == Stage.UNDER_WAY
-                && !Set.of(Fate.UNDER_WAY, commit ? Fate.COMMITTED : Fate.ABORTED).containsAll(suspect.fates)) {
+                && !Set.of(Fate.UNDER_WAY, commit ? Fate.COMMITTED : Fate.ABORTED)
+                        .containsAll(suspect.fates)) {
             broker.threads().workers().execute(() -> name(suspect));
         }
     }

@@ -314,10 +314,7 @@ final class Settlement {
 
     /** Another link's lossy failover has closed the ID in case it was used, and a switchover's whole shadow shows that it never was. */
     private boolean hasOnlyStarted(Succession succession, Entry ours, Logged theirs) {
-        return first
-                && !terms.abortsOpen()
-                && !terms.takenBack()
-                && succession.reopens(theirs.sighting(), ours.id());
+        return first && !terms.abortsOpen() && !terms.takenBack() && succession.reopens(theirs.sighting(), ours.id());
     }
 
     /** A standby of some topics lets any ID start. One that did nothing more has been succeeded if the link's writer used it later. */

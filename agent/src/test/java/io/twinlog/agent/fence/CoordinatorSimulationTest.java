@@ -2,12 +2,6 @@ package io.twinlog.agent.fence;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twinlog.core.link.Phase;
-import io.twinlog.core.link.LinkState;
-import io.twinlog.core.link.LinkSpec;
-import io.twinlog.core.link.Link;
-import java.util.UUID;
-import org.junit.jupiter.params.provider.CsvSource;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.TestBroker;
 import io.twinlog.agent.broker.TransactionOwners;
@@ -15,7 +9,11 @@ import io.twinlog.agent.call.ManualLoop;
 import io.twinlog.agent.fence.SimCoordinators.Answer;
 import io.twinlog.agent.fence.SimCoordinators.Broken;
 import io.twinlog.agent.fence.SimCoordinators.Weakening;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.link.LinkSpec;
+import io.twinlog.core.link.LinkState;
 import io.twinlog.core.link.NameFilter;
+import io.twinlog.core.link.Phase;
 import io.twinlog.core.link.Shadow;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -24,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
 import java.util.stream.LongStream;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.AddOffsetsToTxnRequestData;
@@ -56,8 +55,8 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class CoordinatorSimulationTest {
     private static final int SEEDS = 200;
@@ -79,13 +78,15 @@ class CoordinatorSimulationTest {
         writer.coordinateGroups();
         writer.node.broker.provide(
                 TransactionOwners.class,
-                (id, link) -> Optional.of(!SimCoordinators.isBystander(Integer.parseInt(id)) && (!SimCoordinators.isReverse(link) || weakening == Weakening.OWNER_IS_EVERY_LINK))
+                (id, link) -> Optional.of(!SimCoordinators.isBystander(Integer.parseInt(id))
+                                && (!SimCoordinators.isReverse(link) || weakening == Weakening.OWNER_IS_EVERY_LINK))
                         .filter(stored -> weakening != Weakening.OWNER_NOT_ASKED));
     }
 
     private void addReverseLink(Phase phase) {
         NameFilter names = new NameFilter(List.of("reverse"), List.of());
-        var spec = new LinkSpec("reverse", new UUID(7, 7), "peer", List.of(), "", names, names, names, List.of(), 0, false);
+        var spec = new LinkSpec(
+                "reverse", new UUID(7, 7), "peer", List.of(), "", names, names, names, List.of(), 0, false);
         writer.node.see(writer.node.broker.links().get(0), Map.of(), new Link(spec, new LinkState(1, phase, 0)));
     }
 
@@ -96,7 +97,8 @@ class CoordinatorSimulationTest {
 
     @ParameterizedTest
     @CsvSource({"false,", "true,", "true, FOLLOWING", "true, DEPOSED"})
-    void aFailoverAtAnyStepContradictsNoAnswerAndTearsNoTransaction(boolean someTopics, @Nullable Phase reverse) throws IOException {
+    void aFailoverAtAnyStepContradictsNoAnswerAndTearsNoTransaction(boolean someTopics, @Nullable Phase reverse)
+            throws IOException {
         start(someTopics, null);
         if (reverse != null) {
             addReverseLink(reverse);

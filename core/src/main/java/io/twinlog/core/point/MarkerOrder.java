@@ -27,7 +27,8 @@ public final class MarkerOrder {
         String last = connections.put(sender, connection);
         boolean admitted = (last == null || last.equals(connection))
                 && unanswered.values().stream()
-                        .noneMatch(other -> other.sender().equals(sender) && !other.connection().equals(connection));
+                        .noneMatch(other -> other.sender().equals(sender)
+                                && !other.connection().equals(connection));
         if (admitted) {
             unanswered.put(request, new Origin(sender, connection));
         }

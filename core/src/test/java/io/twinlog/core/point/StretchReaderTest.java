@@ -2,10 +2,10 @@ package io.twinlog.core.point;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twinlog.core.point.PointCalls.Led;
 import io.twinlog.core.link.Mark;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Position;
+import io.twinlog.core.point.PointCalls.Led;
 import io.twinlog.core.point.StretchReader.Batch;
 import java.util.List;
 import java.util.UUID;
@@ -46,7 +46,8 @@ class StretchReaderTest {
         @Override
         public void read(long from, long to, Predicate<Batch> visitor) {
             long offset = from;
-            while (offset < to && visitor.test(new Batch(offset, offset + 1, epochAt(offset), 7, 0, offset == 1, List.of()))) {
+            while (offset < to
+                    && visitor.test(new Batch(offset, offset + 1, epochAt(offset), 7, 0, offset == 1, List.of()))) {
                 offset++;
             }
         }

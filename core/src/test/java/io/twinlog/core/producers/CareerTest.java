@@ -85,7 +85,9 @@ class CareerTest {
                     unread == 0 ? Career.WHOLE : markers.get(unread - 1).timeMs());
             Fate shown = open < kept ? all.get(open).fate() : Fate.UNHEARD;
 
-            assertThat(career.fatesOf(part, SKEW)).as("seed %d", seed).contains(open < compacted ? Fate.FORGOTTEN : shown);
+            assertThat(career.fatesOf(part, SKEW))
+                    .as("seed %d", seed)
+                    .contains(open < compacted ? Fate.FORGOTTEN : shown);
         }
     }
 

@@ -1,17 +1,17 @@
 package io.twinlog.agent.groups.lossy;
 
-import java.util.OptionalInt;
-import io.twinlog.agent.producers.SequenceGaps;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.call.Access;
 import io.twinlog.agent.groups.coordinator.Coordinator;
 import io.twinlog.agent.groups.coordinator.Shard;
 import io.twinlog.agent.groups.share.ShareFetches;
+import io.twinlog.agent.producers.SequenceGaps;
 import io.twinlog.core.Call;
 import io.twinlog.core.NoAnswer;
 import io.twinlog.core.groups.GroupMark;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.producers.Recent;
+import java.util.OptionalInt;
 import java.util.UUID;
 
 /** Tells a partition's leader of a link's last failover, which only the coordinators' marks remember after a later flip. */

@@ -1,8 +1,8 @@
 package io.twinlog.agent.groups.promotion;
 
-import io.twinlog.agent.producers.LostMarkers;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.groups.coordinator.Coordinator;
+import io.twinlog.agent.producers.LostMarkers;
 import io.twinlog.core.groups.OpenOffset;
 import io.twinlog.core.producers.Recent;
 import java.util.List;

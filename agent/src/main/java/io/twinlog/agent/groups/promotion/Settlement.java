@@ -1,6 +1,5 @@
 package io.twinlog.agent.groups.promotion;
 
-import io.twinlog.agent.groups.share.ShareGroups;
 import io.twinlog.agent.groups.coordinator.Coordinator;
 import io.twinlog.agent.groups.coordinator.OpenOffsets;
 import io.twinlog.agent.groups.coordinator.Shard;
@@ -9,6 +8,7 @@ import io.twinlog.agent.groups.lossy.AwayMembers;
 import io.twinlog.agent.groups.lossy.CarriedMembers;
 import io.twinlog.agent.groups.lossy.HeldPipelines;
 import io.twinlog.agent.groups.lossy.UnprovenOffsets;
+import io.twinlog.agent.groups.share.ShareGroups;
 import io.twinlog.agent.groups.standby.CopiedStarts;
 import io.twinlog.agent.groups.standby.Copies;
 import io.twinlog.agent.groups.standby.ShadowReader;

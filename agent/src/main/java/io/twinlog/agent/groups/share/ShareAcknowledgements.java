@@ -1,7 +1,7 @@
 package io.twinlog.agent.groups.share;
 
-import io.twinlog.agent.broker.Leases;
 import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.broker.Leases;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.call.Access;
 import io.twinlog.agent.groups.coordinator.Coordinator;
@@ -122,11 +122,13 @@ final class ShareAcknowledgements {
     }
 
     private CompletableFuture<Done> ask(NoteAcknowledged call, long deadline) {
-        CompletableFuture<Done> answer = ShareFetches.askCoordinator(broker, call.group(), call).copy();
+        CompletableFuture<Done> answer =
+                ShareFetches.askCoordinator(broker, call.group(), call).copy();
         failWithoutLease(call.group(), answer);
         return answer.exceptionallyCompose(failure -> !mayCross(call.group()) || System.nanoTime() - deadline > 0
                 ? CompletableFuture.failedFuture(failure)
-                : CompletableFuture.completedFuture(call).thenComposeAsync(again -> ask(again, deadline), after(PAUSE_MS)));
+                : CompletableFuture.completedFuture(call)
+                        .thenComposeAsync(again -> ask(again, deadline), after(PAUSE_MS)));
     }
 
     /** The consumer looks for the new writer only once it has an answer. */
@@ -142,11 +144,14 @@ final class ShareAcknowledgements {
 
     private boolean mayCross(String group) {
         Link link = broker.view().linkOfGroup(group);
-        return link != null && link.phase().takesWrites() && broker.service(Leases.class).holds(link);
+        return link != null
+                && link.phase().takesWrites()
+                && broker.service(Leases.class).holds(link);
     }
 
     private Executor after(int millis) {
-        return CompletableFuture.delayedExecutor(millis, TimeUnit.MILLISECONDS, broker.threads().workers());
+        return CompletableFuture.delayedExecutor(
+                millis, TimeUnit.MILLISECONDS, broker.threads().workers());
     }
 
     private CompletableFuture<Done> cross(NoteAcknowledged call) {

@@ -5,7 +5,6 @@ import io.twinlog.agent.groups.coordinator.Coordinator;
 import io.twinlog.agent.groups.coordinator.CoordinatorInternals;
 import io.twinlog.agent.groups.coordinator.GroupRecords;
 import io.twinlog.agent.groups.coordinator.Shard;
-import io.twinlog.agent.groups.coordinator.StoredOffsets;
 import io.twinlog.core.Futures;
 import io.twinlog.core.NoAnswer;
 import io.twinlog.core.call.Done;
@@ -17,9 +16,7 @@ import io.twinlog.core.groups.ShareState;
 import io.twinlog.core.groups.Slot;
 import io.twinlog.core.link.LinkVersion;
 import io.twinlog.core.link.PartitionId;
-import io.twinlog.core.link.Position;
 import io.twinlog.core.link.Positions;
-import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -33,9 +30,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.TopicIdPartition;
 import org.apache.kafka.common.errors.ApiException;
-import org.apache.kafka.common.message.AlterShareGroupOffsetsRequestData;
-import org.apache.kafka.common.message.AlterShareGroupOffsetsRequestData.AlterShareGroupOffsetsRequestPartition;
-import org.apache.kafka.common.message.AlterShareGroupOffsetsRequestData.AlterShareGroupOffsetsRequestTopic;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 import org.apache.kafka.coordinator.group.GroupCoordinatorRecordHelpers;
@@ -63,7 +57,12 @@ public final class ShareGroups {
     private final Map<Coordinator, Flush> flushes = Collections.synchronizedMap(new WeakHashMap<>());
 
     /** @param held the offsets of its holder */
-    private record Known(int generation, boolean exists, boolean inForce, Map<PartitionId, Slot> partitions, Map<Slot, Commit> held) {}
+    private record Known(
+            int generation,
+            boolean exists,
+            boolean inForce,
+            Map<PartitionId, Slot> partitions,
+            Map<Slot, Commit> held) {}
 
     /**
      * @param began where the group began, in the partitions that had no start offset so far
@@ -106,14 +105,14 @@ public final class ShareGroups {
 
     /** Whether the group's members must wait for the start offsets that a flip brought. */
     public static boolean awaitsOffsets(Shard shard, String name) {
-        return isCut(shard, name)
-                || (shard.cuts() != null && (isOutlived(shard, name) || !isInForce(shard, name)));
+        return isCut(shard, name) || (shard.cuts() != null && (isOutlived(shard, name) || !isInForce(shard, name)));
     }
 
     /** At a promotion: makes each group whose start offsets have crossed, so that nobody is told that it does not exist. */
     public static void arrive(Shard shard, List<CoordinatorRecord> records) {
         shard.names().stream()
-                .filter(name -> ShareOffsets.isHolder(name) && !shard.slots(name).isEmpty())
+                .filter(name ->
+                        ShareOffsets.isHolder(name) && !shard.slots(name).isEmpty())
                 .map(ShareOffsets::owner)
                 .filter(name -> shard.group(name) == null)
                 .forEach(name -> records.add(GroupCoordinatorRecordHelpers.newShareGroupEpochRecord(name, 1, 0)));
@@ -147,7 +146,8 @@ public final class ShareGroups {
     private static boolean isInForce(Shard shard, String name) {
         return !isCut(shard, name)
                 && shard.offsets(ShareOffsets.holder(name)).values().stream()
-                        .allMatch(commit -> ShareOffsets.isInForce(commit, shard.link().generation()));
+                        .allMatch(commit ->
+                                ShareOffsets.isInForce(commit, shard.link().generation()));
     }
 
     private static boolean isCut(Shard shard, String name) {

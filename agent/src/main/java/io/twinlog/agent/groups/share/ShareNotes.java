@@ -1,8 +1,5 @@
 package io.twinlog.agent.groups.share;
 
-import io.twinlog.core.link.Phase;
-import io.twinlog.core.link.Link;
-import io.twinlog.core.link.Cuts;
 import io.twinlog.agent.groups.coordinator.GroupRecords;
 import io.twinlog.agent.groups.coordinator.Shard;
 import io.twinlog.core.groups.Commit;
@@ -10,6 +7,9 @@ import io.twinlog.core.groups.Note;
 import io.twinlog.core.groups.ShareOffsets;
 import io.twinlog.core.groups.ShareState;
 import io.twinlog.core.groups.Slot;
+import io.twinlog.core.link.Cuts;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.link.Phase;
 import java.util.List;
 import java.util.UUID;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
@@ -20,7 +20,8 @@ final class ShareNotes {
 
     static ShareState read(Shard shard, String group, Slot slot, Commit held) {
         Commit note = shard.notes().get(note(group, slot));
-        return ShareState.of(held, note != null && (shard.covers(slot) || isOfSameRecords(shard, slot, note)) ? note : null);
+        return ShareState.of(
+                held, note != null && (shard.covers(slot) || isOfSameRecords(shard, slot, note)) ? note : null);
     }
 
     /** For another link's topic, which that link's failover may have cut. */
@@ -46,7 +47,8 @@ final class ShareNotes {
             return -1;
         }
         Link link = topics.link();
-        boolean rejoins = link.phase() == Phase.DEPOSED || (link.state().hasRejoinOrder() && !link.state().justHandedOver());
+        boolean rejoins = link.phase() == Phase.DEPOSED
+                || (link.state().hasRejoinOrder() && !link.state().justHandedOver());
         return link.generation() - (rejoins ? 1 : 0);
     }
 

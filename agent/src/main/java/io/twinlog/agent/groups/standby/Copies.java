@@ -1,6 +1,5 @@
 package io.twinlog.agent.groups.standby;
 
-import org.apache.kafka.coordinator.group.modern.share.ShareGroup;
 import io.twinlog.agent.groups.coordinator.GroupRecords;
 import io.twinlog.agent.groups.coordinator.Shard;
 import io.twinlog.core.groups.Note;
@@ -18,6 +17,7 @@ import java.util.stream.Collectors;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 import org.apache.kafka.coordinator.group.Group;
 import org.apache.kafka.coordinator.group.classic.ClassicGroup;
+import org.apache.kafka.coordinator.group.modern.share.ShareGroup;
 
 /** Makes a coordinator's offsets equal to the writer's. Only offsets on linked topics are ever touched. */
 public final class Copies {
@@ -117,7 +117,9 @@ public final class Copies {
         Set<Slot> deleted = new HashSet<>();
         Set<Slot> inherited = new HashSet<>();
         for (Slot slot : present) {
-            if (group.exists() && InheritedOffsets.stands(shard, name, slot, group.offsets().get(slot), records)) {
+            if (group.exists()
+                    && InheritedOffsets.stands(
+                            shard, name, slot, group.offsets().get(slot), records)) {
                 inherited.add(slot);
                 continue;
             }

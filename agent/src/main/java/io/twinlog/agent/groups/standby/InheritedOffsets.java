@@ -1,10 +1,10 @@
 package io.twinlog.agent.groups.standby;
 
-import io.twinlog.core.groups.Note;
 import io.twinlog.agent.groups.coordinator.GroupRecords;
 import io.twinlog.agent.groups.coordinator.Shard;
 import io.twinlog.core.groups.Commit;
 import io.twinlog.core.groups.GroupMark;
+import io.twinlog.core.groups.Note;
 import io.twinlog.core.groups.Slot;
 import io.twinlog.core.groups.WriterGroup;
 import io.twinlog.core.link.Position;
@@ -12,8 +12,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.UUID;
-import java.nio.charset.StandardCharsets;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 import org.jspecify.annotations.Nullable;
 
@@ -49,7 +47,11 @@ final class InheritedOffsets {
         for (String name : changed ? shard.names() : List.<String>of()) {
             WriterGroup<CoordinatorRecord> theirs = writers.get(name);
             Map<Slot, Commit> own = shard.offsets(name);
-            if (theirs != null && theirs.exists() && shard.isCopy(name) && Note.on(Note.Kind.GUEST, name).fits() && lastMs(own) > lastMs(theirs.offsets())) {
+            if (theirs != null
+                    && theirs.exists()
+                    && shard.isCopy(name)
+                    && Note.on(Note.Kind.GUEST, name).fits()
+                    && lastMs(own) > lastMs(theirs.offsets())) {
                 inherited.add(name);
                 own.forEach((slot, commit) -> records.add(GroupRecords.offset(marks, markOf(name, slot), commit)));
             }
@@ -58,7 +60,8 @@ final class InheritedOffsets {
     }
 
     /** Whether the local commit is inherited, and still later than the writer's. Otherwise its mark goes. */
-    static boolean stands(Shard shard, String group, Slot slot, @Nullable Commit writers, List<CoordinatorRecord> records) {
+    static boolean stands(
+            Shard shard, String group, Slot slot, @Nullable Commit writers, List<CoordinatorRecord> records) {
         String marks = GroupMark.group(shard.link().spec());
         Slot mark = markOf(group, slot);
         Commit inherited = shard.offset(marks, mark);

@@ -1,8 +1,5 @@
 package io.twinlog.agent.mirror.writer;
 
-import java.util.stream.Stream;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Map;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Doubts;
 import io.twinlog.agent.broker.LinkView;
@@ -22,7 +19,10 @@ import io.twinlog.core.link.Shadow;
 import io.twinlog.core.mirror.Standing;
 import io.twinlog.core.mirror.Standing.Kind;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.metadata.LeaderRecoveryState;
 import org.apache.kafka.metadata.PartitionRegistration;
