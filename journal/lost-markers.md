@@ -38,7 +38,7 @@ A commit that straddles any election or switchover joins the recovery point only
 
 ## Left
 
-- A version 1 transaction without the standby's note is unproven if its coordinator's log has been compacted since, if it is its producer's first in the partition since a flip, or if transactions of both outcomes fit.
+- A version 1 transaction without the standby's note is unproven if its coordinator's log has been compacted since, or if transactions of both outcomes fit.
   If its producer has no other under way there, it stays open and fails `check`. Kafka's tool can only abort it. Otherwise it shares that one's outcome, and the history names it.
 - The standby notes no dropped markers of offsets.
 - A loss that neither the disks nor Kafka's election show is found only when the standby compares. The producer may have written by then.

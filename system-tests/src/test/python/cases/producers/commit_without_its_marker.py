@@ -1,16 +1,17 @@
 """The writer loses one marker of each of several acknowledged transactions: some that had crossed, and some that had not. Each
 keeps its outcome through a lossless failover, whatever its producer does next, and one that was open is not committed.
 
-Then the new writer loses two, of producers whose past is not in its coordinator's log. The standby's word mends the one that
-had crossed. The other fails `check` until the operator aborts it."""
+Then the new writer loses three, of producers that the failover brought. Two have been compacted out of its coordinator's log. The
+standby's word mends the one that had crossed, and the other fails `check` until the operator aborts it."""
 
 import os
 import struct
+from pathlib import Path
 
 from books import come_back, lost
 from coordinators import ONE_LOG
 from lib import main, need, pair, read, until
-from markers import Unmarked, segment
+from markers import Unmarked, batches, segment
 from nodes import checked
 from pipelines import stable_offset
 from restores import accept_loss, await_problem
@@ -95,17 +96,29 @@ def abort_by_hand(servers, payer, topic):
     return Wire(servers).error(27, 1, body, -6)
 
 
-def without_a_past(p, noted, unproven):
+def remove_batch(file, index):
+    """As compaction would."""
+    kept = list(batches(file))
+    del kept[index]
+    Path(file).write_bytes(b"".join(kept))
+
+
+def without_a_past(p, noted, unproven, carried):
     await_zero_loss(p)
-    for one in (noted, unproven):
+    for one in (noted, unproven, carried):
         one.begin("west")
     noted.commit()
-    noted.add("noted")
+    noted.add("later")
     p.act("cut", "west", "--to", "east")
+    carried.commit()
+    carried.add("later")
     unproven.commit()
     unproven.add("later")
+    noted.add("noted")
     p.act("kill", "west")
-    for one in (noted, unproven):
+    # The completion that the last two addings follow.
+    remove_batch(segment(p, "west", "__transaction_state"), -3)
+    for one in (noted, unproven, carried):
         one.lose_marker()
     p.act("heal", "west")
     p.act("start", "west")
@@ -113,7 +126,7 @@ def without_a_past(p, noted, unproven):
     p.command("link accept-restore", p.west)
 
     await_problem(p.west, "transactions-hanging", "unproven-0")
-    until(lambda: not noted.tears(p.west), "the commit that the standby had noted")
+    until(lambda: not noted.tears(p.west) + carried.tears(p.west), "the two commits that can be proven")
     need(checked(p.west)[0] != 0 and len(events(p, "unproven")) == 1, "check passes, or the history is wrong")
     unproven.add("unproven")
     code = unproven.payer.produce("unproven", 1)
@@ -127,7 +140,7 @@ def check():
     with pair("--combined", *ONE_LOG) as p:
         p.topics(later=1)
         make_synchronous(p, "1s")
-        carried = [Unmarked(p, name, 1, begins=False) for name in ("noted", "unproven")]
+        carried = [Unmarked(p, name, 1, begins=False) for name in ("noted", "unproven", "carried")]
         through_a_failover(p)
         without_a_past(p, *carried)
         return "every transaction kept its outcome, or is named"

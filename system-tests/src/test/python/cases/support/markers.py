@@ -2,6 +2,7 @@
 
 import glob
 import os
+from pathlib import Path
 
 from books import other
 from lib import need, read, until
@@ -11,6 +12,14 @@ from settling import Payer
 
 def segment(p, cluster, topic):
     return max(glob.glob(f"{nodes(p, cluster)[0]['log_dir']}/{topic}-0/*.log"), key=os.path.getsize)
+
+
+def batches(file):
+    data = Path(file).read_bytes()
+    while data:
+        size = 12 + int.from_bytes(data[8:12], "big")
+        yield data[:size]
+        data = data[size:]
 
 
 class Unmarked:

@@ -1,5 +1,7 @@
 package io.twinlog.agent.producers;
 
+import io.twinlog.core.producers.OpenPart;
+import io.twinlog.core.producers.Marking;
 import io.twinlog.agent.log.Batches;
 import io.twinlog.agent.log.Logs;
 import io.twinlog.core.producers.Career;
@@ -63,8 +65,11 @@ final class Careers {
         }
     }
 
-    Career of(AbortedTransaction open, boolean mayLackLast) {
-        return Objects.requireNonNull(byPart.get(open)).career(mayLackLast);
+    /** @param oneLink whether every mark is of a flip of the transaction's own link */
+    Career of(OpenPart open, boolean oneLink, boolean mayLackLast) {
+        Reading read = Objects.requireNonNull(byPart.get(open.transaction()));
+        boolean forgets = oneLink ? read.forgetsSinceFlip : read.forgetsOwn;
+        return read.career(forgets || (open.inherited() && !read.beginsWithIt), mayLackLast);
     }
 
     private static final class Reading {
@@ -73,6 +78,15 @@ final class Careers {
         private long sinceMs = Career.NOT_YET;
         private long lastOffset = -1;
         private long lastMs;
+
+        /** Whether transactions of this cluster's own are left out, and whether that goes for any since the last mark. */
+        private boolean forgetsOwn;
+
+        private boolean forgetsSinceFlip;
+
+        /** Whether the first record after those lists the partition, as that of a transaction which a flip brought does. */
+        private boolean beginsWithIt;
+
         private @Nullable Entry last;
 
         /** That of the unfinished transaction's records. Its decision may have the next. */
@@ -92,6 +106,9 @@ final class Careers {
             TransactionalId id = entry.id();
             // A flip leaves a mark, and the other cluster's transactions are not in this log.
             if (holeEnd > lastOffset || id.mark() != null) {
+                boolean compacted = holeEnd > Math.max(0, lastOffset);
+                forgetsOwn |= compacted || !ended.isEmpty();
+                forgetsSinceFlip = compacted && id.mark() == null;
                 ended.clear();
                 sinceMs = record.timestamp();
                 last = null;
@@ -119,6 +136,10 @@ final class Careers {
                 }
                 writing = null;
             }
+            Marking before = last == null ? null : last.id().mark();
+            if (last == null || (before != null && before.retiredBy() != Marking.CARRIED)) {
+                beginsWithIt = entry.lists(open);
+            }
             last = entry;
             lastOffset = record.offset();
             lastMs = record.timestamp();
@@ -145,7 +166,7 @@ final class Careers {
             }
         }
 
-        Career career(boolean mayLackLast) {
+        Career career(boolean mayLackFirst, boolean mayLackLast) {
             List<Career.Transaction> all = new ArrayList<>(sole == null ? ended : List.of(sole));
             boolean alone = sole != null;
             if (last != null && last.lists(open) && Epoch.of(open).equals(writing)) {
@@ -153,7 +174,7 @@ final class Careers {
                 boolean decided = last.id().state() == State.ENDING && !alone;
                 all.add(new Career.Transaction(Fate.UNDER_WAY, decided ? lastMs : Career.NOT_YET, Career.NOT_YET));
             }
-            return new Career(all, alone ? Career.WHOLE : sinceMs, mayLackLast && !alone);
+            return new Career(all, alone ? Career.WHOLE : sinceMs, mayLackFirst, mayLackLast && !alone);
         }
     }
 }

@@ -230,7 +230,7 @@ public final class HangingTransactions {
             return Map.of();
         }
         var question = new Outcomes.AskOutcomes(
-                link.at(), hanging.stream().map(Outcomes.Epoch::of).collect(Collectors.toSet()), Set.of());
+                link.at(), hanging.stream().map(Outcomes.Epoch::of).collect(Collectors.toSet()), Set.of(), Set.of());
         List<Outcomes.Judged> answers = Futures.await(Futures.all(broker.liveBrokers().stream()
                 .map(id -> broker.network().call(new Address.Broker(id), question, TIMEOUT.multipliedBy(5)))
                 .toList()));

@@ -17,6 +17,7 @@ final class Judgement {
     private final Set<Epoch> committed = new HashSet<>();
     private final Set<Epoch> undecided = new HashSet<>();
     private final Set<AbortedTransaction> relisted = new HashSet<>();
+    private final Set<AbortedTransaction> committing = new HashSet<>();
 
     /** @param verified see {@link Entry#undecided} */
     Judgement(Outcomes.AskOutcomes question, boolean verified) {
@@ -37,11 +38,13 @@ final class Judgement {
             entry.undecided(verified).filter(question.open()::contains).ifPresent(undecided::add);
             if (entry.isToAbort()) {
                 question.unmarked().stream().filter(entry::lists).forEach(relisted::add);
+            } else if (entry.id().state() == State.ENDING) {
+                question.parts().stream().filter(entry::lists).forEach(committing::add);
             }
         }
     }
 
     synchronized Outcomes.Judged of(Steps.Coordinated coordinators) {
-        return new Outcomes.Judged(coordinators, committed, undecided, relisted);
+        return new Outcomes.Judged(coordinators, committed, undecided, relisted, committing);
     }
 }

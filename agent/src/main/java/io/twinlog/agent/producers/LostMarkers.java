@@ -1,5 +1,6 @@
 package io.twinlog.agent.producers;
 
+import io.twinlog.core.producers.Outcomes;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Doubts;
 import io.twinlog.agent.broker.Health;
@@ -142,7 +143,7 @@ public final class LostMarkers {
             return false;
         }
         Suspect known = suspects.get(open);
-        return known != null && known.leader.leads() ? known.stage.holds : precedesLoss(log.get(), open.firstOffset());
+        return known != null && known.leader.leads() ? known.stage.holds : precedesLoss(log.get(), open);
     }
 
     /** A coordinator's marker is let in. The history says so if it may end an earlier transaction too, of another outcome. */
@@ -184,10 +185,18 @@ public final class LostMarkers {
                 : broker.service(Doubts.class).lossEpoch(partition);
     }
 
-    /** What a lossless failover found open is left to {@link HangingTransactions}. */
-    private boolean precedesLoss(UnifiedLog log, long offset) {
-        return epochAt(log, offset) < lossEpoch(log.topicPartition())
-                && !HangingTransactions.precedesFailover(broker.view(), log, offset);
+    /** What a lossless failover found open, and does not commit, is left to {@link HangingTransactions}. */
+    private boolean precedesLoss(UnifiedLog log, AbortedTransaction open) {
+        return epochAt(log, open.firstOffset()) < lossEpoch(log.topicPartition())
+                && (!HangingTransactions.precedesFailover(broker.view(), log, open.firstOffset())
+                        || isCommittedByFailover(log, open));
+    }
+
+    private boolean isCommittedByFailover(UnifiedLog log, AbortedTransaction open) {
+        Link link = broker.view().linkOfTopic(open.topic());
+        return link != null
+                && HangingTransactions.precedesFailover(broker.view(), log, open.firstOffset())
+                && Outcomes.Stored.of(broker, link).outcomes().commits(open);
     }
 
     private static int epochAt(UnifiedLog log, long offset) {
@@ -237,15 +246,17 @@ public final class LostMarkers {
                     .isPresent()) {
                 leader.openBelow(Long.MAX_VALUE).stream()
                         .map(one -> leader.aborted(one.producerId(), one.producerEpoch(), one.currentTxnStartOffset()))
-                        .filter(one -> inherited.test(one.firstOffset()) || precedesLoss(log, one.firstOffset()))
+                        .filter(one -> inherited.test(one.firstOffset()) || precedesLoss(log, one))
                         .forEach(one -> found.put(one, leader));
             }
         }
         suspects.values().removeIf(suspect -> !suspect.leader.equals(found.get(suspect.open)));
         found.forEach((open, leader) -> {
             if (!suspects.containsKey(open)) {
-                boolean lost = precedesLoss(leader.log(), open.firstOffset());
-                suspects.put(open, new Suspect(leader, open, lost ? Stage.ASKING : Stage.INHERITED));
+                boolean lost = precedesLoss(leader.log(), open);
+                Suspect suspect = new Suspect(leader, open, lost ? Stage.ASKING : Stage.INHERITED);
+                suspect.fates = isCommittedByFailover(leader.log(), open) ? Set.of(Fate.COMMITTED) : Set.of();
+                suspects.put(open, suspect);
             }
         });
     }
@@ -279,7 +290,7 @@ public final class LostMarkers {
         unasked.stream()
                 .collect(Collectors.groupingBy(
                         suspect -> suspect.leader, Collectors.mapping(suspect -> suspect.open, Collectors.toList())))
-                .forEach((leader, open) -> parts.addAll(OpenParts.read(leader.log(), open)));
+                .forEach((leader, open) -> parts.addAll(OpenParts.read(broker.view(), leader.log(), open)));
         Map<AbortedTransaction, Set<Fate>> answers = questions.ask(parts);
         unasked.forEach(suspect -> suspect.fates = answers.getOrDefault(suspect.open, Set.of()));
     }
@@ -292,7 +303,7 @@ public final class LostMarkers {
         // A marker would then end two transactions.
         boolean mayBeJoined = underWay
                 ? epochAt(log, suspect.lastOffset) != epochAt(log, suspect.open.firstOffset())
-                : suspect.stage == Stage.ASKING && !precedesLoss(log, suspect.lastOffset);
+                : suspect.stage == Stage.ASKING && epochAt(log, suspect.lastOffset) >= lossEpoch(log.topicPartition());
         if (underWay && suspect.stage == Stage.INHERITED) {
             suspect.fates = Set.of(Fate.UNDER_WAY);
         }

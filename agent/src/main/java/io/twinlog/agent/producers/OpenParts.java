@@ -1,5 +1,7 @@
 package io.twinlog.agent.producers;
 
+import io.twinlog.core.link.Link;
+import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.log.Batches;
 import io.twinlog.agent.log.Logs;
 import io.twinlog.core.producers.Career;
@@ -37,15 +39,17 @@ final class OpenParts {
     private OpenParts() {}
 
     /** Blocks. */
-    static List<OpenPart> read(UnifiedLog log, List<AbortedTransaction> open) {
+    static List<OpenPart> read(LinkView view, UnifiedLog log, List<AbortedTransaction> open) {
         OpenParts reader = new OpenParts();
         open.forEach(one -> reader.byProducer.put(one.producerId(), new Trail(one)));
         LongSummaryStatistics firsts =
                 open.stream().mapToLong(AbortedTransaction::firstOffset).summaryStatistics();
         Batches.scan(log, firsts.getMin() - MAX_OFFSETS, firsts.getMax() + 1, reader::visit);
         long sinceMs = reader.nextOffset == 0 ? Career.NOT_YET : reader.sinceMs;
+        Link link = view.linkOfTopic(log.topicPartition().topic());
+        long flip = link == null || view.cuts(link).isEmpty() ? 0 : Logs.lineage(log).startOfBand(link.generation());
         return reader.byProducer.values().stream()
-                .map(trail -> new OpenPart(trail.open, List.copyOf(trail.markers), Math.max(sinceMs, trail.droppedMs)))
+                .map(trail -> new OpenPart(trail.open, List.copyOf(trail.markers), Math.max(sinceMs, trail.droppedMs), trail.open.firstOffset() < flip))
                 .toList();
     }
 

@@ -34,7 +34,7 @@ final class OutcomeSearch {
                                 open.stream().map(Outcomes.Epoch::of).collect(Collectors.toSet()),
                                 open.stream()
                                         .filter(history.commits()::contains)
-                                        .collect(Collectors.toSet()))))
+                                        .collect(Collectors.toSet()), open)))
                 .thenApply(outcomes -> {
                     found.outcomes = found.outcomes.and(outcomes);
                     found.hasOutcomes = true;
@@ -55,6 +55,7 @@ final class OutcomeSearch {
                     all.committed().addAll(answer.committed());
                     all.undecided().addAll(answer.undecided());
                     all.unmarked().removeAll(answer.relisted());
+                    all.unmarked().addAll(answer.committing());
                     return answer.coordinators();
                 });
         return Rounds.coordinators(site, ask, names -> {}).get().thenApply(done -> all);

@@ -12,9 +12,10 @@ import java.util.Set;
  *
  * @param transactions oldest first
  * @param sinceMs none that ended after this time is left out; {@link #WHOLE} if none is
+ * @param mayLackFirst whether the open one may be among those that are left out
  * @param mayLackLast whether there may have been later ones
  */
-public record Career(List<Transaction> transactions, long sinceMs, boolean mayLackLast) {
+public record Career(List<Transaction> transactions, long sinceMs, boolean mayLackFirst, boolean mayLackLast) {
     public static final long WHOLE = Long.MIN_VALUE;
 
     /** Stands for a time that has not come. */
@@ -44,6 +45,7 @@ public record Career(List<Transaction> transactions, long sinceMs, boolean mayLa
                 ended.set(0);
             }
         }
+        mayPrecedeAll &= mayLackFirst;
         if (ended.isEmpty() || (!mayLackLast && ended.nextSetBit(0) == transactions.size() && !mayPrecedeAll)) {
             // The two logs do not fit, so nothing is ruled out.
             ended.set(0, transactions.size() + 1);

@@ -8,8 +8,9 @@ import java.util.List;
  *
  * @param earlier the producer's last markers before it, of its epoch, oldest first
  * @param sinceMs no marker after this time is left out
+ * @param inherited whether it began before the flip that brought its topic here
  */
-public record OpenPart(AbortedTransaction transaction, List<Marker> earlier, long sinceMs) {
+public record OpenPart(AbortedTransaction transaction, List<Marker> earlier, long sinceMs, boolean inherited) {
     /** @param endsRecords false if no record precedes it, so that it may only repeat the last */
     public record Marker(long timeMs, boolean endsRecords) {}
 }

@@ -1,5 +1,6 @@
 package io.twinlog.core.producers;
 
+import java.util.Objects;
 import io.twinlog.core.Call;
 import io.twinlog.core.call.LocalCluster;
 import io.twinlog.core.call.Steps;
@@ -14,7 +15,7 @@ import java.util.Set;
  * The rest share the fate of their producer's last transaction.
  *
  * @param committed those of version 2 that their coordinator had completed, so that their marker was lost
- * @param unmarked those whose commit marker this cluster dropped in following the writer
+ * @param unmarked those whose commit marker this cluster dropped in following the writer, or may yet lose since it comes after the logs are synced
  * @param undecided those whose records crossed before their adding
  */
 public record Outcomes(Set<Epoch> committed, Set<AbortedTransaction> unmarked, Set<Epoch> undecided) {
@@ -44,16 +45,32 @@ public record Outcomes(Set<Epoch> committed, Set<AbortedTransaction> unmarked, S
 
     public record Unmarked(Set<AbortedTransaction> commits) {}
 
-    /** To each broker, once its coordinators have settled. */
-    public record AskOutcomes(LinkVersion link, Set<Epoch> open, Set<AbortedTransaction> unmarked)
-            implements Call<Judged> {}
+    /**
+     * To each broker, once its coordinators have settled.
+     *
+     * @param parts those of the open epochs; absent before 0.5.1
+     */
+    public record AskOutcomes(LinkVersion link, Set<Epoch> open, Set<AbortedTransaction> unmarked, Set<AbortedTransaction> parts)
+            implements Call<Judged> {
+        public AskOutcomes {
+            parts = Objects.requireNonNullElse(parts, Set.of());
+        }
+    }
 
-    /** @param relisted the unmarked ones in whose partition a later transaction is aborted, and takes them with it */
+    /**
+     * @param relisted the unmarked ones in whose partition a later transaction is aborted, and takes them with it
+     * @param committing the parts to which a coordinator is about to send a commit marker; absent before 0.5.1
+     */
     public record Judged(
             Steps.Coordinated coordinators,
             Set<Epoch> committed,
             Set<Epoch> undecided,
-            Set<AbortedTransaction> relisted) {}
+            Set<AbortedTransaction> relisted,
+            Set<AbortedTransaction> committing) {
+        public Judged {
+            committing = Objects.requireNonNullElse(committing, Set.of());
+        }
+    }
 
     public boolean commits(AbortedTransaction open) {
         return unmarked.contains(open) || committed.contains(Epoch.of(open));

@@ -19,8 +19,7 @@ class CareerTest {
     void markersAreCountedWhereClocksCannotTell() {
         Career career = new Career(
                 List.of(new Transaction(Fate.ABORTED, 10, 12), new Transaction(Fate.COMMITTED, 14, 16), LIVE),
-                Career.WHOLE,
-                true);
+                Career.WHOLE, true, true);
 
         assertThat(career.fatesOf(after(), SKEW)).containsExactly(Fate.ABORTED);
         assertThat(career.fatesOf(after(new Marker(11, true)), SKEW)).containsExactly(Fate.COMMITTED);
@@ -30,7 +29,7 @@ class CareerTest {
 
     @Test
     void aTransactionWhoseAddingWasLostIsNotTakenForTheLastCommit() {
-        Career career = new Career(List.of(new Transaction(Fate.COMMITTED, 10, 12)), Career.WHOLE, true);
+        Career career = new Career(List.of(new Transaction(Fate.COMMITTED, 10, 12)), Career.WHOLE, true, true);
 
         assertThat(career.fatesOf(after(new Marker(11, true)), SKEW)).containsExactly(Fate.UNHEARD);
     }
@@ -39,8 +38,7 @@ class CareerTest {
     void aMarkerAfterTheCompactedPartRulesThatPartOut() {
         Career career = new Career(
                 List.of(new Transaction(Fate.ABORTED, 1000, 1002), new Transaction(Fate.COMMITTED, 2000, 2002)),
-                500,
-                true);
+                500, true, true);
 
         assertThat(career.fatesOf(after(new Marker(7, true), new Marker(1001, true)), SKEW))
                 .containsExactly(Fate.COMMITTED);
@@ -49,7 +47,7 @@ class CareerTest {
 
     @Test
     void logsThatDoNotFitProveNothing() {
-        Career career = new Career(List.of(new Transaction(Fate.COMMITTED, 10, 12)), Career.WHOLE, false);
+        Career career = new Career(List.of(new Transaction(Fate.COMMITTED, 10, 12)), Career.WHOLE, true, false);
 
         assertThat(career.fatesOf(after(new Marker(9000, true)), SKEW)).contains(Fate.FORGOTTEN);
     }
@@ -78,11 +76,11 @@ class CareerTest {
             Career career = new Career(
                     all.subList(compacted, kept),
                     compacted == 0 ? Career.WHOLE : all.get(compacted - 1).completedMs(),
-                    kept < count || random.nextBoolean());
+                    true, kept < count || random.nextBoolean());
             OpenPart part = new OpenPart(
                     OPEN,
                     markers.subList(unread, markers.size()),
-                    unread == 0 ? Career.WHOLE : markers.get(unread - 1).timeMs());
+                    unread == 0 ? Career.WHOLE : markers.get(unread - 1).timeMs(), false);
             Fate shown = open < kept ? all.get(open).fate() : Fate.UNHEARD;
 
             assertThat(career.fatesOf(part, SKEW))
@@ -92,6 +90,6 @@ class CareerTest {
     }
 
     private static OpenPart after(Marker... markers) {
-        return new OpenPart(OPEN, List.of(markers), Career.WHOLE);
+        return new OpenPart(OPEN, List.of(markers), Career.WHOLE, false);
     }
 }

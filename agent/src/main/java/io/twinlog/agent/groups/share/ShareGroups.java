@@ -1,5 +1,6 @@
 package io.twinlog.agent.groups.share;
 
+import java.util.ArrayList;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.groups.coordinator.Coordinator;
 import io.twinlog.agent.groups.coordinator.CoordinatorInternals;
@@ -167,16 +168,21 @@ public final class ShareGroups {
     }
 
     /** A group that fails is tried again the next time, and holds up no other. For one thread. */
-    public void sync(Coordinator coordinator) {
-        attempt(() -> coordinator
+    public void sync(List<Coordinator> coordinators) {
+        List<Runnable> installed = new ArrayList<>();
+        coordinators.forEach(coordinator -> attempt(() -> coordinator
                 .read(ShareGroups::list)
                 .forEach((name, group) -> attempt(() -> {
                     if (group.inForce()) {
                         note(coordinator, name, group);
                     } else {
-                        resets.install(coordinator, name, group.generation());
+                        installed.add(resets.install(coordinator, name, group.generation()));
                     }
-                })));
+                }))));
+        if (!installed.isEmpty()) {
+            resets.sync();
+            installed.forEach(ShareGroups::attempt);
+        }
     }
 
     /**

@@ -1,5 +1,13 @@
 package io.twinlog.agent.groups.share;
 
+import org.apache.kafka.common.internals.Topic;
+import io.twinlog.agent.log.SyncedLogs;
+import io.twinlog.agent.call.Access;
+import io.twinlog.core.call.Address;
+import io.twinlog.core.Futures;
+import io.twinlog.core.Call;
+import java.util.stream.Stream;
+import java.time.Duration;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.groups.coordinator.Coordinator;
 import io.twinlog.agent.groups.coordinator.CoordinatorInternals;
@@ -33,16 +41,35 @@ final class ShareResets {
     /** A restore that has not made its topic by then has failed. */
     private static final long RESTORING_MS = 60_000;
 
+    private static final Duration SYNC_LIMIT = Duration.ofSeconds(3);
+
     private final Broker broker;
+
+    /** To each broker. */
+    record SyncShareState() implements Call<Done> {}
 
     /** @param uncut the offsets in partitions that are still closed */
     private record Crossed(Map<Slot, Commit> cut, Map<Slot, Commit> uncut, Map<PartitionId, ShareState> states) {}
 
     ShareResets(Broker broker) {
         this.broker = broker;
+        broker.calls().serve(SyncShareState.class, Access.NODE, (call, caller) -> {
+            SyncedLogs.sync(broker, SyncedLogs.replicas(broker, Stream.of(Topic.SHARE_GROUP_STATE_TOPIC_NAME)));
+            return Done.DONE;
+        });
     }
 
-    void install(Coordinator coordinator, String name, int generation) {
+    /** Blocks, but not long for a silent broker. After a loss of power, nothing would install again what counts as in force. */
+    void sync() {
+        Futures.await(Futures.all(broker.liveBrokers().stream()
+                .map(id -> broker.network()
+                        .call(new Address.Broker(id), new SyncShareState(), SYNC_LIMIT)
+                        .exceptionally(silence -> Done.DONE))
+                .toList()));
+    }
+
+    /** Gives Kafka the state that has crossed. Returns what puts that in force, which must wait for {@link #sync}. */
+    Runnable install(Coordinator coordinator, String name, int generation) {
         String holder = ShareOffsets.holder(name);
         Crossed crossed = ShareGroups.write(coordinator, generation, (shard, records) -> {
             Crossed found = crossed(shard, holder);
@@ -57,7 +84,7 @@ final class ShareResets {
         crossed.uncut().keySet().forEach(slot -> offsets.put(slot, ShareGroups.NO_START));
         alter(name, offsets);
         ShareGroups.await(StoredStarts.writeRuns(broker, name, crossed.states()).thenApply(written -> Done.DONE));
-        ShareGroups.write(coordinator, generation, (shard, records) -> {
+        return () -> ShareGroups.write(coordinator, generation, (shard, records) -> {
             crossed.uncut().forEach((slot, start) -> ShareStarts.defer(shard, name, slot, start, records));
             // Its members may have died with their region, after they had begun in another topic.
             Note returned = Note.on(Note.Kind.RETURNED, name);

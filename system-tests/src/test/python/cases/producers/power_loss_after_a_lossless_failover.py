@@ -1,0 +1,72 @@
+"""A lossless failover finishes a commit whose markers had not crossed, and brings a share group. The new writer then loses all
+that it has not synced of the commit's logs and of the share groups' state, and nothing of its other logs. The commit must
+stay whole, also if its producer aborts the next, and the share group where it was."""
+
+import os
+from pathlib import Path
+
+from confluent_kafka.admin import AlterConfigOpType, ConfigEntry, ConfigResource
+
+from coordinators import ONE_LOG
+from lib import Java, admin, main, need, pair, read, until, write
+from markers import batches, segment
+from nodes import Log, nodes
+from settling import Payer
+from synchronous import await_zero_loss, high_watermark
+
+SHARE_STATE = "__share_group_state"
+BELOW_A_MARKER = 75
+
+
+def limit_batches(p, size):
+    client = admin(p.east)
+    entry = ConfigEntry("max.message.bytes", str(size), incremental_operation=AlterConfigOpType.SET)
+    topic = ConfigResource("topic", "pay", incremental_configs=[entry])
+    client.incremental_alter_configs([topic])[topic].result(30)
+
+
+def lose_unsynced(p, topic):
+    points = Path(nodes(p, "west")[0]["log_dir"], "recovery-point-offset-checkpoint").read_text().splitlines()
+    synced = next((int(line.split()[2]) for line in points if line.startswith(f"{topic} 0 ")), 0)
+    file = segment(p, "west", topic)
+    os.truncate(file, sum(len(batch) for batch in batches(file) if int.from_bytes(batch[:8], "big") < synced))
+
+
+def ask_queue(p, cluster, step):
+    program = Java(p, "queue", "Queue", cluster, step)
+    until(lambda: "done" in program.lines or program.process.poll(), "the share group's answer", 120)
+    return program.lines
+
+
+def check():
+    with pair("--combined", *ONE_LOG, "--set", "share.coordinator.state.topic.num.partitions=1") as p:
+        p.topics(pay=1, t=1)
+        write(p.east, "t", ["done", "due"])
+        need("done" in ask_queue(p, p.east, "1"), "inconclusive: no start offset")
+        limit_batches(p, BELOW_A_MARKER)
+        log = Log(p, "east")
+        payer = Payer(p.east, "payer", 1, "pay").pay()
+        # Kafka gives such a marker up.
+        log.wait_for("while sending txn marker")
+        limit_batches(p, 1_000_000)
+        await_zero_loss(p)
+        report, cuts = p.fail_over()
+        need(report["lossless"] and cuts["pay", 0] == 1, f"inconclusive: {report['doubt']}, {cuts}")
+        payer.move(p.west)
+        need(payer.add("pay") == 0 and read(p.west, "pay") == ["r0"], "the commit was not finished")
+        need("start 1" in ask_queue(p, p.west, "start"), "the start offset has not crossed")
+
+        p.act("kill", "west")
+        for topic in ("pay", SHARE_STATE):
+            lose_unsynced(p, topic)
+        p.act("start", "west")
+        need(payer.abort(p.west) == 0, "inconclusive: it cannot abort")
+        until(lambda: high_watermark(p.west, "pay") > 1, "a marker")
+        wrong = [] if read(p.west, "pay") == ["r0"] else ["the commit is undone"]
+        if "start 1" not in ask_queue(p, p.west, "start"):
+            wrong.append("the share group has lost its start offset")
+        need(not wrong, "; ".join(wrong))
+        return "both stand"
+
+
+main(check)
