@@ -5,10 +5,9 @@ stay whole, also if its producer aborts the next, and the share group where it w
 import os
 from pathlib import Path
 
-from confluent_kafka.admin import AlterConfigOpType, ConfigEntry, ConfigResource
-
 from coordinators import ONE_LOG
-from lib import Java, admin, main, need, pair, read, until, write
+from lib import Java, main, need, pair, read, until, write
+from logs import configure
 from markers import batches, segment
 from nodes import Log, nodes
 from settling import Payer
@@ -19,10 +18,7 @@ BELOW_A_MARKER = 75
 
 
 def limit_batches(p, size):
-    client = admin(p.east)
-    entry = ConfigEntry("max.message.bytes", str(size), incremental_operation=AlterConfigOpType.SET)
-    topic = ConfigResource("topic", "pay", incremental_configs=[entry])
-    client.incremental_alter_configs([topic])[topic].result(30)
+    configure(p.east, "pay", {"max.message.bytes": str(size)})
 
 
 def lose_unsynced(p, topic):

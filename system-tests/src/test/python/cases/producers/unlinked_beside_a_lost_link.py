@@ -1,24 +1,22 @@
 """Unlinked pipelines must go on, and start again, whatever becomes of a link of some topics and all groups: while it waits for
 a standby that is cut off, and once it has been failed over. Their broker restarts each time, with their offsets open.
-After the failback, the instances that they fenced meanwhile must stay fenced."""
+After the failback, the instances that they fenced meanwhile must stay fenced. An unlinked share group must be served too."""
 
+import time
 from contextlib import contextmanager
 
 from coordinators import ONE_LOG, is_silent
-from lib import Short, main, need, pair, until
+from lib import Java, Short, expect, main, need, pair, until, write
 from linking import await_ready
 from nodes import checked
 from pipelines import Librdkafka, Pipeline, libraries, link_some_topics
-
-wrong = []
-
 
 @contextmanager
 def noting_failure():
     try:
         yield
     except Short as failure:
-        wrong.append(str(failure))
+        expect(False, str(failure))
 
 
 def crash_under(p, pipelines):
@@ -36,6 +34,16 @@ def go_on(running, restarting):
         pipeline.start()
     for pipeline in running + restarting:
         pipeline.run()
+
+
+@noting_failure()
+def read_as_a_queue(p):
+    member, end = Java(p, "member", "ShareReader", p.east, "input"), time.monotonic() + 90
+    while "job" not in member.lines and time.monotonic() < end:
+        write(p.east, "input", ["job"])
+        time.sleep(0.5)
+    member.process.kill()
+    need("job" in member.lines, "a share group of an unlinked topic gets nothing")
 
 
 def check():
@@ -72,6 +80,7 @@ def check():
         p.act("start", "east")
         until(lambda: p.command("status", p.east)["phase"] == "DEPOSED", "east has heard of the failover")
         go_on([slow], [])
+        read_as_a_queue(p)
         go_on(running, restarting)
         Pipeline(Librdkafka(p.east), p.east, "service")
         # Its latest instance has written nothing, and the next broker does not know what the earlier ones wrote.
@@ -87,7 +96,6 @@ def check():
             for pipeline in running:
                 pipeline.run()
         go_on([], restarting)
-        need(not wrong, "; ".join(wrong))
         return "the pipelines went on, and the fenced instance did not"
 
 

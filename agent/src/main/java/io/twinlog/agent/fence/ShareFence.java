@@ -1,5 +1,7 @@
 package io.twinlog.agent.fence;
 
+import org.apache.kafka.network.Request;
+import io.twinlog.agent.broker.TransactionOwners;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Withdrawals;
 import io.twinlog.core.link.Link;
@@ -21,10 +23,15 @@ import org.jspecify.annotations.Nullable;
 final class ShareFence {
     private final Broker broker;
     private final Fence fence;
+    private final Listeners listeners;
+    private final UnlinkedSessions sessions;
 
     ShareFence(Broker broker, Fence fence) {
         this.broker = broker;
         this.fence = fence;
+        listeners = new Listeners(broker);
+        sessions = new UnlinkedSessions(broker);
+        broker.provide(UnlinkedSessions.class, sessions);
     }
 
     void register() {
@@ -55,7 +62,10 @@ final class ShareFence {
     /** Before the change, and again before its answer. */
     private void guard(ApiKeys api, Errors error, Function<AbstractRequest, @Nullable String> group) {
         broker.requests().before(api, request -> {
-            boolean closed = isClosed(group.apply(request.body()));
+            sessions.note(request);
+            // Only the coordinator can tell what a member reads.
+            boolean closed = isClosed(group.apply(request.body()))
+                    && !(mayBeUnlinked(request) && (api == ApiKeys.SHARE_GROUP_HEARTBEAT || sessions.include(request)));
             if (closed) {
                 broker.requests().fail(request, error.exception());
             }
@@ -64,9 +74,21 @@ final class ShareFence {
         broker.requests()
                 .after(
                         api,
-                        (request, response) -> isClosed(group.apply(request.body())) && !sendsOn(response)
+                        (request, response) -> isClosed(group.apply(request.body())) && !sendsOn(response) && !isUnlinked(request)
                                 ? Withdrawals.answer(request)
                                 : response);
+    }
+
+    private boolean mayBeUnlinked(Request request) {
+        return listeners.followed(request) == null
+                && broker.links().stream().noneMatch(TransactionOwners::hasAllTopics);
+    }
+
+    private boolean isUnlinked(Request request) {
+        return mayBeUnlinked(request)
+                && (request.body() instanceof ShareGroupHeartbeatRequest beat
+                        ? broker.service(UnlinkedGroups.class).include(beat.apiKey(), beat.data().groupId())
+                        : sessions.include(request));
     }
 
     /** Only such refusals make a consumer look for another broker. They hand out and acknowledge nothing. */

@@ -1,5 +1,6 @@
 package io.twinlog.agent.groups;
 
+import org.apache.kafka.common.message.ShareGroupHeartbeatRequestData;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.fence.UnlinkedGroups;
 import io.twinlog.agent.groups.coordinator.Coordinator;
@@ -28,8 +29,9 @@ final class OwnMembers {
         boolean follows = shard.follows(client);
         boolean unlinked = !follows && shard.isUnlinked(group, Subscriptions.askedFor(request));
         broker.service(UnlinkedGroups.class).note(group, unlinked);
+        // A standby never touches a share group, so that needs no mark.
         Coordinator coordinator =
-                unlinked || marks(shard, group, follows).isEmpty() ? null : coordinators.of(shard.link(), group);
+                unlinked || request instanceof ShareGroupHeartbeatRequestData || marks(shard, group, follows).isEmpty() ? null : coordinators.of(shard.link(), group);
         if (coordinator != null) {
             // The present operation is Kafka's, and may refuse the member. This one follows it.
             coordinator.submitIfNeeded((later, records) -> {

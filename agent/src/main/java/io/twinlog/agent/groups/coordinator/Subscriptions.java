@@ -1,5 +1,7 @@
 package io.twinlog.agent.groups.coordinator;
 
+import org.apache.kafka.common.message.ShareGroupHeartbeatRequestData;
+import org.apache.kafka.coordinator.group.modern.ModernGroup;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.Set;
@@ -36,7 +38,7 @@ public final class Subscriptions {
             // They are known from the end of its first rebalance on.
             return classic.subscribedTopics().orElse(Sessions.isForming(group) ? Set.of() : Set.of(ANY)).stream();
         }
-        if (group instanceof ConsumerGroup modern) {
+        if (group instanceof ModernGroup<?> modern) {
             return modern.subscribedTopicNames().keySet().stream();
         }
         return group instanceof StreamsGroup streams && streams.topology().isPresent()
@@ -68,6 +70,9 @@ public final class Subscriptions {
         }
         if (request instanceof ConsumerGroupHeartbeatRequestData heartbeat
                 && heartbeat.subscribedTopicNames() != null) {
+            return heartbeat.subscribedTopicNames().stream();
+        }
+        if (request instanceof ShareGroupHeartbeatRequestData heartbeat && heartbeat.subscribedTopicNames() != null) {
             return heartbeat.subscribedTopicNames().stream();
         }
         return request instanceof StreamsGroupHeartbeatRequestData heartbeat && heartbeat.topology() != null

@@ -1,5 +1,6 @@
 package io.twinlog.agent.groups.share;
 
+import io.twinlog.agent.fence.UnlinkedSessions;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.GroupCoordinators;
 import io.twinlog.agent.broker.LinkView;
@@ -44,7 +45,7 @@ public final class ShareFetches {
         String group = request.body(ShareFetchRequest.class).data().groupId();
         LinkView view = broker.view();
         Link link = group == null ? null : view.linkOfGroup(group);
-        if (link == null || Shard.cuts(view, link) == null) {
+        if (link == null || Shard.cuts(view, link) == null || broker.service(UnlinkedSessions.class).include(request)) {
             return false;
         }
         var question = new AwaitShareGroup(link.spec().id(), link.generation(), group);
