@@ -38,6 +38,7 @@ def check():
         p.act("slow", "east", "--to", "west", "--rate", LINE)
         threading.Thread(target=offer, args=(p.west,), daemon=True).start()
         time.sleep(30)
+        began = time.monotonic()
         rejoin, allowed = begin("rejoin", "--bootstrap-server", p.east), 3 * 30 * RECORD * RECORDS_A_SECOND / LINE
         with suppress(TimeoutExpired):
             rejoin.wait(allowed)
@@ -45,7 +46,7 @@ def check():
         rejoin.kill()
         need(status is not None, f"the rejoin had not ended after {allowed:.0f} s")
         need(status == 0, "the rejoin failed")
-        return "the rejoin ended under load"
+        return f"the rejoin ended under load in {time.monotonic() - began:.0f} s"
 
 
-main(check, known="the rejoin had not ended")
+main(check)

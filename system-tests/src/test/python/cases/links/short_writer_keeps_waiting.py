@@ -1,6 +1,9 @@
 """One broker of the writer loses power and the tail of a log, and the line is cut. A client writes to a sound partition on the
 other broker, both while the first is down and after its return. That must not degrade the link, since only the standby has
-the lost records, and the failover that keeps them must stay lossless. A broker that stops in order has lost nothing."""
+the lost records, and the failover that keeps them must stay lossless. But a partition that went offline while the standby was
+there, in order or in a crash, stops no other when the line is cut later."""
+
+import time
 
 from confluent_kafka.admin import NewTopic
 
@@ -24,6 +27,15 @@ def check():
         p.act("start", f"east/{struck['id']}")
         await_zero_loss(p)
 
+        p.act("kill", f"east/{struck['id']}")
+        until(lambda: "leaderless" in checked(p.east)[1], "the crash is noticed")
+        time.sleep(5)
+        p.lag()
+        need(acknowledged(p.east, "other", 40), "a partition that was offline already kept the link from degrading")
+        p.act("heal", "east")
+        p.act("start", f"east/{struck['id']}")
+        await_zero_loss(p)
+
         # A slow machine must not degrade the link before the fault.
         make_synchronous(p, "never")
         paid = named("p", 0, 100)
@@ -31,10 +43,10 @@ def check():
         write(p.east, "pay", paid, **{"batch.num.messages": 10})
         await_zero_loss(p)
 
+        p.lag()
         p.act("power-loss", f"east/{struck['id']}")
         if any(batches(f"{struck['log_dir']}/pay-0")):
             lose_tail(f"{struck['log_dir']}/pay-0", 0.5)
-        p.lag()
         p.command("link alter", p.east, "--degrade-after", "1s")
         need(not acknowledged(p.east, "other", 12), "the link degraded while a log had no leader")
         p.act("start", f"east/{struck['id']}")

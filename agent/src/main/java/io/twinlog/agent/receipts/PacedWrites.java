@@ -1,5 +1,15 @@
 package io.twinlog.agent.receipts;
 
+import io.twinlog.core.call.Done;
+
+import io.twinlog.core.call.Address;
+
+import io.twinlog.core.receipts.Arrears.TellArrears;
+
+import io.twinlog.agent.call.Access;
+
+import io.twinlog.core.link.FirstCopy;
+
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Health;
 import io.twinlog.agent.broker.Leases;
@@ -49,6 +59,8 @@ final class PacedWrites {
     /** Keeps a client whose write found no room in memory from sending it again at once. */
     private static final Duration REST = Duration.ofSeconds(5);
 
+    private static final Duration TELLING = Duration.ofSeconds(2);
+
     private final Broker broker;
     private final Protections protections;
     private final Leases leases;
@@ -66,6 +78,7 @@ final class PacedWrites {
     private static final class OfLink {
         final Pushback<TopicPartition, Request> pushback = new Pushback<>(System.nanoTime());
         volatile long slowUntilNanos = System.nanoTime();
+        long toldNanos = System.nanoTime();
 
         boolean slows() {
             return slowUntilNanos - System.nanoTime() > 0;
@@ -81,6 +94,7 @@ final class PacedWrites {
         this.onWait = onWait;
         broker.requests().before(ApiKeys.PRODUCE, this::holds);
         broker.health().register(this::report);
+        broker.calls().serve(TellArrears.class, Access.NODE, (call, caller) -> hear(call));
     }
 
     /** Otherwise a write goes to Kafka at once: it is either refused there, or waits for nobody. */
@@ -120,11 +134,15 @@ final class PacedWrites {
         return false;
     }
 
-    /** Making a link must not slow production. Its backlog is still measured, to know when it may begin to hold. */
+    /** A first copy must not slow production. Its backlog is still measured, to know when the link may begin to hold. */
     private static boolean isInFirstCopy(LinkView view, @Nullable Link link) {
-        return link != null
-                && link.state().protection().equals(Protection.NONE)
-                && view.cuts(link).isEmpty();
+        if (link == null || !link.state().protection().degraded()) {
+            return false;
+        }
+        return (link.state().protection().equals(Protection.NONE) && view.cuts(link).isEmpty())
+                || view.attachment(link.name(), FirstCopy.KEY, FirstCopy.class)
+                        .filter(copy -> copy.lasts(link))
+                        .isPresent();
     }
 
     private void began(String link, Request request) {
@@ -148,7 +166,7 @@ final class PacedWrites {
             Link link = broker.view().link(each.getKey());
             Pushback<TopicPartition, Request> pushback = each.getValue().pushback;
             List<Request> admitted = link != null && paces(link)
-                    ? review(link, pushback, awakeNanos)
+                    ? review(link, each.getValue(), awakeNanos)
                     : pushback.withdraw(request -> true);
             List<Request> overdue = pushback.withdraw(PacedWrites::isOverdue);
             if (!overdue.isEmpty() || admitted.stream().anyMatch(request -> age(request) > NOTABLE.toNanos())) {
@@ -161,7 +179,8 @@ final class PacedWrites {
         return waits;
     }
 
-    private List<Request> review(Link link, Pushback<TopicPartition, Request> pushback, long awakeNanos) {
+    private List<Request> review(Link link, OfLink known, long awakeNanos) {
+        Pushback<TopicPartition, Request> pushback = known.pushback;
         boolean degraded = protections.holding(link) != Holding.EVERYTHING;
         Map<TopicPartition, Flow.Look> looks = new HashMap<>();
         Set<TopicPartition> unpaced = new HashSet<>();
@@ -181,7 +200,30 @@ final class PacedWrites {
         }
         List<Request> admitted = pushback.review(looks, unpaced, System.nanoTime());
         busy.forEach(ledger -> ledger.measured(pushback.isClose(ledger.partition.topicPartition())));
+        tellArrears(link, known);
         return admitted;
+    }
+
+    /** The brokers share the line, so each must leave room for another's backlog. */
+    private void tellArrears(Link link, OfLink known) {
+        if (System.nanoTime() - known.toldNanos < TELLING.toNanos()
+                || !link.state().protection().degraded()
+                || isInFirstCopy(broker.view(), link)) {
+            return;
+        }
+        known.toldNanos = System.nanoTime();
+        known.pushback.arrears().ifPresent(arrears -> {
+            TellArrears call = new TellArrears(link.name(), broker.brokerId(), arrears);
+            broker.liveBrokers().forEach(id -> broker.network().call(new Address.Broker(id), call, TELLING));
+        });
+    }
+
+    private Done hear(TellArrears call) {
+        OfLink known = links.get(call.link());
+        if (known != null) {
+            known.pushback.heard(call.broker(), call.arrears(), System.nanoTime());
+        }
+        return Done.DONE;
     }
 
     /** Its answer would come after its client has sent it again. */

@@ -252,6 +252,7 @@ public final class ReceiptKeeper implements Component, Receipts {
         reviewedNanos = now;
         if (leadersChanged.getAndSet(false)) {
             LocalMarks.tidy();
+            shortLogs.noteOutages();
             broker.links().stream().filter(this::keepsLedgers).forEach(ledgers::openAll);
         }
         LinkView view = broker.view();

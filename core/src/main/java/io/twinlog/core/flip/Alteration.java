@@ -1,5 +1,7 @@
 package io.twinlog.core.flip;
 
+import io.twinlog.core.link.FirstCopy;
+
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -42,8 +44,7 @@ final class Alteration {
     CompletableFuture<Link> run() {
         job.doing("agreeing the change with the standby");
         return job.retry(() -> (gainsNames(link, change) ? askStandby() : completedFuture(Done.DONE))
-                .thenCompose(agreed -> site.commit(
-                        Transitions.applyChange(link, change), Logbook.note(site, link, "link-altered", summary())))
+                .thenCompose(agreed -> site.commit(Transitions.applyChange(link, change), notes()))
                 .exceptionallyCompose(failure -> Futures.cause(failure) instanceof Refusal
                         ? withdraw(Futures.message(failure))
                         : failedFuture(failure)));
@@ -67,8 +68,13 @@ final class Alteration {
                                 : failure));
     }
 
-    private String summary() {
-        return SpecChanges.summary(link.spec(), change.spec(), change.orderedBy());
+    /** Topics that are staged have their first copy apart from the link's protection. */
+    private Map<String, String> notes() {
+        String summary = SpecChanges.summary(link.spec(), change.spec(), change.orderedBy());
+        Map<String, String> event = Logbook.note(site, link, "link-altered", summary);
+        return change.spec().topics().isWithin(link.spec().topics()) || Joining.widens(link.spec(), change.spec())
+                ? event
+                : FirstCopy.noted(link, event);
     }
 
     private CompletableFuture<Link> withdraw(String reason) {

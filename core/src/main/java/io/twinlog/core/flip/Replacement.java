@@ -1,5 +1,7 @@
 package io.twinlog.core.flip;
 
+import io.twinlog.core.link.FirstCopy;
+
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.twinlog.core.Refusal;
@@ -121,7 +123,7 @@ final class Replacement {
                 .thenCompose(prepared -> site.commit(
                         Transitions.replaceStandby(
                                 link, spec, new Change(Change.Kind.CREATE, theirs, witness, orderedBy)),
-                        Logbook.note(site, link, "standby-replaced", summary)))
+                        FirstCopy.noted(link, Logbook.note(site, link, "standby-replaced", summary))))
                 .thenCompose(this::awaitStandby);
     }
 

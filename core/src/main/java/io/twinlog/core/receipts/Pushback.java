@@ -1,5 +1,7 @@
 package io.twinlog.core.receipts;
 
+import java.util.Optional;
+
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -21,20 +23,17 @@ public final class Pushback<L, W> {
     /** What may await a receipt beyond the measured rate. From an idle line, that doubles with each round trip. */
     static final long SPARE_BYTES = 2 << 20;
 
-    private static final double MEMORY_NANOS = TimeUnit.SECONDS.toNanos(2);
+    private static final int MEMORY_SECONDS = 2;
+    private static final double MEMORY_NANOS = TimeUnit.SECONDS.toNanos(MEMORY_SECONDS);
 
     /** A write that has not shown in its log by then was refused, or was a duplicate. */
     private static final double APPENDING_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
-    /** Halving the writes is worth it only if that soon ends the backlog. */
-    private static final double NEAR_NANOS = TimeUnit.MINUTES.toNanos(2);
-
-    private static final double NEAR_SHARE = 0.5;
-    private static final double FAR_SHARE = 0.9;
 
     private final Map<L, Amounts> logs = new HashMap<>();
     private final Map<W, Map<L, Integer>> waiting = new LinkedHashMap<>();
     private final Amounts all = new Amounts();
+    private final LineShare line = new LineShare();
     private Set<L> free = Set.of();
 
     /** Each log's part of the spare bytes, which it has however full the others are. */
@@ -55,6 +54,10 @@ public final class Pushback<L, W> {
 
         double room(long spare) {
             return crossed + spare - awaiting - admitted;
+        }
+
+        Arrears arrears() {
+            return new Arrears(awaiting, crossed / MEMORY_SECONDS);
         }
 
         boolean isClose() {
@@ -79,7 +82,7 @@ public final class Pushback<L, W> {
         long unfit = 0;
         for (var part : write.entrySet()) {
             unfit += fits(part.getKey(), part.getValue()) ? 0 : part.getValue();
-            if (unfit > 0 && credit <= 0) {
+            if ((unfit > 0 && credit <= 0) || !hasShare(part.getKey(), part.getValue())) {
                 return false;
             }
         }
@@ -88,6 +91,7 @@ public final class Pushback<L, W> {
             if (!free.contains(log)) {
                 of(log).admitted += bytes;
                 all.admitted += bytes;
+                line.spend(bytes);
             }
         });
         return true;
@@ -95,6 +99,14 @@ public final class Pushback<L, W> {
 
     private boolean fits(L name, int bytes) {
         return free.contains(name) || bytes <= of(name).room(ownSpare) || hasRoom(of(name));
+    }
+
+    private boolean hasShare(L name, int bytes) {
+        if (free.contains(name)) {
+            return true;
+        }
+        Amounts log = of(name);
+        return line.allows((log.crossed + log.awaiting + log.admitted + bytes) * logs.size() / MEMORY_SECONDS);
     }
 
     /** For a write of any size, so that small ones do not keep a large one out. */
@@ -114,6 +126,11 @@ public final class Pushback<L, W> {
      */
     public synchronized List<W> review(Map<L, Flow.Look> looks, Set<L> unpaced, long nowNanos) {
         free = unpaced;
+        line.look(
+                looks.values().stream().mapToLong(Flow.Look::crossed).sum(),
+                logs.values().stream().anyMatch(log -> log.backlog),
+                nowNanos - reviewedNanos,
+                nowNanos);
         measure(looks, nowNanos);
         earn(looks);
         List<W> admitted = new ArrayList<>();
@@ -158,8 +175,20 @@ public final class Pushback<L, W> {
                 behind.crossed += log.crossed;
             }
         }
-        double share = behind.awaiting * MEMORY_NANOS <= behind.crossed * NEAR_NANOS ? NEAR_SHARE : FAR_SHARE;
+        double share = behind.arrears().share();
         credit = behind.backlog ? Math.min(credit + share * gained, behind.crossed + SPARE_BYTES) : 0;
+    }
+
+    /** Empty if the standby is close behind every log that it is copying. */
+    public synchronized Optional<Arrears> arrears() {
+        return all.isClose() && logs.values().stream().allMatch(Amounts::isClose)
+                ? Optional.empty()
+                : Optional.of(all.arrears());
+    }
+
+    /** Of any broker of the writer, this one too. It must be repeated every second or two. */
+    public synchronized void heard(int broker, Arrears arrears, long nowNanos) {
+        line.heard(broker, arrears, nowNanos);
     }
 
     /** Takes some of the waiting writes out. */

@@ -142,6 +142,38 @@ class PushbackTest {
     }
 
     @Test
+    void aBrokerThatFillsTheLineLeavesHalfOfItToAnothersBacklog() {
+        new Producer(100_000, new Log(0));
+        Producer cold = new Producer(500, new Log(0));
+        runBesideABacklog(20);
+
+        long before = written();
+        runBesideABacklog(40);
+        assertThat(written() - before).isBetween(18L * MB, 22L * MB);
+        assertThat(cold.longestWait).isZero();
+
+        before = written();
+        run(40);
+        assertThat(written() - before).isGreaterThan(36L * MB);
+    }
+
+    @Test
+    void anothersBacklogSlowsNoBrokerThatHasRoom() {
+        Producer modest = new Producer(20_000, new Log(0));
+
+        runBesideABacklog(60);
+
+        assertThat(modest.longestWait).isZero();
+    }
+
+    private void runBesideABacklog(int seconds) {
+        for (int second = 0; second < seconds; second++) {
+            pushback.heard(2, new Arrears(30L * MB, MB), TimeUnit.MILLISECONDS.toNanos(now));
+            run(1);
+        }
+    }
+
+    @Test
     void aStandbyThatCatchesUpQuicklySlowsNobody() {
         Producer modest = new Producer(5000, new Log(60L * MB));
         run(120);

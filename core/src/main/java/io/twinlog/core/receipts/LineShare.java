@@ -1,0 +1,64 @@
+package io.twinlog.core.receipts;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Leaves room on a full line for the logs that are far behind, on whichever broker. Those that have caught up would otherwise
+ * fill it, since it serves connections equally. So a broker that has found the line full writes only a share of its best rate
+ * until no broker has arrears.
+ */
+final class LineShare {
+    private static final long SECOND_NANOS = TimeUnit.SECONDS.toNanos(1);
+    /** Many times the lumps in which a backlog crosses. */
+    private static final long WINDOW_NANOS = 10 * SECOND_NANOS;
+
+    private static final long HEARD_FOR_NANOS = 5 * SECOND_NANOS;
+
+    private record Heard(Arrears arrears, long nanos) {}
+
+    private final Map<Integer, Heard> brokers = new HashMap<>();
+    private long windowNanos;
+    private long windowBytes;
+    private long fullNanos;
+    private double bestBytesPerSecond;
+    /** 0 for no limit. */
+    private double bytesPerSecond;
+
+    private double balance;
+
+    void heard(int broker, Arrears arrears, long nowNanos) {
+        brokers.put(broker, new Heard(arrears, nowNanos));
+    }
+
+    /** @param full whether some log of this broker has had no room since the last look */
+    void look(long crossedBytes, boolean full, long passedNanos, long nowNanos) {
+        brokers.values().removeIf(heard -> nowNanos - heard.nanos() > HEARD_FOR_NANOS);
+        windowNanos += passedNanos;
+        windowBytes += crossedBytes;
+        fullNanos += full ? passedNanos : 0;
+        if (brokers.isEmpty() || windowNanos >= WINDOW_NANOS) {
+            double rate = 2 * fullNanos > windowNanos ? (double) windowBytes * SECOND_NANOS / windowNanos : 0;
+            bestBytesPerSecond = brokers.isEmpty() ? 0 : Math.max(bestBytesPerSecond, rate);
+            windowNanos = 0;
+            windowBytes = 0;
+            fullNanos = 0;
+        }
+        bytesPerSecond = brokers.values().stream()
+                .map(Heard::arrears)
+                .reduce(Arrears::plus)
+                .map(all -> all.share() * bestBytesPerSecond)
+                .orElse(0.0);
+        balance = bytesPerSecond == 0 ? 0 : Math.min(bytesPerSecond, balance + bytesPerSecond * passedNanos / SECOND_NANOS);
+    }
+
+    /** @param askedBytesPerSecond if every log wrote as much as the one that asks. So a cold log waits for no hot one */
+    boolean allows(double askedBytesPerSecond) {
+        return bytesPerSecond == 0 || balance > 0 || askedBytesPerSecond <= bytesPerSecond;
+    }
+
+    void spend(long bytes) {
+        balance -= bytes;
+    }
+}
