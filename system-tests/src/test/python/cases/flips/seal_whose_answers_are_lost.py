@@ -44,4 +44,4 @@ def check():
         return "one cluster writes"
 
 
-main(check, known="nobody writes")
+main(check)

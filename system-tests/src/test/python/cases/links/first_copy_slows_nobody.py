@@ -1,11 +1,11 @@
 """A first copy fills a narrow line, for a new link and for a replaced standby. Producers must keep their rate meanwhile."""
 
-import time
 from pathlib import Path
 
+from confluent_kafka import Producer
 from confluent_kafka.admin import NewTopic
 
-from lib import admin, create_topic, main, need, pair, until, write
+from lib import QUIET, admin, create_topic, main, need, pair, until, write
 from linking import link
 from nodes import nodes
 from synchronous import await_zero_loss
@@ -19,10 +19,12 @@ def copied(p):
 
 def keeps_its_rate(p, when):
     until(lambda: copied(p) > 1_500_000, "the first copy is under way", 120)
-    began = time.monotonic()
-    write(p.east, "t", TEN_MB)
-    took = time.monotonic() - began
-    need(took < 25, f"writing 10 MB took {took:.0f} s {when}")
+    producer = Producer({"bootstrap.servers": p.east, "enable.idempotence": True, **QUIET})
+    errors = []
+    for value in TEN_MB:
+        producer.produce("t", value.encode(), on_delivery=lambda error, _: errors.append(error))
+    producer.flush(25)
+    need(errors == [None] * len(TEN_MB), f"only {errors.count(None)} of 100 writes passed in 25 s {when}")
 
 
 def check():

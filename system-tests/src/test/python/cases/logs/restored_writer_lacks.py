@@ -20,8 +20,6 @@ def check():
         p.topics(grown=1, deleted=1)
         write(p.east, "deleted", named("base", 0, 10))
         p.settle()
-        # The witness would otherwise tell the restored writer what it is, and one acceptance would do.
-        p.act("cut", "west", "--to", "witness")
         p.act("backup", "east")
         east = admin(p.east)
         east.create_partitions([NewPartitions("grown", 2)])["grown"].result(30)
@@ -34,8 +32,10 @@ def check():
         p.settle()
 
         p.act("restore", "east")
-        p.lag()
+        # The witness would otherwise tell the restored writer what it is, and one acceptance would do.
+        p.act("isolate", "east")
         p.act("start", "east")
+        p.command("continue-alone", p.east, "--vouch-peer-dead")
         until(lambda: state(p.east, "deleted").leader > 0, "a leader")
         # It does not know that it is a backup, but its disks are in doubt.
         await_problem(p.east, "writer-in-doubt")
@@ -45,7 +45,6 @@ def check():
         # Its leader then no longer knows where its log ended after the restore.
         restart(p, "east")
         p.act("heal", "east")
-        p.act("heal", "west")
         until(lambda: "writer-restored" in checked(p.east)[1], "the restore is noticed")
         p.command("link accept-restore", p.east)
         until(lambda: extent(p.west, "deleted") == (80, 110), "the standby has followed")

@@ -75,7 +75,6 @@ class WritersDiskIT {
         TopicPartition untouched = mirrored("untouched", numbered("base", 10));
         assertThat(sandbox.run(Sandbox.EAST, "link", "accept-restore").exitCode())
                 .isOne();
-        blindTheWitness();
         sandbox.stop(Sandbox.EAST);
         sandbox.backup(Sandbox.EAST);
         sandbox.start(Sandbox.EAST);
@@ -105,7 +104,6 @@ class WritersDiskIT {
     @Order(3)
     void aSnapshotOfTheRunningWriterLacksRecordsAndTheOperatorLetsTheStandbysStand() {
         TopicPartition shortened = mirrored("shortened", numbered("base", 10));
-        blindTheWitness();
         sandbox.backup(Sandbox.EAST);
         east.write(shortened, numbered("before", 20));
         awaitEqual(shortened);
@@ -119,6 +117,7 @@ class WritersDiskIT {
         awaitHeld(shortened);
         assertThat(west.quarantined(shortened)).isEmpty();
 
+        eventually().untilAsserted(() -> assertThat(check(Sandbox.WEST)).doesNotContain("unarmed"));
         west.twinlog("failover", "--depose-live-writer");
         east.twinlog("rejoin");
 
@@ -130,17 +129,12 @@ class WritersDiskIT {
         eventually().untilAsserted(() -> Checks.assertPasses(sandbox, Sandbox.EAST));
     }
 
-    /** A witness that knows a later stamp than a backup's tells the backup what it is. */
-    private static void blindTheWitness() {
-        sandbox.cut(Sandbox.WEST, Sandbox.WITNESS);
-    }
-
-    /** Clients reach the restored cluster before the standby does, once the operator has opened its doubted logs. */
+    /** Clients reach the restored cluster before the others can tell it what it is, once the operator has let it write. */
     private static void restoreUnseen() {
         sandbox.restore(Sandbox.EAST);
-        sandbox.cut(Sandbox.EAST, Sandbox.WEST);
-        sandbox.cut(Sandbox.WEST, Sandbox.EAST);
+        sandbox.isolate(Sandbox.EAST);
         sandbox.start(Sandbox.EAST);
+        east.twinlog("continue-alone", "--vouch-peer-dead");
         eventually().untilAsserted(() -> assertThat(check(Sandbox.EAST)).contains("writer-in-doubt"));
         east.twinlog("link", "accept-restore");
     }

@@ -13,10 +13,12 @@ import java.util.function.Supplier;
 /** Gathers for the driver what this broker's parts know of the logs that it leads. */
 final class LedLogs implements Driver.Logs {
     private final Supplier<Receipts> receipts;
+    private final Predicate<Link> restored;
     private final List<Function<Link, Optional<String>>> doubts = new CopyOnWriteArrayList<>();
     private volatile Predicate<Link> shortWriter = link -> false;
 
-    LedLogs(Supplier<Receipts> receipts) {
+    LedLogs(Supplier<Receipts> receipts, Predicate<Link> restored) {
+        this.restored = restored;
         this.receipts = receipts;
     }
 
@@ -31,6 +33,11 @@ final class LedLogs implements Driver.Logs {
     @Override
     public boolean writerIsShort(Link link) {
         return shortWriter.test(link);
+    }
+
+    @Override
+    public boolean isRestored(Link link) {
+        return restored.test(link);
     }
 
     @Override

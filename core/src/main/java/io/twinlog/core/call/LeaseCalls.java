@@ -23,22 +23,33 @@ public interface LeaseCalls {
     /**
      * @param peerClusterId the other cluster, which must have introduced itself
      * @param holding as in {@link AskStandby}
+     * @param after the last grant that this broker has had from a witness
      */
-    record AskWitness(Seat seat, String peerClusterId, Ticket ticket, long leaseMs, boolean holding)
+    record AskWitness(Seat seat, String peerClusterId, Ticket ticket, long leaseMs, boolean holding, @Nullable Serial after)
             implements Call<Grant> {
         public AskWitness(Seat seat, String peerClusterId, Ticket ticket) {
             this(seat, peerClusterId, ticket, 0, false);
         }
+
+        public AskWitness(Seat seat, String peerClusterId, Ticket ticket, long leaseMs, boolean holding) {
+            this(seat, peerClusterId, ticket, leaseMs, holding, null);
+        }
     }
+
+    /**
+     * Numbers an answer of the witness, from release 0.5.1. A witness that is shown one which it has yet to give was resumed
+     * from a snapshot of its memory.
+     */
+    record Serial(UUID boot, long number) {}
 
     /**
      * @param stamp the standby's {@linkplain io.twinlog.core.link.Stamps stamp}, if the grantor knows it; null before release 0.3.1
      * @param boot the witness's own, or the one that an armed standby relies on; null before release 0.5.0
      */
     record Grant(
-            boolean granted, @Nullable Long stamp, @Nullable UUID boot) {
+            boolean granted, @Nullable Long stamp, @Nullable UUID boot, @Nullable Serial serial) {
         public Grant(boolean granted) {
-            this(granted, null, null);
+            this(granted, null, null, null);
         }
     }
 
@@ -74,6 +85,7 @@ public interface LeaseCalls {
      * @param seal if set, asks to end the floor's generation
      * @param stamp the cluster's own in that generation; null before release 0.3.1
      * @param unbrokenSince as in {@link LinkState#unbrokenSince}; null before release 0.5.0, as is the pin
+     * @param after the last answer that this driver has had from a witness
      */
     record TellWitness(
             Seat seat,
@@ -85,22 +97,26 @@ public interface LeaseCalls {
             @Nullable Seal seal,
             @Nullable Long stamp,
             @Nullable Ticket unbrokenSince,
-            @Nullable WitnessPin pin)
+            @Nullable WitnessPin pin, @Nullable Serial after)
             implements Call<Standing> {
         public TellWitness {
             Objects.requireNonNull(clusterId);
         }
 
         public TellWitness(Seat seat, String clusterId, Ticket floor, boolean alone, @Nullable UUID boot) {
-            this(seat, clusterId, floor, alone, boot, false, null, null, null, null);
+            this(seat, clusterId, floor, alone, boot, false, null, null, null, null, null);
         }
 
         public TellWitness sealing(Seal wanted) {
-            return new TellWitness(seat, clusterId, floor, alone, boot, mirrors, wanted, stamp, unbrokenSince, pin);
+            return new TellWitness(seat, clusterId, floor, alone, boot, mirrors, wanted, stamp, unbrokenSince, pin, after);
         }
 
         public TellWitness stamped(long own) {
-            return new TellWitness(seat, clusterId, floor, alone, boot, mirrors, seal, own, unbrokenSince, pin);
+            return new TellWitness(seat, clusterId, floor, alone, boot, mirrors, seal, own, unbrokenSince, pin, after);
+        }
+
+        public TellWitness after(@Nullable Serial last) {
+            return new TellWitness(seat, clusterId, floor, alone, boot, mirrors, seal, stamp, unbrokenSince, pin, last);
         }
 
         public static TellWitness of(Link link, String clusterId, @Nullable UUID boot) {
@@ -116,7 +132,7 @@ public interface LeaseCalls {
                     null,
                     null,
                     state.unbrokenSince(),
-                    state.pin());
+                    state.pin(), null);
         }
     }
 
@@ -169,5 +185,5 @@ public interface LeaseCalls {
             @Nullable Ticket unbrokenSince,
             long ageMs,
             @Nullable WitnessPin peersPin,
-            @Nullable Long standbyStamp) {}
+            @Nullable Long standbyStamp, @Nullable Serial serial) {}
 }

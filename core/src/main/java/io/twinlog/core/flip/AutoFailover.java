@@ -82,7 +82,7 @@ final class AutoFailover {
         Hold hold = new Hold(job);
         Order awaited = Objects.requireNonNullElseGet(link.state().awaited(), this::order);
         return hold.end(
-                look(job.contacts::recallWitness)
+                look(job.contacts.witness::recall)
                         .thenCompose(sight -> hold.seal(new Hold.Look(
                                 sight.witness(),
                                 sight.leftMs() <= 0
@@ -102,9 +102,9 @@ final class AutoFailover {
                 && last != null
                 && able
                 && last.quietMs() >= LeaseRules.silence(link.spec()).toMillis()) {
-            pause = look(job.contacts::tellWitness).thenCompose(this::decide);
+            pause = look(job.contacts.witness::tell).thenCompose(this::decide);
         } else if (drives && able && link.spec().synchronous() && job.site.logs.writerIsShort(link)) {
-            pause = job.contacts.tellWitness(link).thenCompose(this::repair);
+            pause = job.contacts.witness.tell(link).thenCompose(this::repair);
         } else if (drives && !able && job.contacts.peerIsGone(policy.leaseMs())) {
             pause = withhold(SILENT, inability());
         } else {
@@ -142,7 +142,7 @@ final class AutoFailover {
         if (!link.state().promotable()) {
             return "its writer has not armed this standby";
         }
-        return job.contacts.witnessLine.answers() ? "its controller does not answer" : "the witness does not answer";
+        return job.contacts.witness.line.answers() ? "its controller does not answer" : "the witness does not answer";
     }
 
     private CompletableFuture<Sight> look(Function<Link, CompletableFuture<Standing>> askWitness) {
@@ -197,7 +197,7 @@ final class AutoFailover {
     private Optional<String> objection(Sight sight) {
         Link writer = job.contacts.livePeer();
         // A seal whose answer was lost has deposed the writer, and only this failover can follow.
-        if (writer != null && !writer.state().inOffice() && !job.contacts.hasSealed(link, sight.witness())) {
+        if (writer != null && !writer.state().inOffice() && !job.contacts.witness.hasSealed(link, sight.witness())) {
             return Optional.of("the other cluster answers, and is not the writer");
         }
         return loss(sight).or(() -> failover.objection(sight.witness())).or(() -> Unattended.objection(job.contacts));

@@ -48,10 +48,10 @@ final class Diagnosis {
                         && Generations.allowFailover(link.generation())
                         && !contacts.controllerLine.fails(),
                 peer == null ? null : peer.state(),
-                List.of(contacts.peerLine.health("peer"), contacts.witnessLine.health("witness")),
+                List.of(contacts.peerLine.health("peer"), contacts.witness.line.health("witness")),
                 diagnosis.problems,
                 pilot.activity(),
-                standby ? contacts.witnessQuietMs() : null,
+                standby ? contacts.witness.quietMs() : null,
                 renewals == null ? null : renewals.quietMs(),
                 renewals == null ? null : Math.max(0, -renewals.leftMs()),
                 doubt.orElse(null));
@@ -144,11 +144,11 @@ final class Diagnosis {
     /** A silent writer is what a failover is for, so on the standby it blocks nothing. */
     private void checkContacts() {
         boolean writer = link.state().inOffice();
-        boolean witness = contacts.witnessLine.answers();
+        boolean witness = contacts.witness.line.answers();
         if (!witness) {
             blocking(
                     "witness-silent",
-                    "The witness does not answer (" + contacts.witnessLine.error() + ").",
+                    "The witness does not answer (" + contacts.witness.line.error() + ").",
                     "Start it, or name a new one with 'twinlog link alter --witness'.");
         }
         if (link.phase().mirrors() && contacts.controllerLine.fails()) {
@@ -158,17 +158,17 @@ final class Diagnosis {
                             + "), so it cannot be promoted.",
                     "Start a majority of its controllers.");
         }
-        if (contacts.witnessesDiffer()) {
+        if (contacts.witness.isOneOfTwo()) {
             blocking(
                     "two-witnesses",
                     "The two clusters reach different witnesses, so a seal would not stop the writer.",
                     "Stop the witness that should not run, or correct the address with 'twinlog link alter --witness'.");
         }
-        UUID boot = contacts.witnessBoot();
+        UUID boot = contacts.witness.boot();
         if (writer
                 && boot != null
                 && link.state().arming().bindsWriter()
-                && !link.state().pin().isSealedBy(boot)) {
+                && !site.isSealedBy(link, boot)) {
             blocking(
                     "witness-unpinned",
                     "The witness has restarted, and the clusters have yet to agree on it.",
@@ -209,11 +209,11 @@ final class Diagnosis {
 
     /** By the rule of the command itself. A silent witness, and a second one, are named already. */
     private void checkFailover(FailoverOrder failover) {
-        Standing witness = contacts.witness();
+        Standing witness = contacts.witness.standing();
         if (link.state().mayFailOver()
                 && !link.state().takingBack()
                 && witness != null
-                && !contacts.witnessesDiffer()) {
+                && !contacts.witness.isOneOfTwo()) {
             failover.objection(witness)
                     .ifPresent(reason -> blocking(
                             "failover-refused",
@@ -225,7 +225,7 @@ final class Diagnosis {
     private boolean cutOff() {
         return link.state().inOffice()
                 && !contacts.writesAlone(link)
-                && !(contacts.witnessKnowsPeer(link) && link.state().pin().admits(contacts.witnessBoot()))
+                && !(contacts.witness.knowsPeer(link) && link.state().pin().admits(contacts.witness.boot()))
                 && !contacts.hasLiveStandby();
     }
 

@@ -30,6 +30,7 @@ final class FailoverOrder {
     private final Contacts contacts;
     private final Link link;
     private final Operator.StartFlip call;
+    private final boolean beganWithoutRival;
     private CompletableFuture<Optional<String>> doubtOfCopies = completedFuture(Optional.empty());
 
     FailoverOrder(Site site, Pilot pilot, Link link, Operator.StartFlip call) {
@@ -38,6 +39,7 @@ final class FailoverOrder {
         this.contacts = pilot.contacts;
         this.link = link;
         this.call = call;
+        beganWithoutRival = hasNoRival();
     }
 
     /** For a failover that nobody has ordered. */
@@ -66,7 +68,7 @@ final class FailoverOrder {
         if (link.spec().synchronous()) {
             doubtOfCopies = Lossless.doubtOfCopies(site, link);
         }
-        return contacts.tellWitness(link)
+        return contacts.witness.tell(link)
                 .handle((witness, failure) -> obstacle(witness)
                         .map(obstacle -> peerLeads.thenApply(leads -> vouch(order, obstacle, leads)))
                         .orElse(completedFuture(order))
@@ -190,7 +192,10 @@ final class FailoverOrder {
         Transitions.Move move = link.phase() == Phase.REJOINING || link.phase() == Phase.DEPOSED
                 ? Transitions.takeBack(link, order, sealed)
                 : Transitions.seal(link, order);
-        return site.commit(order.vouched() || hasNoRival() ? move.aloneAt(new Ticket(sealed + 1, 0)) : move)
+        // The witness's seal may have deposed the writer by now.
+        boolean deposedSince = beganWithoutRival
+                && contacts.peerIs(old -> old.phase() == Phase.DEPOSED && old.ticket().equals(link.state().ticket()));
+        return site.commit(order.vouched() || hasNoRival() || deposedSince ? move.aloneAt(new Ticket(sealed + 1, 0)) : move)
                 .thenApply(committed -> FlipOrders.begun(link, sealed + 1));
     }
 
@@ -198,7 +203,7 @@ final class FailoverOrder {
     private int successorsLastGeneration() {
         Link peer = contacts.peer();
         Ticket known =
-                contacts.witnessFloor().max((peer == null ? link : peer).state().ticket());
+                contacts.witness.floor().max((peer == null ? link : peer).state().ticket());
         int highest = Math.max(link.generation(), known.generation());
         return highest + 1 - (highest - link.generation()) % 2;
     }
@@ -266,9 +271,9 @@ final class FailoverOrder {
             return Optional.of("its writer has not armed this standby");
         }
         if (witness == null) {
-            return Optional.of("the witness does not answer (" + contacts.witnessLine.error() + ")");
+            return Optional.of("the witness does not answer (" + contacts.witness.line.error() + ")");
         }
-        if (contacts.witnessesDiffer()) {
+        if (contacts.witness.isOneOfTwo()) {
             return Optional.of("its writer was last seen using another witness");
         }
 
@@ -282,7 +287,7 @@ final class FailoverOrder {
         if (!witnessVouches && !hasNoRival() && link.phase() != Phase.PROMOTING) {
             return Optional.of("neither this cluster nor the witness knows the writer's latest state");
         }
-        return state.pin().isSealedBy(witness.boot()) ? Optional.empty() : Optional.of(Words.UNPINNED);
+        return site.isSealedBy(link, witness.boot()) ? Optional.empty() : Optional.of(Words.UNPINNED);
     }
 
     private Order vouch(Order order, String obstacle, boolean peerLeads) {

@@ -45,7 +45,7 @@ final class Hold {
     /** An operator's lossless failover. Only a degraded lease is in its way, since it may depose a writer that lives. */
     CompletableFuture<?> decide(Order lossless, FailoverOrder failover) {
         job.doing("confirming that the failover is lossless");
-        CompletableFuture<Standing> asked = job.contacts.recallWitness(link).thenCompose(witness -> {
+        CompletableFuture<Standing> asked = job.contacts.witness.recall(link).thenCompose(witness -> {
             Unbroken unbroken = new Unbroken(link.state().levelSince(), witness.ageMs() + VALIDITY.toMillis());
             return Lossless.doubtAtOnce(job.site, link, witness)
                     .thenCompose(doubt ->
@@ -81,8 +81,7 @@ final class Hold {
         // Without an answer, the standby holds until the request can no longer count, whatever the clocks' rates.
         CompletableFuture<?> expired = job.sleep(VALIDITY.plus(VALIDITY.dividedBy(20)));
         return job.contacts
-                .sealWitness(link, seal)
-                .exceptionallyCompose(lost -> job.contacts.sealWitness(link, seal))
+                .witness.seal(link, seal)
                 .exceptionallyCompose(lost -> expired.thenApply(over -> seen));
     }
 }

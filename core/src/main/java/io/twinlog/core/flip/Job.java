@@ -119,8 +119,8 @@ final class Job {
     CompletableFuture<Done> refuseEarlierTerms() {
         Ticket raised = link.state().ticket();
         return until(() -> contacts.peerIs(peer -> peer.ticket().atLeast(raised)))
-                .thenCompose(refused -> retry(() -> contacts.tellWitness(link).thenApply(witness -> {
-                    if (!link.state().pin().isSealedBy(witness.boot())) {
+                .thenCompose(refused -> retry(() -> contacts.witness.tell(link).thenApply(witness -> {
+                    if (!site.isSealedBy(link, witness.boot())) {
                         throw new NoAnswer(Words.UNPINNED);
                     }
                     return Done.DONE;

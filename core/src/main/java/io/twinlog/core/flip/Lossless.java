@@ -43,7 +43,7 @@ final class Lossless {
             Link standby,
             @Nullable Standing witness,
             Supplier<CompletableFuture<Optional<String>>> ofCopies) {
-        Optional<String> leases = doubtOfLeases(standby, witness);
+        Optional<String> leases = doubtOfLeases(site, standby, witness);
         return leases.isPresent()
                 ? completedFuture(leases)
                 : ofCopies.get().thenApply(copies -> copies.or(() -> doubtOfDisks(site, standby)));
@@ -64,7 +64,7 @@ final class Lossless {
     /** For a status, on either side, by what this broker last heard. */
     static Optional<String> lastDoubt(Site site, Link link, Contacts contacts) {
         if (!link.state().inOffice()) {
-            return doubtOfLeases(link, contacts.witness())
+            return doubtOfLeases(site, link, contacts.witness.standing())
                     .or(() -> leaderless(site, link))
                     .or(() -> site.logs.doubt(link))
                     .or(() -> doubtOfDisks(site, link));
@@ -74,7 +74,7 @@ final class Lossless {
             return Optional.of(
                     link.spec().paused() ? "the link is paused" : "the writer does not wait for the standby");
         }
-        if (standby == null || contacts.witness() == null) {
+        if (standby == null || contacts.witness.standing() == null) {
             return Optional.of("the " + (standby == null ? "standby" : "witness") + " does not answer");
         }
         return standby.state().protection().stage() == Stage.LEVEL
@@ -84,7 +84,7 @@ final class Lossless {
     }
 
     /** The standby's own grants need no look, since it refuses a degraded lease while it is level. */
-    private static Optional<String> doubtOfLeases(Link standby, @Nullable Standing witness) {
+    private static Optional<String> doubtOfLeases(Site site, Link standby, @Nullable Standing witness) {
         if (standby.state().protection().stage() != Stage.LEVEL) {
             return Optional.of(
                     standby.spec().paused()
@@ -101,7 +101,7 @@ final class Lossless {
         if (!standby.state().levelSince().atLeast(unbroken)) {
             return Optional.of("the writer went on without the standby");
         }
-        return standby.state().pin().isSealedBy(witness.boot()) ? Optional.empty() : Optional.of(Words.UNPINNED);
+        return site.isSealedBy(standby, witness.boot()) ? Optional.empty() : Optional.of(Words.UNPINNED);
     }
 
     /** Fails unless every live broker answers. */

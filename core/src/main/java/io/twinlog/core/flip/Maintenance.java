@@ -114,7 +114,7 @@ final class Maintenance {
 
     /** A standby may come back from its maintenance as a backup that is armed. The witness then refuses its failover. */
     private CompletableFuture<Done> tellWitness(Link link, boolean vouched) {
-        return pilots.contacts(link).tellWitness(link).handle((standing, silence) -> {
+        return pilots.contacts(link).witness.tell(link).handle((standing, silence) -> {
             if (silence != null && !vouched) {
                 throw unfinished(
                         link,

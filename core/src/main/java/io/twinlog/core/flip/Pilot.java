@@ -184,8 +184,8 @@ final class Pilot {
         if (reacting) {
             return;
         }
-        Reactions.react(link, contacts.peer(), contacts.witnessFloor())
-                .or(() -> Reactions.copyPin(link, contacts.relayedPin(link)))
+        Reactions.react(link, contacts.peer(), contacts.witness.floor())
+                .or(() -> Reactions.copyPin(link, contacts.witness.relayedPin(link)))
                 .ifPresent(move -> {
                     reacting = true;
                     Map<String, String> event = move.to().phase() == Phase.DEPOSED

@@ -48,20 +48,24 @@ final class Pinning {
         }
     }
 
-    /** Whether a first pin may be only moments away, which spares an armed standby a change of state. */
+    /** Whether a settled pin may be only moments away, which spares an armed standby a change of state. */
     static boolean isImminent(Job job) {
-        return job.link.state().pin().boot() == null
-                && job.contacts.witnessKnowsPeer(job.link)
+        WitnessPin pin = job.link.state().pin();
+        if (!pin.settled()) {
+            return job.site.absentBrokers().isEmpty();
+        }
+        return pin.boot() == null
+                && job.contacts.witness.knowsPeer(job.link)
                 && (job.site.cluster.protocolWith(job.link) == 0 || change(job).isPresent());
     }
 
     private static Optional<Transitions.Move> change(Job job) {
         Link link = job.link;
         WitnessPin own = link.state().pin();
-        UUID boot = job.contacts.witnessBoot();
+        UUID boot = job.contacts.witness.boot();
         if (boot == null
-                || !job.contacts.witnessKnowsPeer(link)
-                || job.contacts.witnessesDiffer()
+                || !job.contacts.witness.knowsPeer(link)
+                || job.contacts.witness.isOneOfTwo()
                 || job.site.cluster.protocolWith(link) < ProtocolVersion.FIFTH) {
             return Optional.empty();
         }
@@ -75,7 +79,7 @@ final class Pinning {
         }
         int edition = theirs.edition() + 1;
         WitnessPin next = own.boot() == null
-                ? new WitnessPin(edition, boot, null, true)
+                ? new WitnessPin(edition, boot, null, false)
                 : new WitnessPin(edition, own.boot(), boot, own.settled());
         return Optional.of(Transitions.pin(link, next, "both clusters have met this boot of the witness"));
     }

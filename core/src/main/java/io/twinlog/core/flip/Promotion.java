@@ -187,7 +187,7 @@ final class Promotion {
 
     private String awaited(Order order) {
 
-        return order.vouched() || (job.contacts.witnessLine.answers() && !WitnessSeal.isOutOfReach(link, job.contacts))
+        return order.vouched() || (job.contacts.witness.line.answers() && !WitnessSeal.isOutOfReach(link, job.contacts))
                 ? "waiting out the old writer's lease"
                 : "sealing at the witness; if it is gone too or has restarted, repeat the failover with --vouch-peer-dead";
     }

@@ -72,7 +72,7 @@ record Renewals(long quietMs, long leftMs) {
             return site.sleep(Duration.ofMillis(missingMs))
                     .thenCompose(woken -> witness == null
                             ? CompletableFuture.<Standing>completedFuture(null)
-                            : contacts.tellWitness(link))
+                            : contacts.witness.tell(link))
                     .thenCompose(
                             again -> look(site, link, contacts, again, contacts.askController(link), orderedNanos));
         });

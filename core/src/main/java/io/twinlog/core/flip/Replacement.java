@@ -98,6 +98,12 @@ final class Replacement {
 
     private CompletableFuture<Operator.LinkInfo> offer(
             Link link, LinkSpec spec, Operator.ReplaceStandby call, String orderedBy) {
+        if (site.logs.isRestored(link)) {
+            // The new standby and the witness's new seat would know no later stamp.
+            throw new Refusal("This cluster was restored from a backup, and lacks records of link '" + link.name()
+                    + "' that the old standby had. Bring that one back and fail over to it, or give them up with "
+                    + "'twinlog link accept-restore' and repeat this.");
+        }
         String witness = Objects.requireNonNullElse(
                 call.standbyWitness(), link.state().agreement().peerWitness());
         LinkSpec theirs = Specs.seenFrom(spec, site.cluster.clusterId(), call.writerBootstrap(), witness);

@@ -35,7 +35,7 @@ final class Unattended {
                 || (standby != null && isAutomatic(standby))
                 || contacts.peerIs(LinkState::justHandedOver);
         long leftMs = OVER.toMillis() - contacts.isolatedMs();
-        if (mayFlip && writer.state().arming().bindsWriter() && !contacts.witnessLine.answeredLast() && leftMs > 0) {
+        if (mayFlip && writer.state().arming().bindsWriter() && !contacts.witness.line.answeredLast() && leftMs > 0) {
             throw new Refusal("The other cluster of link '" + writer.name()
                     + "' may still take over automatically, which "
                     + "would give two writers. Wait " + (leftMs / 1000 + 1) + " s, then make sure that it has not been "

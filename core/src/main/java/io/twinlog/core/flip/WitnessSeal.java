@@ -25,7 +25,7 @@ final class WitnessSeal {
      */
     CompletableFuture<Long> make(Order order) {
         CompletableFuture<Long> sealed =
-                job.retry(() -> job.contacts.recallSeal(link).thenApply(witness -> {
+                job.retry(() -> job.contacts.witness.recallSeal(link).thenApply(witness -> {
                     if (link.state().pin().isSealedBy(witness.boot())) {
                         return LeaseRules.left(witness);
                     }
@@ -37,6 +37,10 @@ final class WitnessSeal {
         if (link.state().pin().boot() == null) {
             return sealed;
         }
+        if (cameThroughHold(order)) {
+            // Its answer would only shorten the wait.
+            return sealed.applyToEither(job.sleep(LeaseRules.WAIT).thenApply(over -> 0L), leftMs -> leftMs);
+        }
         CompletableFuture<Long> lapsed = job.until(() -> job.contacts.peerIs(old -> old.generation() > link.generation()
                         || (old.phase() == Phase.DEPOSED && old.generation() == link.generation())))
                 .thenCompose(deposed -> job.sleep(LeaseRules.PIN_WAIT))
@@ -47,7 +51,7 @@ final class WitnessSeal {
     /** Whether a promotion waits for a boot whose place another has taken. */
     static boolean isOutOfReach(Link link, Contacts contacts) {
         Order order = link.state().order();
-        UUID boot = contacts.witnessBoot();
+        UUID boot = contacts.witness.boot();
         return link.phase() == Phase.PROMOTING
                 && order != null
                 && order.kind() == FlipReport.Kind.FAILOVER

@@ -1,5 +1,7 @@
 package io.twinlog.core.lease;
 
+import java.util.Objects;
+
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.twinlog.core.call.Store;
@@ -20,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class ConfirmedPins {
     private static final Duration REFRESH = LeaseRules.PIN_LIFE.dividedBy(3);
+    /** That there is no pin yet must be confirmed too. */
+    private static final UUID ANY_BOOT = new UUID(0, 0);
 
     /** @param askedNanos when the question was sent */
     private record Confirmed(UUID boot, long askedNanos) {}
@@ -36,7 +40,7 @@ final class ConfirmedPins {
     /** Whether a lease that is asked for now may come from the link's pin. It waits for the controller only if it must. */
     CompletableFuture<Boolean> stands(Link link) {
         long now = nanos.getAsLong();
-        if (link.state().pin().boot() == null || isYounger(link, now, REFRESH)) {
+        if (isYounger(link, now, REFRESH)) {
             return completedFuture(true);
         }
         CompletableFuture<Boolean> read = controller.get().handle((stored, failure) -> {
@@ -46,7 +50,7 @@ final class ConfirmedPins {
                                 && LeaseRules.wantsLease(own.state())
                                 && own.state().ticket().generation()
                                         == link.state().ticket().generation())
-                        .forEach(own -> confirm(link, own.state().pin().boot(), now));
+                        .forEach(own -> confirm(link, pinned(own), now));
             }
             return isYounger(link, now, LeaseRules.PIN_LIFE);
         });
@@ -67,8 +71,12 @@ final class ConfirmedPins {
         confirmed.keySet().retainAll(links);
     }
 
+    private static UUID pinned(Link link) {
+        return Objects.requireNonNullElse(link.state().pin().boot(), ANY_BOOT);
+    }
+
     private boolean isYounger(Link link, long now, Duration age) {
         Confirmed last = confirmed.get(link.spec().id());
-        return last != null && last.boot().equals(link.state().pin().boot()) && now - last.askedNanos() < age.toNanos();
+        return last != null && last.boot().equals(pinned(link)) && now - last.askedNanos() < age.toNanos();
     }
 }

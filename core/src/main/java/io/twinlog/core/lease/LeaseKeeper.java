@@ -78,6 +78,7 @@ public final class LeaseKeeper {
     private final Set<UUID> witnessGranted = ConcurrentHashMap.newKeySet();
 
     private final Map<UUID, LeaseCalls.Alone> alone = new ConcurrentHashMap<>();
+    private final Map<UUID, LeaseCalls.Serial> serials = new ConcurrentHashMap<>();
     private final Map<UUID, Long> askedAtVersion = new HashMap<>();
     private volatile Runnable onGained = () -> {};
     private volatile ObjLongConsumer<Link> onStamp = (link, stamp) -> {};
@@ -176,7 +177,7 @@ public final class LeaseKeeper {
                                     own.arming() == Arming.ARMED && own.pin().next() == null)
                             .map(own -> own.pin().boot())
                             .orElse(null);
-                    return new Grant(granting.isPresent(), stamp(ask), relied);
+                    return new Grant(granting.isPresent(), stamp(ask), relied, null);
                 });
     }
 
@@ -208,6 +209,7 @@ public final class LeaseKeeper {
         witnessGranted.retainAll(present);
         askedAtVersion.keySet().retainAll(present);
         alone.keySet().retainAll(present);
+        serials.keySet().retainAll(present);
     }
 
     private void renew(Link link) {
@@ -244,9 +246,12 @@ public final class LeaseKeeper {
         if (link.state().arming().grantsItself() && (needed || ticks % TICKS_A_REMINDER == 0)) {
             askOwnController(spec.id(), ticket).thenAccept(keep);
         }
-        AskWitness ask = new AskWitness(Seat.of(link), spec.peerClusterId(), ticket, leaseMs, holding);
+        AskWitness ask = new AskWitness(Seat.of(link), spec.peerClusterId(), ticket, leaseMs, holding, serials.get(spec.id()));
         network.call(new Address.Witness(spec.witness()), ask, ASK_TIMEOUT)
                 .thenAcceptBoth(pins.stands(link), (grant, pinned) -> {
+                    if (grant.serial() != null) {
+                        serials.put(spec.id(), grant.serial());
+                    }
                     if (grant.granted() && pinned && link.state().pin().admits(grant.boot())) {
                         keep.accept(grant);
                         witnessGranted.add(spec.id());

@@ -1,5 +1,7 @@
 package io.twinlog.core.lease;
 
+import io.twinlog.core.call.LeaseCalls.Serial;
+
 import io.twinlog.core.call.LeaseCalls;
 import io.twinlog.core.call.LeaseCalls.AskWitness;
 import io.twinlog.core.call.LeaseCalls.Grant;
@@ -52,7 +54,7 @@ public final class WitnessLedger {
         /** For each of those, the latest generation whose standby it was. */
         final Map<String, Integer> mirrored = new HashMap<>();
 
-        /** The standby's last word, not its highest: it may be restored too. */
+        /** The standby's last word, not its highest: it may be restored too. The writer's words since then only raise it. */
         Map<Integer, Long> stampByGeneration = Map.of();
 
         /** By cluster and broker. */
@@ -68,6 +70,7 @@ public final class WitnessLedger {
         final ExpectedStamp expected = new ExpectedStamp();
         Ticket floor = Ticket.LOWEST;
         Ticket aloneAt = Ticket.LOWEST;
+        long answers;
 
         @Nullable
         UUID sealedFor;
@@ -117,6 +120,10 @@ public final class WitnessLedger {
                     .orElse(null);
         }
 
+        Serial nextAnswer() {
+            return new Serial(boot, ++answers);
+        }
+
         long ageMs(long now) {
             return (now - bootNanos) / 1_000_000;
         }
@@ -129,6 +136,7 @@ public final class WitnessLedger {
     }
 
     public synchronized Grant ask(AskWitness ask) {
+        forgetIfRewound(ask.seat(), ask.after());
         Entry seat = seats.get(ask.seat());
         if (seat == null) {
             return new Grant(false);
@@ -144,7 +152,15 @@ public final class WitnessLedger {
             Ticket next = new Ticket(ask.ticket().generation(), ask.ticket().term() + 1);
             seat.grantedUnbroken.merge(ask.peerClusterId(), next, Ticket::max);
         }
-        return new Grant(true, seat.stampByGeneration.get(ask.ticket().generation()), seat.boot);
+        return new Grant(true, seat.stampByGeneration.get(ask.ticket().generation()), seat.boot, seat.nextAnswer());
+    }
+
+    /** An old memory lacks seals and grants, so it must not keep its boot. */
+    private void forgetIfRewound(Seat name, @Nullable Serial shown) {
+        Entry seat = seats.get(name);
+        if (seat != null && shown != null && shown.boot().equals(seat.boot) && shown.number() > seat.answers) {
+            seats.remove(name);
+        }
     }
 
     /** A restored cluster may hold leases of a generation that ended without this witness's knowledge. */
@@ -171,6 +187,7 @@ public final class WitnessLedger {
 
     public synchronized Standing tell(TellWitness told) {
         long now = nanos.getAsLong();
+        forgetIfRewound(told.seat(), told.after());
         if (!seats.containsKey(told.seat())) {
             // A backup may still name an earlier seat, which nobody seals any more.
             seats.keySet()
@@ -189,8 +206,10 @@ public final class WitnessLedger {
         if (told.mirrors() && seat.heard.containsKey(told.clusterId())) {
             seat.mirrored.merge(told.clusterId(), told.floor().generation(), Math::max);
         }
-        if (told.mirrors() && told.stamp() != null && told.floor().generation() == seat.floor.generation()) {
-            seat.stampByGeneration = Map.of(told.floor().generation(), told.stamp());
+        if (told.stamp() != null && told.floor().generation() == seat.floor.generation()) {
+            int generation = seat.floor.generation();
+            long least = told.mirrors() ? 0 : seat.stampByGeneration.getOrDefault(generation, 0L);
+            seat.stampByGeneration = Map.of(generation, Math.max(least, told.stamp()));
         }
         if (told.stamp() != null && seat.heard.containsKey(told.clusterId())) {
             seat.expected.told(told.floor().generation(), told.stamp(), told.mirrors());
@@ -220,7 +239,7 @@ public final class WitnessLedger {
                 seat.peerUnbrokenSince(told.clusterId()),
                 seat.ageMs(now),
                 seat.peersPin(told),
-                seat.expected.in(seat.floor.generation()));
+                seat.expected.in(seat.floor.generation()), seat.nextAnswer());
     }
 
     private static boolean stands(LeaseCalls.Seal seal, Entry seat, String standby, LastGrant last, long now) {

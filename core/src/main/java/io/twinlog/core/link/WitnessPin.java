@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * of a witness are copies of one image. The writer changes it in three steps, and the standby copies each.
  *
  * @param edition rises with each change
- * @param boot null until every node speaks protocol 5; any witness counts until then
+ * @param boot null until the first pin. Any witness grants until then, so a failover waits for it
  * @param next the boot that will take its place, once the standby has stopped relying on this one
  * @param settled whether no broker of the writer can still hold a lease from an earlier boot
  */

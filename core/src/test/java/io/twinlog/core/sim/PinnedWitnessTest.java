@@ -1,5 +1,7 @@
 package io.twinlog.core.sim;
 
+import io.twinlog.core.call.Operator;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.core.call.SetFailoverPolicy;
@@ -110,6 +112,57 @@ class PinnedWitnessTest extends Stories {
         world.faults.kill(world.east);
 
         assertThat(ask(world.west, FAILOVER)).asString().contains("went on without the standby");
+    }
+
+    @Test
+    void aWitnessThatIsPutBackToASnapshotGrantsNothingToTheOldWriter() {
+        Runnable resume = first.snapshot(world.east.link().state().pin().boot());
+        world.clock.runFor(5000);
+        cutLine();
+        world.network.cut("east", World.FIRST_WITNESS, 20_000);
+        world.clock.runFor(5000);
+        timeUntilOpen(Kind.FAILOVER);
+
+        world.network.cut("west", World.FIRST_WITNESS, 40_000);
+        resume.run();
+        world.clock.runFor(25_000);
+
+        assertThat(world.east.brokers).noneMatch(SimBroker::acceptsWrites);
+    }
+
+    @Test
+    void aBrokerThatMissesTheFirstPinIsWaitedOut() {
+        armWithoutAPin();
+        SimBroker late = world.east.brokers.get(2);
+        late.laggingUntil = world.clock.millis() + 100_000;
+        world.clock.runFor(12_000);
+        reach(first, first);
+        world.clock.runFor(3000);
+
+        assertThat(world.west.link().state().pin().settled()).isFalse();
+        cutLine();
+        world.clock.runFor(36_000);
+        assertThat(late.acceptsWrites()).isFalse();
+    }
+
+    @Test
+    void noFailoverGoesByAWitnessThatWasNeverPinned() {
+        armWithoutAPin();
+
+        world.faults.kill(world.east);
+        world.clock.runFor(15_000);
+
+        assertThat(ask(world.west, FAILOVER)).asString().contains("--vouch-peer-dead");
+    }
+
+    private void armWithoutAPin() {
+        world.network.enter(
+                world.east,
+                new Operator.AlterLink(null, null, null, null, null, null, World.SECOND_WITNESS, null, null, null),
+                (ok, no) -> {});
+        runUntil(() -> world.east.link().state().pin().boot() == null);
+        world.network.cut("west", World.SECOND_WITNESS, 10_000);
+        runUntil(() -> world.west.link().state().promotable());
     }
 
     private void reach(SimWitness fromEast, SimWitness fromWest) {

@@ -203,6 +203,11 @@ final class SimBroker implements LocalCluster, Loop, Driver.Archive, Driver.Logs
     }
 
     @Override
+    public boolean isRestored(Link link) {
+        return lacksStamp();
+    }
+
+    @Override
     public boolean lagBehind(Link link) {
         return link.spec().failover().degrades() && world.receipts.isLate(this);
     }

@@ -183,7 +183,8 @@ final class SimNetwork {
     private int chooseBroker(SimCluster cluster) {
         int id = world.random.nextInt(cluster.brokers.size());
         SimBroker chosen = cluster.brokers.get(id);
-        return world.calm && chosen.killed && !tried.add(chosen) ? (id + 1) % cluster.brokers.size() : id;
+        boolean silent = chosen.killed || world.clock.millis() < chosen.pausedUntil;
+        return world.calm && silent && !tried.add(chosen) ? (id + 1) % cluster.brokers.size() : id;
     }
 
     private void toBroker(SimBroker caller, int id, Call<?> call, BiConsumer<Object, Throwable> reply) {

@@ -36,10 +36,8 @@ final class SimOperator {
         boolean unattended = world.theme == World.Theme.UNATTENDED;
         mix.addAll(Collections.nCopies(unattended ? 0 : world.pick(0, 6, 6), this::failover));
         mix.addAll(Collections.nCopies(8, this::repair));
-        // Both would leave the link without a pin for a moment.
-        boolean twins = world.theme == World.Theme.TWO_WITNESSES;
-        mix.addAll(Collections.nCopies(twins ? 0 : world.pick(0, 0, 1), this::alter));
-        mix.addAll(Collections.nCopies(twins ? 0 : world.pick(0, 0, 1), this::deleteSometimes));
+        mix.addAll(Collections.nCopies(world.pick(0, 0, 1), this::alter));
+        mix.addAll(Collections.nCopies(world.pick(0, 0, 1), this::deleteSometimes));
         mix.addAll(Collections.nCopies(unattended ? 6 : world.pick(0, 0, 3), this::setPolicy));
         mix.add(cluster -> send(cluster, new Steps.DescribeProtocol(LINK)));
         mix.addAll(Collections.nCopies(world.synchronous ? 1 : 0, this::setMode));

@@ -74,7 +74,7 @@ final class SimPermissions {
                         known.unbrokenSince(),
                         known.ageMs(),
                         known.peersPin(),
-                        told.stamp());
+                        told.stamp(), known.serial());
     }
 
     void restored(SimCluster cluster) {

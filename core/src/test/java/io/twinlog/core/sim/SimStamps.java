@@ -154,7 +154,7 @@ final class SimStamps {
     }
 
     Grant weaken(Grant grant, Weakening silent) {
-        return world.weakened(silent) ? new Grant(grant.granted(), null, grant.boot()) : grant;
+        return world.weakened(silent) ? new Grant(grant.granted(), null, grant.boot(), grant.serial()) : grant;
     }
 
     void checkReaders() {

@@ -1,5 +1,7 @@
 package io.twinlog.core.sim;
 
+import java.util.Iterator;
+
 import io.twinlog.core.Call;
 import io.twinlog.core.call.LeaseCalls;
 import io.twinlog.core.call.LeaseCalls.AskWitness;
@@ -32,6 +34,7 @@ final class SimWitness {
 
     private final World world;
     private final List<TellWitness> introductions = new ArrayList<>();
+    private final List<Call<?>> served = new ArrayList<>();
     private WitnessLedger ledger;
     private boolean hasGranted;
 
@@ -69,7 +72,20 @@ final class SimWitness {
         return world.clock.millis() >= downUntil;
     }
 
+    /** For a calm world. What it returns puts this process back to its present memory. */
+    Runnable snapshot(UUID boot) {
+        List<Call<?>> known = List.copyOf(served);
+        return () -> {
+            Iterator<UUID> boots = Stream.concat(Stream.of(boot), Stream.generate(world::randomId)).iterator();
+            ledger = new WitnessLedger(boots::next, new NodeClock(world)::nanos);
+            known.forEach(this::serve);
+        };
+    }
+
     Object serve(Call<?> call) {
+        if (world.calm) {
+            served.add(call);
+        }
         return call instanceof AskWitness ask ? grant(ask) : tell((TellWitness) call);
     }
 
@@ -79,7 +95,7 @@ final class SimWitness {
         }
         if (world.weakened(Weakening.WITNESS_GRANTS_BOTH)) {
             ledger.tell(new TellWitness(
-                    ask.seat(), ask.peerClusterId(), ask.ticket(), false, null, true, null, null, null, null));
+                    ask.seat(), ask.peerClusterId(), ask.ticket(), false, null, true, null, null, null, null, null));
         }
         Grant grant = ledger.ask(
                 world.weakened(Weakening.STANDBYS_LEASE_WAITED_OUT)
@@ -88,7 +104,7 @@ final class SimWitness {
                         : ask);
         hasGranted |= grant.granted();
         if (world.weakened(Weakening.ANY_WITNESS_GRANTS)) {
-            return new Grant(grant.granted(), grant.stamp(), null);
+            return new Grant(grant.granted(), grant.stamp(), null, null);
         }
         return world.stamps.weaken(grant, Weakening.WITNESS_NAMES_NO_STAMP);
     }
@@ -128,7 +144,7 @@ final class SimWitness {
                     null,
                     null,
                     Ticket.LOWEST,
-                    WitnessPin.NONE));
+                    WitnessPin.NONE, null));
         }
         if (earlier) {
             Standing now = ledger.tell(told.sealing(null));
@@ -143,7 +159,7 @@ final class SimWitness {
                     null,
                     null,
                     0,
-                    null,
+                    null, null,
                     null);
         }
         return hidingGrants(told, world.permissions.told(told, ledger.tell(told)));
@@ -176,7 +192,7 @@ final class SimWitness {
                 known.unbrokenSince(),
                 known.ageMs(),
                 known.peersPin(),
-                known.standbyStamp());
+                known.standbyStamp(), known.serial());
     }
 
     private long shortestSetting() {
@@ -204,7 +220,7 @@ final class SimWitness {
                 told.seal(),
                 told.stamp(),
                 told.unbrokenSince(),
-                told.pin());
+                told.pin(), told.after());
     }
 
     /** For a witness that hides its grants, and so agrees to any seal. */

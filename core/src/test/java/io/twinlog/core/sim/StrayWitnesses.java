@@ -15,15 +15,11 @@ final class StrayWitnesses {
         this.world = world;
     }
 
-    /** Until the first pin any witness counts, so the twin waits for that. */
     void start() {
         if (world.calm) {
             return;
         }
         world.clock.after(world.random.nextInt(world.pick(5000, 40_000)), this::start);
-        if (twin == null && !isPinned(world.east, world.west)) {
-            return;
-        }
         twin = twin == null ? new SimWitness(world, World.FIRST_WITNESS) : twin;
         boolean toTwin = misled.isEmpty() || world.random.nextBoolean();
         for (SimCluster cluster : world.pick(
@@ -55,12 +51,5 @@ final class StrayWitnesses {
         } else {
             misled.remove(broker.toString());
         }
-    }
-
-    private static boolean isPinned(SimCluster... clusters) {
-        return Stream.of(clusters)
-                .flatMap(cluster -> cluster.brokers.stream())
-                .allMatch(broker -> broker.view.link() != null
-                        && broker.view.link().state().pin().boot() != null);
     }
 }

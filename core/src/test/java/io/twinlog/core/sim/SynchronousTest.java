@@ -1,5 +1,9 @@
 package io.twinlog.core.sim;
 
+import org.junit.jupiter.params.provider.ValueSource;
+
+import org.junit.jupiter.params.ParameterizedTest;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.core.call.Operator;
@@ -144,8 +148,9 @@ class SynchronousTest extends SynchronousStories {
         assertThat(failOver(vouched.acceptingLoss(true)).lossless()).isFalse();
     }
 
-    @Test
-    void theNextDriverKeepsTheVerdictThoughTheWitnessHasRestarted() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theNextDriverKeepsTheVerdictThoughTheWitnessHasRestarted(boolean vouched) {
         protect(1000);
         world.faults.kill(world.east);
         order(world.west, Kind.FAILOVER, 0);
@@ -153,11 +158,15 @@ class SynchronousTest extends SynchronousStories {
         world.west.brokers.get(0).killed = true;
         world.witnesses.get(World.FIRST_WITNESS).restart(60_000);
         world.faults.revive(world.west);
-        world.clock.runFor(5000);
+        List<Object> outcome = follow(world.west, Kind.FAILOVER, world.west.link().generation() + 1);
 
-        assertThat(failOver(new Operator.StartFlip(null, Kind.FAILOVER, false, 0, true)))
-                .matches(Order::vouched)
-                .matches(Order::lossless);
+        if (vouched) {
+            failOver(new Operator.StartFlip(null, Kind.FAILOVER, false, 0, true));
+        }
+
+        runUntil(() -> !outcome.isEmpty() && world.west.brokers.stream().allMatch(SimBroker::acceptsWrites));
+        assertThat(((Operator.Progress) outcome.get(0)).report())
+                .matches(report -> report.vouched() == vouched && report.lossless());
     }
 
     @Test

@@ -129,7 +129,7 @@ final class World {
         clock.after(pick(0, 5000, 5000), faults::start);
         if (theme == Theme.TWO_WITNESSES) {
             protocol = ProtocolVersion.LATEST;
-            clock.after(5000, strays::start);
+            clock.after(pick(0, 5000), strays::start);
         } else if (theme != Theme.FAULTS) {
             for (int left = pick(1, 1, 2, 4); left > 0; left--) {
                 clock.after(

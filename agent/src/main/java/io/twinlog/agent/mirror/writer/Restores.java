@@ -357,6 +357,11 @@ public final class Restores {
         }
     }
 
+    /** On the writer: whether it is known to be a backup, which nobody has accepted yet. */
+    public boolean isBehind(Link link) {
+        return lacked(broker.view(), link).isPresent();
+    }
+
     /** On the writer: the standby's stamp, if this cluster's metadata lacks it. */
     private OptionalLong lacked(LinkView view, Link link) {
         long own = stamp(view, link);
