@@ -1,5 +1,5 @@
-"""The old writer is restored from a backup from before `link alter` added a topic. Once it has heard of its
-successor it takes no writes to that topic, and it still has the topic's records if it must take the link back."""
+"""The old writer is restored from a backup from before `link alter` added a topic. Even behind a cut line
+it takes no writes to that topic, but does to its own. And it still has the topic's records if it must take the link back."""
 
 from books import fail_over, settle
 from lib import attempt, main, named, need, pair, read, until, write
@@ -12,7 +12,7 @@ BASE = named("base", 0, 10)
 def check():
     with pair("--no-link") as p:
         p.command("open", p.east)
-        create_topics(p, "old", "added")
+        create_topics(p, "old", "added", "own")
         write(p.east, "added", BASE)
         link(p, "main", "--topics", "old", "--follow-listener", "CLIENTS")
         await_ready(p.west, "main")
@@ -22,11 +22,15 @@ def check():
         await_ready(p.west, "main")
         fail_over(p, "east")
         p.act("restore", "east")
+        p.lag()
         p.act("start", "east")
+        need(not acknowledged(p.east, "added", 15), "the backup takes writes to the added topic behind a cut line")
+        need(acknowledged(p.east, "own", 30), "the backup takes no write to an unlinked topic")
+        p.act("heal", "east")
         until(lambda: "deposed" in checked(p.east)[1], "east is deposed")
         need(acknowledged(p.west, "added", 30), "the new writer takes no write")
-        # The witness may depose it before it has heard of the other cluster.
-        until(lambda: not acknowledged(p.east, "added", 5), "only the new writer takes writes to the added topic")
+        until(lambda: "topics-missed" not in checked(p.east)[1], "east has heard of the topic")
+        need(not acknowledged(p.east, "added", 5), "the deposed backup takes writes to the added topic")
 
         p.act("kill", "west")
         vouch = ("failover", "--bootstrap-server", p.east, "--vouch-peer-dead")

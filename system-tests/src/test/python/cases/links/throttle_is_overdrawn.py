@@ -21,4 +21,4 @@ def check():
         return f"the throttle let {copied} bytes cross"
 
 
-main(check, known="bytes crossed in seconds", race=True)
+main(check)

@@ -74,6 +74,8 @@ def check():
 
         until(lambda: shows_traffic(east) and shows_traffic(west), "both clusters show the traffic")
         until(lambda: west.read("ZeroLoss") == 1 and east.read("DegradedMs") == 0, "zero loss")
+        gauge = west.read("LossMs")
+        need(gauge == 0, f"LossMs is {gauge} at zero loss")
         periods = east.read("DegradedPeriodCount")
         say("traffic is shown")
 

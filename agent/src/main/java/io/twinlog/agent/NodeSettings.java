@@ -29,6 +29,7 @@ public final class NodeSettings {
     private static final String INTERVAL = "mirror.interval.ms";
     private static final String KEPT = "deleted.topics.retention.ms";
     private static final String LINK = "link.id";
+    private static final String NO_LINK = "none";
     private static final Duration DEFAULT_KEPT = Duration.ofDays(7);
     private static final int DEFAULT_INTERVAL_MS = 20;
     private static final int LONGEST_INTERVAL_MS = 250;
@@ -45,9 +46,13 @@ public final class NodeSettings {
                     .formatted(file, interval, INTERVAL, LONGEST_INTERVAL_MS));
         }
         mirrorInterval = Duration.ofMillis(Integer.parseInt(interval));
-        String link = under("").get(LINK);
+        expectedLink = readLink();
+    }
+
+    private @Nullable UUID readLink() {
+        String link = under("").getOrDefault(LINK, NO_LINK);
         try {
-            expectedLink = link == null ? null : UUID.fromString(link);
+            return link.equals(NO_LINK) ? null : UUID.fromString(link);
         } catch (IllegalArgumentException e) {
             throw new Refusal("The settings file %s has '%s' for %s; give the ID that 'twinlog link describe' shows."
                     .formatted(file, link, LINK));
@@ -90,6 +95,20 @@ public final class NodeSettings {
     /** A link that this cluster is known to have had, whatever its disks say; as it was when the node started. */
     public Optional<UUID> expectedLink() {
         return Optional.ofNullable(expectedLink);
+    }
+
+    /**
+     * Whether the file, as it is now, would close a backup from before the links, or says that there is none.
+     *
+     * @param ended the links that such a backup may know to be over
+     */
+    public boolean guardsBackups(Set<UUID> ended) {
+        try {
+            UUID link = readLink();
+            return link == null ? under("").containsKey(LINK) : !ended.contains(link);
+        } catch (Refusal unreadable) {
+            return false;
+        }
     }
 
     /** How long the copy of a topic that the writer deleted is kept. */

@@ -1,5 +1,7 @@
 package io.twinlog.witness;
 
+import io.twinlog.core.lease.LinkedTopics;
+
 import io.twinlog.core.Refusal;
 import io.twinlog.core.call.Envelope;
 import io.twinlog.core.call.LeaseCalls.AskWitness;
@@ -165,6 +167,9 @@ public final class WitnessServer implements AutoCloseable {
             }
             if (Pulse.class.getSimpleName().equals(envelope.type())) {
                 return Reply.of(ledger.pulse(Packet.read(envelope.body(), Pulse.class)));
+            }
+            if (LinkedTopics.class.getSimpleName().equals(envelope.type())) {
+                return Reply.of(ledger.trade(Packet.read(envelope.body(), LinkedTopics.class)));
             }
             if (ProtocolVersion.AskVersion.class.getSimpleName().equals(envelope.type())) {
                 return Reply.of(new ProtocolVersion(

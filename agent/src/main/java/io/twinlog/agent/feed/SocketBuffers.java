@@ -1,5 +1,15 @@
 package io.twinlog.agent.feed;
 
+import org.apache.kafka.common.network.Selectable;
+
+import org.apache.kafka.server.config.ReplicationConfigs;
+
+import kafka.server.KafkaConfig;
+
+import java.lang.reflect.Field;
+
+import io.twinlog.agent.broker.Private;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -7,7 +17,19 @@ import org.apache.kafka.network.SocketServerConfigs;
 
 /** How far this machine lets a connection's buffers grow, in bytes. Only Linux says; elsewhere there is no known limit. */
 public final class SocketBuffers {
+    private static final Field FOLLOWERS = Private.field(KafkaConfig.class, "replicaSocketReceiveBufferBytes");
+
     private SocketBuffers() {}
+
+    /** With Kafka's default of 64 KiB a busy follower stalls for long enough to degrade a link. Call it before any fetches. */
+    public static void leaveFollowersToKernel(KafkaConfig config) {
+        if (!config.originals().containsKey(ReplicationConfigs.REPLICA_SOCKET_RECEIVE_BUFFER_BYTES_CONFIG)) {
+            Private.run(() -> {
+                FOLLOWERS.setInt(config, Selectable.USE_DEFAULT_BUFFER_SIZE);
+                return config;
+            });
+        }
+    }
 
     public static long receive() {
         return kernels("tcp_rmem");

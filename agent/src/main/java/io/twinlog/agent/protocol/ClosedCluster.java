@@ -1,5 +1,13 @@
 package io.twinlog.agent.protocol;
 
+import io.twinlog.core.report.Problem;
+
+import io.twinlog.core.link.Link;
+
+import io.twinlog.agent.broker.Health;
+
+import io.twinlog.agent.Agent;
+
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Component;
 import io.twinlog.agent.broker.LinkView;
@@ -41,11 +49,14 @@ public final class ClosedCluster implements Component {
 
     private final Broker broker;
     private final String interBroker;
+    private final MissedTopics missedTopics;
     private volatile Serving serving = Serving.OPEN;
 
     public ClosedCluster(Broker broker) {
         this.broker = broker;
         interBroker = broker.server().config().interBrokerListenerName().value();
+        missedTopics = new MissedTopics(broker);
+        broker.health().register(this::report);
         EnumSet.complementOf(EnumSet.copyOf(ALWAYS_SERVED))
                 .forEach(api -> broker.requests().before(api, this::intercept));
         // A client that names a cluster has this address from the writer. Kafka would tell it to drop all of its
@@ -71,8 +82,22 @@ public final class ClosedCluster implements Component {
         return broker.network().call(Address.CONTROLLER, call, TIMEOUT);
     }
 
+    private void report(Link link, Health.Report report) {
+        if (!Agent.settings().guardsBackups(serving.ignored())) {
+            report.problems().add(new Problem("link-id-unset", true,
+                    "A broker of cluster " + broker.clusterId() + " has no link.id of a present link, so a backup from before the link would take writes.",
+                    "Put link.id=" + link.spec().id() + " in the settings file of each of its brokers. No restart is needed."));
+        }
+    }
+
+    @Override
+    public void start() {
+        missedTopics.start();
+    }
+
     @Override
     public void beforeMetadata(LinkView previous, LinkView view) {
+        missedTopics.see(view);
         Serving next = view.serving();
         if (next.closed() && !next.equals(serving)) {
             LOG.warn(next.advice());
@@ -82,8 +107,9 @@ public final class ClosedCluster implements Component {
 
     private boolean intercept(Request request) {
         boolean refused = serving.closed()
-                && (NEVER_SERVED.contains(request.header().apiKey())
-                        || !request.context().listenerName.value().equals(interBroker));
+                ? NEVER_SERVED.contains(request.header().apiKey())
+                        || !request.context().listenerName.value().equals(interBroker)
+                : missedTopics.forbid(request);
         if (refused) {
             broker.requests().apis().requestChannel().closeConnection(request, Map.of());
         }

@@ -119,6 +119,10 @@ final class Ledger {
         return awaited;
     }
 
+    synchronized long waiting() {
+        return waiters.size();
+    }
+
     /** Call it under no lock. */
     void release(long allowed) {
         take(allowed).forEach(waiter -> waiter.crossed().complete(null));

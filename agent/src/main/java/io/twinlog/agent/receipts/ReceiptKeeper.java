@@ -1,5 +1,9 @@
 package io.twinlog.agent.receipts;
 
+import io.twinlog.core.status.Metric;
+
+import io.twinlog.core.link.Internal;
+
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Component;
 import io.twinlog.agent.broker.Doubts;
@@ -87,6 +91,7 @@ public final class ReceiptKeeper implements Component, Receipts {
         paced = new PacedWrites(broker, protections, leases, ledgers, ticker::wake);
         shortLogs = new ShortLogs(broker, doubts);
         broker.health().register(this::report);
+        broker.health().register(this::countHeldCommits);
         metadata = new SlowMetadata(loop::nanos);
         broker.provide(SlowMetadata.class, metadata);
     }
@@ -166,6 +171,13 @@ public final class ReceiptKeeper implements Component, Receipts {
     @Override
     public Optional<String> mayBeShort(Link link) {
         return shortLogs.find(link);
+    }
+
+    /** A coordinator's answers wait for the receipt itself, so its log's watermark does not show them. */
+    private void countHeldCommits(Link link, Health.Report report) {
+        ledgers.all().stream()
+                .filter(ledger -> ledger.serves(link) && Internal.isInternal(ledger.partition.topic()))
+                .forEach(ledger -> report.figures().merge(Metric.HELD_RECORDS_FIGURE, ledger.waiting(), Long::sum));
     }
 
     private void report(Link link, Health.Report report) {

@@ -74,7 +74,7 @@ final class LogSamples {
         }
         report.traffic().addAll(TopicTraffic.sum(traffic.stream()));
         if (link.state().inOffice()) {
-            report.figures().put(Metric.HELD_RECORDS_FIGURE, heldRecords);
+            report.figures().merge(Metric.HELD_RECORDS_FIGURE, heldRecords, Long::sum);
             report.figures().put(Metric.HELD_MS_FIGURE, heldNanos / 1_000_000);
         }
     }

@@ -67,6 +67,7 @@ public final class WitnessLedger {
 
         final Map<String, ToldPin> pins = new HashMap<>();
 
+        final Map<String, LinkedTopics> topics = new HashMap<>();
         final ExpectedStamp expected = new ExpectedStamp();
         Ticket floor = Ticket.LOWEST;
         Ticket aloneAt = Ticket.LOWEST;
@@ -183,6 +184,20 @@ public final class WitnessLedger {
                 && (seat.pulses.containsKey(broker) || (told.count() > 0 && seat.pulses.size() < PULSES_PER_LINK));
         return new Pulse.Highest(
                 seat != null && keeps ? seat.pulses.merge(broker, told.count(), Math::max) : told.count());
+    }
+
+    public synchronized LinkedTopics trade(LinkedTopics told) {
+        Entry seat = seats.get(told.seat());
+        if (seat == null) {
+            return told;
+        }
+        if (seat.heard.containsKey(told.clusterId())) {
+            seat.topics.put(told.clusterId(), told);
+        }
+        return seat.topics.values().stream()
+                .filter(word -> !word.clusterId().equals(told.clusterId()))
+                .findAny()
+                .orElse(told);
     }
 
     public synchronized Standing tell(TellWitness told) {

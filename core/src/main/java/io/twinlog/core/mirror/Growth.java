@@ -12,6 +12,10 @@ public final class Growth {
         this.sourceEnd = sourceEnd;
     }
 
+    public synchronized long free() {
+        return free;
+    }
+
     /** Returns the bytes of an answer that count against the throttle. */
     public synchronized long charge(int bytes, long offsets, long newSourceEnd) {
         free += Math.max(0, newSourceEnd - sourceEnd);

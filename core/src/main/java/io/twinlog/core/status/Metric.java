@@ -19,7 +19,7 @@ public enum Metric {
     PROMOTABLE("Promotable", status -> flag(status.promotable())),
     PAUSED("Paused", status -> flag(status.paused())),
     PARTITIONS("PartitionCount", LinkStatus::partitions),
-    LOSS_MS("LossMs", LinkStatus::lossMs),
+    LOSS_MS("LossMs", status -> status.zeroLoss() ? Long.valueOf(0) : status.lossMs()),
     OFFSETS_AGE_MS("SafeOffsetsAgeMs", status -> status.figures().get("safe_offsets_age_ms")),
     LAG_RECORDS("LagRecords", LinkStatus::lagRecords),
     MAX_LAG_MS("MaxLagMs", Metric::maxLagMs),

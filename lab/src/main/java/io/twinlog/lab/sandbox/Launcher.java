@@ -93,9 +93,28 @@ final class Launcher {
         if (agent) {
             Disk.writeSettings(
                     agentSettings(node), secured(() -> security.agentSettings(node.cluster()), options.agentSettings));
+            addLinkId(node);
         } else {
             Disk.deleteTree(agentSettings(node));
         }
+    }
+
+    /** Sets link.id on these nodes, also if they get the agent later, unless the options do. */
+    synchronized void nameLink(String id, List<Node> nodes) {
+        if (!options.agentSettings.containsKey("link.id")) {
+            Disk.write(linkId(), "\nlink.id=" + id + "\n");
+            nodes.forEach(this::addLinkId);
+        }
+    }
+
+    private void addLinkId(Node node) {
+        if (Files.exists(linkId()) && Files.exists(agentSettings(node))) {
+            Disk.write(agentSettings(node), Disk.io(() -> Files.readString(agentSettings(node)) + Files.readString(linkId())));
+        }
+    }
+
+    private Path linkId() {
+        return release.home().resolve("link.properties");
     }
 
     /** Formats a new or wiped node. Only controllers need Kafka's tool, which costs a JVM. */

@@ -153,7 +153,23 @@ public final class Sandbox implements AutoCloseable {
             all.add("--mode=" + mode);
         }
         all.addAll(flags(commandConfig, cluster));
-        return commands.run(all);
+        CommandRun run = commands.run(all);
+        if (run.exitCode() == 0 && !all.contains("--help")) {
+            if (Collections.indexOfSubList(all, List.of("link", "create")) == 0) {
+                nameLink(run.json());
+            } else if (Collections.indexOfSubList(all, List.of("link", "delete")) == 0) {
+                nameLink(run(cluster, "link", "list").json().path("links").path(0));
+            }
+        }
+        return run;
+    }
+
+    /** As the install steps say. */
+    private void nameLink(JsonNode link) {
+        if (link.hasNonNull("id")) {
+            List<Node> nodes = Stream.of(EAST, WEST).flatMap(name -> processes.nodes(name).stream()).toList();
+            processes.launcher().nameLink(link.path("id").asText(), nodes);
+        }
     }
 
     /** What {@link #run} adds to every command. */

@@ -316,6 +316,12 @@ public final class Copy {
         return growth.charge(bytes, offsets, sourceEnd);
     }
 
+    /** What one answer should bring of it, since several are under way before a throttle can stop a backlog. */
+    long throttledBytes() {
+        long limit = owner.throttle().limit();
+        return limit > 0 && isBehind() ? limit / 8 + growth.free() * bytesAnOffset : Long.MAX_VALUE;
+    }
+
     /** The source withholds the next batch, which would hold up the other partitions of its connection. */
     void awaitsOversized() {
         oversized = true;

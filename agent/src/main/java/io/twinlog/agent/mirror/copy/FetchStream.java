@@ -31,6 +31,7 @@ import org.apache.kafka.common.requests.FetchResponse;
  */
 final class FetchStream {
     private static final int PARTITION_BYTES = 8 << 20;
+    private static final int THROTTLED_BYTES = 256 << 10;
 
     /** In the order in which they last had records, so that a full request starves none. */
     private final Map<PartitionId, Slot> slots = new LinkedHashMap<>();
@@ -52,8 +53,15 @@ final class FetchStream {
         /** While it is parked, the request that told the source so. */
         long parkedRequest;
 
+        /** The most that the source sends of it in one answer. */
+        int bytes = PARTITION_BYTES;
+
         Slot(Tap tap) {
             this.tap = tap;
+        }
+
+        int wantedBytes() {
+            return (int) Math.max(THROTTLED_BYTES, Math.min(PARTITION_BYTES, tap.copy().throttledBytes()));
         }
     }
 
@@ -83,6 +91,8 @@ final class FetchStream {
                 slot.parked = true;
             } else if (!wait && slot.parked && answered >= slot.parkedRequest) {
                 slot.parked = false;
+                seek(slot);
+            } else if (!slot.parked && slot.bytes < PARTITION_BYTES && slot.wantedBytes() > 2 * slot.bytes) {
                 seek(slot);
             }
             parked += slot.parked ? 1 : 0;
@@ -128,11 +138,12 @@ final class FetchStream {
             Uuid topic = LinkView.kafkaId(id.topic());
             if (slot != null && !slot.parked) {
                 slot.firstRequest = sent;
+                slot.bytes = slot.wantedBytes();
                 var topics = request.topics();
                 if (topics.isEmpty() || !topics.get(topics.size() - 1).topicId().equals(topic)) {
                     topics.add(new FetchRequestData.FetchTopic().setTopicId(topic));
                 }
-                topics.get(topics.size() - 1).partitions().add(fromEnd(slot.tap));
+                topics.get(topics.size() - 1).partitions().add(fromEnd(slot.tap).setPartitionMaxBytes(slot.bytes));
             } else if (!next.isFull()) {
                 request.forgottenTopicsData()
                         .add(new FetchRequestData.ForgottenTopic()
@@ -164,8 +175,7 @@ final class FetchStream {
                 .setCurrentLeaderEpoch(tap.route().sourceEpoch())
                 .setFetchOffset(end.offset())
                 .setLastFetchedEpoch(end.leaderEpoch())
-                .setLogStartOffset(Streams.STREAMED)
-                .setPartitionMaxBytes(PARTITION_BYTES);
+                .setLogStartOffset(Streams.STREAMED);
     }
 
     /** Hands on each partition's part of the answer to the oldest request. */
