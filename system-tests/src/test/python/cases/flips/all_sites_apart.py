@@ -5,9 +5,9 @@ Once the writer has been told to continue alone, the standby must not fail over 
 
 import json
 
-from lib import attempt, main, named, need, pair, until, write
-from nodes import checked
-from synchronous import await_zero_loss
+from lib import attempt, expect, main, named, need, pair, read, until, write
+from nodes import Log, Writer, checked
+from synchronous import await_zero_loss, make_synchronous
 
 
 def flip_all(cluster):
@@ -26,19 +26,36 @@ def has_decided(p):
     return "told to continue alone" in checked(p.west)[1]
 
 
+def degrade_unheard(p):
+    """A writer may store that it is degraded while no grantor hears of it. That must let no write pass."""
+    make_synchronous(p, "never")
+    writer = Writer(p.east, "steady")
+    until(lambda: writer.acks, "a first write")
+    log = Log(p, "east")
+    p.act("isolate", "east")
+    p.command("link alter", p.east, "--degrade-after", "1s")
+    log.wait_for("protection=DEGRADED")
+    until(lambda: "no-lease" in checked(p.east)[1], "the writer has no lease")
+    passed, copied = len(writer.acks), len(read(p.west, "steady"))
+    expect(passed <= copied, f"{passed} writes were acknowledged, and the standby has {copied}")
+    p.act("heal", "east")
+    await_zero_loss(p)
+
+
 def check():
     with pair("--combined", "--mode", "sync") as p:
-        p.topics(orders=1)
+        p.topics(orders=1, steady=1)
         answer = flip_all(p.west)[1]
-        need(answer.get("code") == "writer-alive", f"the refusal lacks its code: {answer}")
+        expect(answer.get("code") == "writer-alive", f"the refusal lacks its code: {answer}")
 
+        degrade_unheard(p)
         p.command("link alter", p.east, "--auto-failover", "on", "--degrade-after", "never")
         await_zero_loss(p)
         for site in ("west", "east"):
             p.act("isolate", site)
         until(lambda: "no-lease" in checked(p.east)[1], "the writer has no lease")
         status, answer = flip_all(p.east)
-        need(
+        expect(
             status == 1 and "continue-alone" in answer["error"], f"a link without a lease passes for written: {answer}"
         )
 

@@ -25,7 +25,7 @@ public final class SocketBuffers {
     public static void leaveFollowersToKernel(KafkaConfig config) {
         if (!config.originals().containsKey(ReplicationConfigs.REPLICA_SOCKET_RECEIVE_BUFFER_BYTES_CONFIG)) {
             Private.run(() -> {
-                FOLLOWERS.setInt(config, Selectable.USE_DEFAULT_BUFFER_SIZE);
+                FOLLOWERS.set(config, Selectable.USE_DEFAULT_BUFFER_SIZE);
                 return config;
             });
         }
