@@ -24,6 +24,7 @@ from confluent_kafka.admin import NewTopic
 
 import lib
 from lib import JARS, PROGRAMS, RELEASE, Java, main, need, pair, say, until
+from nodes import configure, nodes
 from secured import Keys
 
 OLD, NEW = os.path.abspath(os.environ["PREVIOUS"]), RELEASE
@@ -376,6 +377,9 @@ def check():
     with pair("--secured", brokers=3, rtt_ms=20) as p:
         u = Upgrade(p)
         u.furnish()
+        link_id = u.command("link describe", u.writer)["id"]
+        for node in nodes(p, "east") + nodes(p, "west"):
+            configure(node, {"link.id": link_id}, "twinlog.properties")
         before = {cluster: u.stored(cluster) for cluster in OTHER}
         need(before["east"]["quarantine"], "inconclusive: the first failover lost nothing")
         lib.TWINLOG = f"{NEW}/bin/twinlog"

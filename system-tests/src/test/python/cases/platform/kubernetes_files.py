@@ -43,7 +43,7 @@ def mount_for_brokers(p, keys, cluster):
     file = Path(nodes(p, cluster)[0]["dir"]) / "twinlog.properties"
     login = next(line for line in file.read_text().splitlines() if "jaas" in line)
     example = (ROOT / "deploy/strimzi/twinlog.properties").read_text()
-    (folder / "next").write_text(f"{example.replace('/mnt/twinlog', str(folder))}{login}\n")
+    (folder / "next").write_text(f"{example.replace('/mnt/twinlog', str(folder))}{login}\nlink.id=none\n")
     (folder / "next").replace(file)
 
 

@@ -6,7 +6,7 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Leaves room on a full line for the logs that are far behind, on whichever broker. Those that have caught up would otherwise
- * fill it, since it serves connections equally. So a broker that has found the line full writes only a share of its best rate
+ * fill it, since it serves connections equally. So a broker that has found the line full writes only a share of that rate
  * until no broker has arrears.
  */
 final class LineShare {
@@ -15,6 +15,7 @@ final class LineShare {
     private static final long WINDOW_NANOS = 10 * SECOND_NANOS;
 
     private static final long HEARD_FOR_NANOS = 5 * SECOND_NANOS;
+    private static final double GROWTH = 1.05;
 
     private record Heard(Arrears arrears, long nanos) {}
 
@@ -22,7 +23,7 @@ final class LineShare {
     private long windowNanos;
     private long windowBytes;
     private long fullNanos;
-    private double bestBytesPerSecond;
+    private double lineBytesPerSecond;
     /** 0 for no limit. */
     private double bytesPerSecond;
 
@@ -39,8 +40,7 @@ final class LineShare {
         windowBytes += crossedBytes;
         fullNanos += full ? passedNanos : 0;
         if (brokers.isEmpty() || windowNanos >= WINDOW_NANOS) {
-            double rate = 2 * fullNanos > windowNanos ? (double) windowBytes * SECOND_NANOS / windowNanos : 0;
-            bestBytesPerSecond = brokers.isEmpty() ? 0 : Math.max(bestBytesPerSecond, rate);
+            lineBytesPerSecond = brokers.isEmpty() ? 0 : estimate();
             windowNanos = 0;
             windowBytes = 0;
             fullNanos = 0;
@@ -48,9 +48,23 @@ final class LineShare {
         bytesPerSecond = brokers.values().stream()
                 .map(Heard::arrears)
                 .reduce(Arrears::plus)
-                .map(all -> all.share() * bestBytesPerSecond)
+                .map(all -> all.share() * lineBytesPerSecond)
                 .orElse(0.0);
         balance = bytesPerSecond == 0 ? 0 : Math.min(bytesPerSecond, balance + bytesPerSecond * passedNanos / SECOND_NANOS);
+    }
+
+    /** A line that has room may have grown wider. */
+    private double estimate() {
+        if (2 * fullNanos <= windowNanos) {
+            return GROWTH * lineBytesPerSecond;
+        }
+        double measured = (double) windowBytes * SECOND_NANOS / windowNanos;
+        return lineBytesPerSecond == 0 ? measured : (lineBytesPerSecond + measured) / 2;
+    }
+
+    /** What the full line carries for this broker; 0 if that is not known. */
+    double lineBytesPerSecond() {
+        return lineBytesPerSecond;
     }
 
     /** @param askedBytesPerSecond if every log wrote as much as the one that asks. So a cold log waits for no hot one */

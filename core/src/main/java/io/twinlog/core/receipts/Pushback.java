@@ -183,7 +183,7 @@ public final class Pushback<L, W> {
     public synchronized Optional<Arrears> arrears() {
         return all.isClose() && logs.values().stream().allMatch(Amounts::isClose)
                 ? Optional.empty()
-                : Optional.of(all.arrears());
+                : Optional.of(new Arrears(all.awaiting, Math.max(all.arrears().bytesPerSecond(), line.lineBytesPerSecond())));
     }
 
     /** Of any broker of the writer, this one too. It must be repeated every second or two. */

@@ -149,7 +149,7 @@ class PushbackTest {
 
         long before = written();
         runBesideABacklog(40);
-        assertThat(written() - before).isBetween(18L * MB, 22L * MB);
+        assertThat(written() - before).isBetween(18L * MB, 24L * MB);
         assertThat(cold.longestWait).isZero();
 
         before = written();

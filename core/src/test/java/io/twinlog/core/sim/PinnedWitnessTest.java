@@ -1,5 +1,7 @@
 package io.twinlog.core.sim;
 
+import io.twinlog.core.call.ProtocolVersion;
+
 import io.twinlog.core.call.Operator;
 
 import static org.assertj.core.api.Assertions.assertThat;
@@ -124,6 +126,7 @@ class PinnedWitnessTest extends Stories {
         timeUntilOpen(Kind.FAILOVER);
 
         world.network.cut("west", World.FIRST_WITNESS, 40_000);
+        world.clock.runFor(1000);
         resume.run();
         world.clock.runFor(25_000);
 
@@ -135,8 +138,7 @@ class PinnedWitnessTest extends Stories {
         armWithoutAPin();
         SimBroker late = world.east.brokers.get(2);
         late.laggingUntil = world.clock.millis() + 100_000;
-        world.clock.runFor(12_000);
-        reach(first, first);
+        world.protocol = ProtocolVersion.LATEST;
         world.clock.runFor(3000);
 
         assertThat(world.west.link().state().pin().settled()).isFalse();
@@ -150,19 +152,21 @@ class PinnedWitnessTest extends Stories {
         armWithoutAPin();
 
         world.faults.kill(world.east);
+        world.protocol = ProtocolVersion.LATEST;
         world.clock.runFor(15_000);
 
         assertThat(ask(world.west, FAILOVER)).asString().contains("--vouch-peer-dead");
     }
 
+    /** As in an upgrade, which the caller ends. */
     private void armWithoutAPin() {
+        world.protocol = ProtocolVersion.FIFTH - 1;
         world.network.enter(
                 world.east,
                 new Operator.AlterLink(null, null, null, null, null, null, World.SECOND_WITNESS, null, null, null),
                 (ok, no) -> {});
         runUntil(() -> world.east.link().state().pin().boot() == null);
-        world.network.cut("west", World.SECOND_WITNESS, 10_000);
-        runUntil(() -> world.west.link().state().promotable());
+        world.clock.runFor(10_000);
     }
 
     private void reach(SimWitness fromEast, SimWitness fromWest) {
