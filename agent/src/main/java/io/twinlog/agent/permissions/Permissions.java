@@ -15,6 +15,7 @@ import io.twinlog.core.link.Link;
 import io.twinlog.core.permissions.MergePlan;
 import io.twinlog.core.permissions.Ownership;
 import io.twinlog.core.permissions.Permission;
+import io.twinlog.core.permissions.ReachPermissions;
 import io.twinlog.core.report.Problem;
 import io.twinlog.core.sync.AccessScope;
 import io.twinlog.core.sync.Names;
@@ -55,11 +56,14 @@ public final class Permissions implements Component {
     public Permissions(Broker broker) {
         this.broker = broker;
         inventory = new Inventory(broker);
-        broker.calls().serveOnDriver(Offers.ReadPermissions.class, Access.NODE, (call, caller) -> offer(call));
+        broker.calls()
+                .serveOnDriver(
+                        Offers.ReadPermissions.class, Access.NODE, (call, caller) -> offer(call, caller.principal()));
         broker.calls().serveOnDriver(Ownership.ListPermissions.class, Access.READ, (call, caller) -> list(call));
         broker.health().register(this::report);
         broker.provide(PermissionMerges.class, this::awaitMergeBy);
         new NewPasswords(broker, this).register();
+        UsedIds.serve(broker);
     }
 
     @Override
@@ -84,11 +88,7 @@ public final class Permissions implements Component {
     }
 
     private void awaitMergeBy(Link link) {
-        broker.network()
-                .await(
-                        Address.peer(link.spec()),
-                        new NewPasswords.ReachPermissions(broker.clusterId(), UUID.randomUUID()),
-                        CALL_TIMEOUT);
+        broker.network().await(Address.peer(link.spec()), ReachPermissions.present(broker.clusterId()), CALL_TIMEOUT);
     }
 
     /** After {@link #reach}: what this cluster lacks all the same, since Kafka refused it or a denial before it. */
@@ -133,11 +133,11 @@ public final class Permissions implements Component {
                 .toList();
     }
 
-    private Offers.Offer offer(Offers.ReadPermissions call) {
+    private Offers.Offer offer(Offers.ReadPermissions call, String caller) {
         if (call.committed()) {
             committedRevision();
         }
-        return offers.answer(call, inventory.current());
+        return offers.answer(call, caller, inventory.current());
     }
 
     private void poll() {
@@ -187,7 +187,7 @@ public final class Permissions implements Component {
     }
 
     private PeerPermissions peer(String clusterId) {
-        return peers.computeIfAbsent(clusterId, id -> new PeerPermissions(broker, id, inventory, this::change));
+        return peers.computeIfAbsent(clusterId, id -> new PeerPermissions(broker, id, inventory, offers, this::change));
     }
 
     /** Blocks until the controller has made a change and this broker has applied it. */
@@ -221,7 +221,7 @@ public final class Permissions implements Component {
             return;
         }
         Inventory.Snapshot local = inventory.current();
-        AccessScope scope = new AccessScope(link.spec(), local.view().links(), local.staying());
+        AccessScope scope = new AccessScope(link.spec(), local.view().links(), offers.untouchable(local));
         List<String> pending = local.permissions().values().stream()
                 .filter(permission -> permission.stamp().pending() && scope.covers(permission.entry()))
                 .map(Permission::toString)
