@@ -51,8 +51,17 @@ final class LinkChanges {
                             : forwards || link.phase().mirrors()
                                     ? alterAsStandby(link, call, orderedBy)
                                     : alterAsWriter(link, call, orderedBy);
-                    return altered.thenApply(done -> site.describe(link));
+                    return altered.thenCompose(done -> awaitCopy(site.named(link.name()), call))
+                            .thenApply(done -> site.describe(link));
                 });
+    }
+
+    /** A promoted standby goes by its own principals and listeners. A pause or throttle matters only once it hears the writer. */
+    private CompletableFuture<Done> awaitCopy(Link link, Operator.AlterLink call) {
+        boolean read = call.principals() != null || call.followingListeners() != null;
+        return read && link.phase() == Phase.WRITING && link.state().arming().bindsWriter()
+                ? pilots.contacts(link).requireRevision(link.state().agreement().revision(), Site.QUICK)
+                : completedFuture(Done.DONE);
     }
 
     /** Whether it changes more than this cluster's addresses of the other. */

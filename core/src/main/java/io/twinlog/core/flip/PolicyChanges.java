@@ -135,15 +135,11 @@ final class PolicyChanges {
         boolean required = call.mode() == LinkMode.SYNC
                 ? armed || site.stamp(link) > 0
                 : armed && (call.automatic() != null || call.maxLossMs() != null);
-        return pilots.contacts(link)
-                .awaitRevision(link.state().agreement().revision(), required ? SILENCE : Site.QUICK.multipliedBy(2))
-                .thenApply(copied -> {
-                    if (!copied && required) {
-                        throw new Refusal("The change is stored here, but the standby has not heard of it, and goes by "
-                                + "the old settings until it has; repeat the command once it answers.");
-                    }
-                    return Done.DONE;
-                });
+        Contacts contacts = pilots.contacts(link);
+        int revision = link.state().agreement().revision();
+        return required
+                ? contacts.requireRevision(revision, SILENCE)
+                : contacts.awaitRevision(revision, Site.QUICK.multipliedBy(2)).thenApply(copied -> Done.DONE);
     }
 
     private static String describe(FailoverPolicy policy) {

@@ -94,6 +94,19 @@ class NamedCausesTest extends SynchronousStories {
     }
 
     @Test
+    void aChangeOfPrincipalsIsConfirmedOnlyOnceTheStandbyHasIt() {
+        var alter = new Operator.AlterLink(null, null, null, SimOperator.topics(1), null, null, null, null, null, null);
+        protect(1000);
+        cutLine(20_000);
+
+        assertThat(ask(world.east, alter)).asString().contains("the standby has not heard");
+        assertThat(ask(world.east, alter)).asString().contains("the standby has not heard");
+
+        world.clock.runFor(20_000);
+        assertThat(ask(world.east, alter)).isInstanceOf(Operator.LinkInfo.class);
+    }
+
+    @Test
     void underNeverOnlyAnOperatorTakesAHandoverBack() {
         protect(FailoverPolicy.NEVER);
         order(world.west, Kind.SWITCHOVER, 3000);
