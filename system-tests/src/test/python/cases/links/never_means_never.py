@@ -46,6 +46,8 @@ def change_unheard(p):
     p.command("link alter", p.east, "--mode", "async", "--degrade-after", "1s")
     p.lag()
     expect_refusal(p, "the standby has not heard", "--mode", "sync")
+    for _ in range(2):
+        expect_refusal(p, "the standby has not heard", "--exclude-principals", "auditor")
     p.act("heal", "east")
 
 

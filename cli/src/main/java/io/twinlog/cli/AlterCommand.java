@@ -1,5 +1,7 @@
 package io.twinlog.cli;
 
+import io.twinlog.core.link.NameFilter;
+
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.twinlog.core.ErrorCode;
 import io.twinlog.core.Refusal;
@@ -78,7 +80,7 @@ final class AlterCommand extends ClusterCommand {
 
     @Override
     protected void run(Remote cluster) {
-        Checked checked = check(cluster);
+        Checked checked = check(cluster, true);
         Preview preview = checked.preview();
         if (dryRun) {
             ObjectNode json = Json.TEXT.valueToTree(preview);
@@ -95,12 +97,13 @@ final class AlterCommand extends ClusterCommand {
         output.result(cost.addTo(LinkText.json(info, cluster)), () -> LinkText.of(info, cluster) + cost.text());
     }
 
-    Checked check(Remote cluster) {
+    /** @param typed whether the operator has named each setting, and so means it even if it is stored already */
+    Checked check(Remote cluster, boolean typed) {
         LinkInfo before = cluster.ask(new Operator.DescribeLink(options.link()));
         LinkSpec now = before.link().spec();
         var naming = new ClusterNames.NameClusters(now.name(), name, peerName);
         policy.check(now.failover());
-        AlterLink alter = alteration(now);
+        AlterLink alter = alteration(now, typed);
         Preview found = cluster.ask(new LinkChecks.PreviewAlter(alter));
         List<String> changes = new ArrayList<>(found.changes());
         changes.addAll(SpecChanges.between(
@@ -137,13 +140,15 @@ final class AlterCommand extends ClusterCommand {
                 : WriteCost.of(cluster, info.link().spec());
     }
 
-    private AlterLink alteration(LinkSpec now) {
+    private AlterLink alteration(LinkSpec now, boolean typed) {
+        NameFilter principals = filters.principals(now.principals());
+        List<String> listeners = filters.followingListeners(now.followingListeners());
         return new AlterLink(
                 now.name(),
                 ifChanged(now.topics(), filters.topics(now.topics())),
                 ifChanged(now.groups(), filters.groups(now.groups())),
-                ifChanged(now.principals(), filters.principals(now.principals())),
-                ifChanged(now.followingListeners(), filters.followingListeners(now.followingListeners())),
+                typed && (filters.principals != null || filters.excludedPrincipals != null) ? principals : ifChanged(now.principals(), principals),
+                typed && filters.followingListeners != null ? listeners : ifChanged(now.followingListeners(), listeners),
                 peer == null ? null : peer.list(),
                 witness,
                 peerWitness == null ? witness : peerWitness,
