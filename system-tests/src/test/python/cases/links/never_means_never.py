@@ -16,7 +16,10 @@ def altered(p, *flags):
 
 def expect_refusal(p, words, *flags):
     done = altered(p, *flags)
-    expect(words in json.loads(done.stdout).get("error", ""), f"link alter {flags} exits {done.returncode}: {done.stdout[:300]}")
+    expect(
+        words in json.loads(done.stdout).get("error", ""),
+        f"link alter {flags} exits {done.returncode}: {done.stdout[:300]}",
+    )
 
 
 def restart_without_the_standby(p):

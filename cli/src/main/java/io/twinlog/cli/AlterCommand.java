@@ -1,7 +1,5 @@
 package io.twinlog.cli;
 
-import io.twinlog.core.link.NameFilter;
-
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.twinlog.core.ErrorCode;
 import io.twinlog.core.Refusal;
@@ -12,6 +10,7 @@ import io.twinlog.core.call.Operator;
 import io.twinlog.core.call.Operator.AlterLink;
 import io.twinlog.core.call.Operator.LinkInfo;
 import io.twinlog.core.link.LinkSpec;
+import io.twinlog.core.link.NameFilter;
 import io.twinlog.core.link.SpecChanges;
 import io.twinlog.core.store.Json;
 import java.util.ArrayList;
@@ -147,8 +146,12 @@ final class AlterCommand extends ClusterCommand {
                 now.name(),
                 ifChanged(now.topics(), filters.topics(now.topics())),
                 ifChanged(now.groups(), filters.groups(now.groups())),
-                typed && (filters.principals != null || filters.excludedPrincipals != null) ? principals : ifChanged(now.principals(), principals),
-                typed && filters.followingListeners != null ? listeners : ifChanged(now.followingListeners(), listeners),
+                typed && (filters.principals != null || filters.excludedPrincipals != null)
+                        ? principals
+                        : ifChanged(now.principals(), principals),
+                typed && filters.followingListeners != null
+                        ? listeners
+                        : ifChanged(now.followingListeners(), listeners),
                 peer == null ? null : peer.list(),
                 witness,
                 peerWitness == null ? witness : peerWitness,

@@ -1,7 +1,5 @@
 package io.twinlog.witness;
 
-import io.twinlog.core.lease.LinkedTopics;
-
 import io.twinlog.core.Refusal;
 import io.twinlog.core.call.Envelope;
 import io.twinlog.core.call.LeaseCalls.AskWitness;
@@ -9,6 +7,7 @@ import io.twinlog.core.call.LeaseCalls.TellWitness;
 import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.core.call.Reply;
 import io.twinlog.core.call.Unsupported;
+import io.twinlog.core.lease.LinkedTopics;
 import io.twinlog.core.lease.Pulse;
 import io.twinlog.core.lease.WitnessLedger;
 import io.twinlog.core.store.Packet;

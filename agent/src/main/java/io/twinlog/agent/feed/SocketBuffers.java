@@ -1,19 +1,14 @@
 package io.twinlog.agent.feed;
 
-import org.apache.kafka.common.network.Selectable;
-
-import org.apache.kafka.server.config.ReplicationConfigs;
-
-import kafka.server.KafkaConfig;
-
-import java.lang.reflect.Field;
-
 import io.twinlog.agent.broker.Private;
-
 import java.io.IOException;
+import java.lang.reflect.Field;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import kafka.server.KafkaConfig;
+import org.apache.kafka.common.network.Selectable;
 import org.apache.kafka.network.SocketServerConfigs;
+import org.apache.kafka.server.config.ReplicationConfigs;
 
 /** How far this machine lets a connection's buffers grow, in bytes. Only Linux says; elsewhere there is no known limit. */
 public final class SocketBuffers {

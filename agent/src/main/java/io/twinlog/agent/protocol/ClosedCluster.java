@@ -1,20 +1,16 @@
 package io.twinlog.agent.protocol;
 
-import io.twinlog.core.report.Problem;
-
-import io.twinlog.core.link.Link;
-
-import io.twinlog.agent.broker.Health;
-
 import io.twinlog.agent.Agent;
-
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Component;
+import io.twinlog.agent.broker.Health;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.call.Access;
 import io.twinlog.core.Call;
 import io.twinlog.core.call.Address;
+import io.twinlog.core.link.Link;
 import io.twinlog.core.link.Serving;
+import io.twinlog.core.report.Problem;
 import java.time.Duration;
 import java.util.EnumSet;
 import java.util.Map;
@@ -84,9 +80,14 @@ public final class ClosedCluster implements Component {
 
     private void report(Link link, Health.Report report) {
         if (!Agent.settings().guardsBackups(serving.ignored())) {
-            report.problems().add(new Problem("link-id-unset", true,
-                    "A broker of cluster " + broker.clusterId() + " has no link.id of a present link, so a backup from before the link would take writes.",
-                    "Put link.id=" + link.spec().id() + " in the settings file of each of its brokers. No restart is needed."));
+            report.problems()
+                    .add(new Problem(
+                            "link-id-unset",
+                            true,
+                            "A broker of cluster " + broker.clusterId()
+                                    + " has no link.id of a present link, so a backup from before the link would take writes.",
+                            "Put link.id=" + link.spec().id()
+                                    + " in the settings file of each of its brokers. No restart is needed."));
         }
     }
 

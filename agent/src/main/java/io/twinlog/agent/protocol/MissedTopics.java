@@ -1,26 +1,24 @@
 package io.twinlog.agent.protocol;
 
-import io.twinlog.core.link.Internal;
-
-import io.twinlog.core.link.NameFilter;
-
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Health;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.fence.Acknowledgements;
 import io.twinlog.core.call.Address;
+import io.twinlog.core.lease.LinkedTopics;
+import io.twinlog.core.link.Internal;
 import io.twinlog.core.link.Link;
+import io.twinlog.core.link.NameFilter;
 import io.twinlog.core.report.Problem;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
-import org.apache.kafka.network.Request;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.requests.ProduceRequest;
-import java.util.Set;
-import io.twinlog.core.lease.LinkedTopics;
-import java.util.Optional;
-import java.util.UUID;
+import org.apache.kafka.network.Request;
 
 /**
  * A backup from before a link gained topics takes those for its own. So a broker asks the witness at its start which topics the
@@ -45,9 +43,14 @@ final class MissedTopics {
     }
 
     void start() {
-        broker.threads().repeat("linked-topics", PAUSE, () -> broker.links().stream()
-                .filter(link -> broker.isDriver() || unproven.contains(link.spec().id()))
-                .forEach(this::trade));
+        broker.threads()
+                .repeat(
+                        "linked-topics",
+                        PAUSE,
+                        () -> broker.links().stream()
+                                .filter(link -> broker.isDriver()
+                                        || unproven.contains(link.spec().id()))
+                                .forEach(this::trade));
     }
 
     /** Before Kafka opens its listeners. */
@@ -66,7 +69,9 @@ final class MissedTopics {
         broker.network()
                 .call(new Address.Witness(link.spec().witness()), LinkedTopics.of(link, broker.clusterId()), TIMEOUT)
                 .whenComplete((word, failure) -> {
-                    if (failure == null && unproven.contains(id) && !word.clusterId().equals(broker.clusterId())) {
+                    if (failure == null
+                            && unproven.contains(id)
+                            && !word.clusterId().equals(broker.clusterId())) {
                         if (word.isAheadOf(link)) {
                             later.put(id, word);
                         } else {
@@ -90,7 +95,8 @@ final class MissedTopics {
     }
 
     private boolean mayHaveGained(Link link, String topic) {
-        return asking.contains(link.spec().id()) || missed(link).filter(topics -> topics.matches(topic)).isPresent();
+        return asking.contains(link.spec().id())
+                || missed(link).filter(topics -> topics.matches(topic)).isPresent();
     }
 
     private Optional<NameFilter> missed(Link link) {
@@ -102,9 +108,14 @@ final class MissedTopics {
 
     private void report(Link link, Health.Report report) {
         if (missed(link).isPresent()) {
-            report.problems().add(new Problem("topics-missed", true,
-                    "Cluster " + broker.clusterId() + " started from before the link gained topics, and takes no writes to those.",
-                    "That ends once it reaches the other cluster. If that one is lost, fail over here or replace it."));
+            report.problems()
+                    .add(
+                            new Problem(
+                                    "topics-missed",
+                                    true,
+                                    "Cluster " + broker.clusterId()
+                                            + " started from before the link gained topics, and takes no writes to those.",
+                                    "That ends once it reaches the other cluster. If that one is lost, fail over here or replace it."));
         }
     }
 }

@@ -64,7 +64,9 @@ public final class Protocol implements Component {
         this.broker = broker;
         leases = new LeaseKeeper(broker.network(), broker.threads().loop("lease"), broker);
         driverLoop = broker.threads().loop("driver");
-        LedLogs logs = new LedLogs(() -> broker.service(Receipts.class), link -> broker.service(Restores.class).isBehind(link));
+        LedLogs logs = new LedLogs(
+                () -> broker.service(Receipts.class),
+                link -> broker.service(Restores.class).isBehind(link));
         logs.add(link -> PowerLosses.isNoted(broker.view(), link)
                 ? Optional.of("a broker of the standby has lost power")
                 : Optional.empty());

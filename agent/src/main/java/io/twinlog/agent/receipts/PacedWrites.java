@@ -1,28 +1,23 @@
 package io.twinlog.agent.receipts;
 
-import io.twinlog.core.call.Done;
-
-import io.twinlog.core.call.Address;
-
-import io.twinlog.core.receipts.Arrears.TellArrears;
-
-import io.twinlog.agent.call.Access;
-
-import io.twinlog.core.link.FirstCopy;
-
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Health;
 import io.twinlog.agent.broker.Leases;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.broker.Protections;
 import io.twinlog.agent.broker.Protections.Holding;
+import io.twinlog.agent.call.Access;
 import io.twinlog.agent.fence.Acknowledgements;
 import io.twinlog.agent.network.Pipelining;
+import io.twinlog.core.call.Address;
+import io.twinlog.core.call.Done;
 import io.twinlog.core.call.Loop;
+import io.twinlog.core.link.FirstCopy;
 import io.twinlog.core.link.Internal;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.Phase;
 import io.twinlog.core.link.Protection;
+import io.twinlog.core.receipts.Arrears.TellArrears;
 import io.twinlog.core.receipts.Flow;
 import io.twinlog.core.receipts.Pushback;
 import io.twinlog.core.report.Problem;
@@ -139,7 +134,8 @@ final class PacedWrites {
         if (link == null || !link.state().protection().degraded()) {
             return false;
         }
-        return (link.state().protection().equals(Protection.NONE) && view.cuts(link).isEmpty())
+        return (link.state().protection().equals(Protection.NONE)
+                        && view.cuts(link).isEmpty())
                 || view.attachment(link.name(), FirstCopy.KEY, FirstCopy.class)
                         .filter(copy -> copy.lasts(link))
                         .isPresent();

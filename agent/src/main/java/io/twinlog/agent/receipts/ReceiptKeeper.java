@@ -1,9 +1,5 @@
 package io.twinlog.agent.receipts;
 
-import io.twinlog.core.status.Metric;
-
-import io.twinlog.core.link.Internal;
-
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Component;
 import io.twinlog.agent.broker.Doubts;
@@ -23,6 +19,7 @@ import io.twinlog.core.NoAnswer;
 import io.twinlog.core.call.Done;
 import io.twinlog.core.call.Loop;
 import io.twinlog.core.link.FailoverPolicy;
+import io.twinlog.core.link.Internal;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Shadow;
@@ -30,6 +27,7 @@ import io.twinlog.core.receipts.Progress;
 import io.twinlog.core.receipts.Receipt;
 import io.twinlog.core.receipts.SendReceipts;
 import io.twinlog.core.report.Problem;
+import io.twinlog.core.status.Metric;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -1,20 +1,16 @@
 package io.twinlog.agent.receipts;
 
-import io.twinlog.agent.mirror.writer.Restores;
-
-import java.util.UUID;
-
-import java.util.HashMap;
-
-import java.util.Map;
-
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Doubts;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.log.Logs;
+import io.twinlog.agent.mirror.writer.Restores;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.Shadow;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.stream.IntStream;
 import kafka.cluster.Partition;
 import org.apache.kafka.common.TopicPartition;
@@ -47,7 +43,8 @@ final class ShortLogs {
             for (TopicImage topic : Ledgers.mirrored(view, link)) {
                 topic.partitions().forEach((index, state) -> {
                     if (!state.hasLeader()) {
-                        Outage outage = new Outage(link.spec().id(), new TopicPartition(topic.name(), index), state.leaderEpoch);
+                        Outage outage = new Outage(
+                                link.spec().id(), new TopicPartition(topic.name(), index), state.leaderEpoch);
                         now.put(outage, offline.getOrDefault(outage, stamp));
                     }
                 });
@@ -68,8 +65,11 @@ final class ShortLogs {
                 PartitionRegistration state = partition.getValue();
                 if (!isLed(name, state)
                         && !stoppedInOrder(state)
-                        && offline.getOrDefault(new Outage(link.spec().id(), name, state.leaderEpoch), stamp) == stamp) {
-                    return Optional.of(name + " lost its leader while the standby was away, and may return without records that only the standby holds");
+                        && offline.getOrDefault(new Outage(link.spec().id(), name, state.leaderEpoch), stamp)
+                                == stamp) {
+                    return Optional.of(
+                            name
+                                    + " lost its leader while the standby was away, and may return without records that only the standby holds");
                 }
                 if (doubts.isInDoubt(link, Shadow.sharedId(topic.name(), LinkView.id(topic.id()), name.partition()))) {
                     return Optional.of(name + " may lack records that the standby holds");

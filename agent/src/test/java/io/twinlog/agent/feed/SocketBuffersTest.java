@@ -11,12 +11,21 @@ class SocketBuffersTest {
     @Test
     void theKernelSizesAFollowersBufferUnlessTheOperatorHas() {
         assertThat(followersBuffer(Map.of())).isEqualTo(-1);
-        assertThat(followersBuffer(Map.of("replica.socket.receive.buffer.bytes", "65536"))).isEqualTo(65_536);
+        assertThat(followersBuffer(Map.of("replica.socket.receive.buffer.bytes", "65536")))
+                .isEqualTo(65_536);
     }
 
     private static int followersBuffer(Map<String, String> chosen) {
         Properties settings = new Properties();
-        settings.putAll(Map.of("process.roles", "broker", "node.id", "1", "controller.quorum.voters", "2@localhost:9093", "controller.listener.names", "CONTROLLER"));
+        settings.putAll(Map.of(
+                "process.roles",
+                "broker",
+                "node.id",
+                "1",
+                "controller.quorum.voters",
+                "2@localhost:9093",
+                "controller.listener.names",
+                "CONTROLLER"));
         settings.putAll(chosen);
         KafkaConfig config = KafkaConfig.fromProps(settings, false);
         SocketBuffers.leaveFollowersToKernel(config);

@@ -25,8 +25,13 @@ public interface LeaseCalls {
      * @param holding as in {@link AskStandby}
      * @param after the last grant that this broker has had from a witness
      */
-    record AskWitness(Seat seat, String peerClusterId, Ticket ticket, long leaseMs, boolean holding, @Nullable Serial after)
-            implements Call<Grant> {
+    record AskWitness(
+            Seat seat,
+            String peerClusterId,
+            Ticket ticket,
+            long leaseMs,
+            boolean holding,
+            @Nullable Serial after) implements Call<Grant> {
         public AskWitness(Seat seat, String peerClusterId, Ticket ticket) {
             this(seat, peerClusterId, ticket, 0, false);
         }
@@ -47,7 +52,10 @@ public interface LeaseCalls {
      * @param boot the witness's own, or the one that an armed standby relies on; null before release 0.5.0
      */
     record Grant(
-            boolean granted, @Nullable Long stamp, @Nullable UUID boot, @Nullable Serial serial) {
+            boolean granted,
+            @Nullable Long stamp,
+            @Nullable UUID boot,
+            @Nullable Serial serial) {
         public Grant(boolean granted) {
             this(granted, null, null, null);
         }
@@ -97,7 +105,8 @@ public interface LeaseCalls {
             @Nullable Seal seal,
             @Nullable Long stamp,
             @Nullable Ticket unbrokenSince,
-            @Nullable WitnessPin pin, @Nullable Serial after)
+            @Nullable WitnessPin pin,
+            @Nullable Serial after)
             implements Call<Standing> {
         public TellWitness {
             Objects.requireNonNull(clusterId);
@@ -108,7 +117,8 @@ public interface LeaseCalls {
         }
 
         public TellWitness sealing(Seal wanted) {
-            return new TellWitness(seat, clusterId, floor, alone, boot, mirrors, wanted, stamp, unbrokenSince, pin, after);
+            return new TellWitness(
+                    seat, clusterId, floor, alone, boot, mirrors, wanted, stamp, unbrokenSince, pin, after);
         }
 
         public TellWitness stamped(long own) {
@@ -132,7 +142,8 @@ public interface LeaseCalls {
                     null,
                     null,
                     state.unbrokenSince(),
-                    state.pin(), null);
+                    state.pin(),
+                    null);
         }
     }
 
@@ -185,5 +196,6 @@ public interface LeaseCalls {
             @Nullable Ticket unbrokenSince,
             long ageMs,
             @Nullable WitnessPin peersPin,
-            @Nullable Long standbyStamp, @Nullable Serial serial) {}
+            @Nullable Long standbyStamp,
+            @Nullable Serial serial) {}
 }

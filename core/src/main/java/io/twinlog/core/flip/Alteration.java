@@ -1,7 +1,5 @@
 package io.twinlog.core.flip;
 
-import io.twinlog.core.link.FirstCopy;
-
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -10,6 +8,7 @@ import io.twinlog.core.Refusal;
 import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Done;
 import io.twinlog.core.link.Change;
+import io.twinlog.core.link.FirstCopy;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkSpec;
 import io.twinlog.core.link.LinkState;

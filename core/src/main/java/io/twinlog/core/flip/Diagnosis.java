@@ -165,10 +165,7 @@ final class Diagnosis {
                     "Stop the witness that should not run, or correct the address with 'twinlog link alter --witness'.");
         }
         UUID boot = contacts.witness.boot();
-        if (writer
-                && boot != null
-                && link.state().arming().bindsWriter()
-                && !site.isSealedBy(link, boot)) {
+        if (writer && boot != null && link.state().arming().bindsWriter() && !site.isSealedBy(link, boot)) {
             blocking(
                     "witness-unpinned",
                     "The witness has restarted, and the clusters have yet to agree on it.",

@@ -68,7 +68,8 @@ final class FailoverOrder {
         if (link.spec().synchronous()) {
             doubtOfCopies = Lossless.doubtOfCopies(site, link);
         }
-        return contacts.witness.tell(link)
+        return contacts.witness
+                .tell(link)
                 .handle((witness, failure) -> obstacle(witness)
                         .map(obstacle -> peerLeads.thenApply(leads -> vouch(order, obstacle, leads)))
                         .orElse(completedFuture(order))
@@ -194,16 +195,21 @@ final class FailoverOrder {
                 : Transitions.seal(link, order);
         // The witness's seal may have deposed the writer by now.
         boolean deposedSince = beganWithoutRival
-                && contacts.peerIs(old -> old.phase() == Phase.DEPOSED && old.ticket().equals(link.state().ticket()));
-        return site.commit(order.vouched() || hasNoRival() || deposedSince ? move.aloneAt(new Ticket(sealed + 1, 0)) : move)
+                && contacts.peerIs(old -> old.phase() == Phase.DEPOSED
+                        && old.ticket().equals(link.state().ticket()));
+        return site.commit(
+                        order.vouched() || hasNoRival() || deposedSince
+                                ? move.aloneAt(new Ticket(sealed + 1, 0))
+                                : move)
                 .thenApply(committed -> FlipOrders.begun(link, sealed + 1));
     }
 
     /** The clusters write alternate generations, so that no restore can have both write the same one. */
     private int successorsLastGeneration() {
         Link peer = contacts.peer();
-        Ticket known =
-                contacts.witness.floor().max((peer == null ? link : peer).state().ticket());
+        Ticket known = contacts.witness
+                .floor()
+                .max((peer == null ? link : peer).state().ticket());
         int highest = Math.max(link.generation(), known.generation());
         return highest + 1 - (highest - link.generation()) % 2;
     }

@@ -80,8 +80,6 @@ final class Hold {
     private CompletableFuture<Standing> send(Seal seal, Standing seen) {
         // Without an answer, the standby holds until the request can no longer count, whatever the clocks' rates.
         CompletableFuture<?> expired = job.sleep(VALIDITY.plus(VALIDITY.dividedBy(20)));
-        return job.contacts
-                .witness.seal(link, seal)
-                .exceptionallyCompose(lost -> expired.thenApply(over -> seen));
+        return job.contacts.witness.seal(link, seal).exceptionallyCompose(lost -> expired.thenApply(over -> seen));
     }
 }

@@ -1,7 +1,5 @@
 package io.twinlog.core.flip;
 
-import io.twinlog.core.link.FirstCopy;
-
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.twinlog.core.Refusal;
@@ -11,6 +9,7 @@ import io.twinlog.core.call.LinkChecks;
 import io.twinlog.core.call.Operator;
 import io.twinlog.core.call.Steps;
 import io.twinlog.core.link.Change;
+import io.twinlog.core.link.FirstCopy;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkSpec;
 import io.twinlog.core.link.Phase;

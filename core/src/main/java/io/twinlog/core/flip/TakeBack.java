@@ -132,7 +132,8 @@ final class TakeBack {
 
     private <T> CompletableFuture<T> ask(BiFunction<Renewals, Standing, T> judge) {
         return job.contacts
-                .witness.tell(link)
+                .witness
+                .tell(link)
                 .thenCombine(
                         job.contacts.askController(link),
                         (witness, own) -> judge.apply(Renewals.of(own, witness), witness));

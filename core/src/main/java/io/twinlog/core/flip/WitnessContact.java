@@ -1,28 +1,17 @@
 package io.twinlog.core.flip;
 
-import io.twinlog.core.Refusal;
 import io.twinlog.core.call.Address;
 import io.twinlog.core.call.LeaseCalls;
-import io.twinlog.core.call.LeaseCalls.Quiet;
 import io.twinlog.core.call.LeaseCalls.Standing;
 import io.twinlog.core.call.LeaseCalls.TellWitness;
-import io.twinlog.core.call.Store;
 import io.twinlog.core.link.Link;
-import io.twinlog.core.link.LinkState;
 import io.twinlog.core.link.Ticket;
 import io.twinlog.core.link.WitnessPin;
-import io.twinlog.core.report.SyncHealth;
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.HashSet;
-import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
-import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A driver's calls to one link's witness, and what that last answered. */
@@ -97,7 +86,8 @@ final class WitnessContact {
         } else if (witnessesDifferSince == null) {
             witnessesDifferSince = site.loop.nanos();
         }
-        witnessesDiffer = witnessesDifferSince != null && site.loop.nanos() - witnessesDifferSince > Line.RECENT.toNanos();
+        witnessesDiffer =
+                witnessesDifferSince != null && site.loop.nanos() - witnessesDifferSince > Line.RECENT.toNanos();
     }
 
     /** The time since the witness last renewed a lease of the other cluster; null if it does not answer. */
@@ -137,9 +127,12 @@ final class WitnessContact {
     /** A seal whose answer is lost deposes a writer that still reaches the witness. So the second try goes that way too. */
     CompletableFuture<Standing> seal(Link own, LeaseCalls.Seal seal) {
         sealsSent.add(seal.hold());
-        TellWitness call = TellWitness.of(own, site.cluster.clusterId(), null).sealing(seal).after(last());
+        TellWitness call = TellWitness.of(own, site.cluster.clusterId(), null)
+                .sealing(seal)
+                .after(last());
         return send(own, call).exceptionallyCompose(lost -> {
-            CompletableFuture<Standing> relayed = site.call(Address.peer(own.spec()), new DriverCalls.RelayToWitness(call), Site.QUICK);
+            CompletableFuture<Standing> relayed =
+                    site.call(Address.peer(own.spec()), new DriverCalls.RelayToWitness(call), Site.QUICK);
             return send(own, call).exceptionallyCompose(again -> relayed);
         });
     }
@@ -151,7 +144,11 @@ final class WitnessContact {
     private CompletableFuture<Standing> tell(Link own, @Nullable UUID boot) {
         // A promotion's ticket is already of the next generation, which has no stamp yet.
         long stamp = own.state().ticket().generation() == own.generation() ? site.stamp(own) : 0;
-        return send(own, TellWitness.of(own, site.cluster.clusterId(), boot).stamped(stamp).after(last()));
+        return send(
+                own,
+                TellWitness.of(own, site.cluster.clusterId(), boot)
+                        .stamped(stamp)
+                        .after(last()));
     }
 
     private CompletableFuture<Standing> send(Link own, TellWitness call) {

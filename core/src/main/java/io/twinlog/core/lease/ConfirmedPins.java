@@ -1,13 +1,12 @@
 package io.twinlog.core.lease;
 
-import java.util.Objects;
-
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.twinlog.core.call.Store;
 import io.twinlog.core.link.Link;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;

@@ -246,7 +246,8 @@ public final class LeaseKeeper {
         if (link.state().arming().grantsItself() && (needed || ticks % TICKS_A_REMINDER == 0)) {
             askOwnController(spec.id(), ticket).thenAccept(keep);
         }
-        AskWitness ask = new AskWitness(Seat.of(link), spec.peerClusterId(), ticket, leaseMs, holding, serials.get(spec.id()));
+        AskWitness ask =
+                new AskWitness(Seat.of(link), spec.peerClusterId(), ticket, leaseMs, holding, serials.get(spec.id()));
         network.call(new Address.Witness(spec.witness()), ask, ASK_TIMEOUT)
                 .thenAcceptBoth(pins.stands(link), (grant, pinned) -> {
                     if (grant.serial() != null) {

@@ -17,11 +17,18 @@ public record LinkedTopics(Seat seat, String clusterId, int generation, int revi
     }
 
     public static LinkedTopics of(Link link, String clusterId) {
-        return new LinkedTopics(Seat.of(link), clusterId, link.generation(), link.state().agreement().revision(), link.spec().topics());
+        return new LinkedTopics(
+                Seat.of(link),
+                clusterId,
+                link.generation(),
+                link.state().agreement().revision(),
+                link.spec().topics());
     }
 
     /** Whether that link lacks a change which this word has, and has not been promoted past it. */
     public boolean isAheadOf(Link link) {
-        return seat.equals(Seat.of(link)) && generation >= link.generation() && revision > link.state().agreement().revision();
+        return seat.equals(Seat.of(link))
+                && generation >= link.generation()
+                && revision > link.state().agreement().revision();
     }
 }

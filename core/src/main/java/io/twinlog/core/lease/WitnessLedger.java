@@ -1,11 +1,10 @@
 package io.twinlog.core.lease;
 
-import io.twinlog.core.call.LeaseCalls.Serial;
-
 import io.twinlog.core.call.LeaseCalls;
 import io.twinlog.core.call.LeaseCalls.AskWitness;
 import io.twinlog.core.call.LeaseCalls.Grant;
 import io.twinlog.core.call.LeaseCalls.Seat;
+import io.twinlog.core.call.LeaseCalls.Serial;
 import io.twinlog.core.call.LeaseCalls.Standing;
 import io.twinlog.core.call.LeaseCalls.TellWitness;
 import io.twinlog.core.link.Ticket;
@@ -254,7 +253,8 @@ public final class WitnessLedger {
                 seat.peerUnbrokenSince(told.clusterId()),
                 seat.ageMs(now),
                 seat.peersPin(told),
-                seat.expected.in(seat.floor.generation()), seat.nextAnswer());
+                seat.expected.in(seat.floor.generation()),
+                seat.nextAnswer());
     }
 
     private static boolean stands(LeaseCalls.Seal seal, Entry seat, String standby, LastGrant last, long now) {

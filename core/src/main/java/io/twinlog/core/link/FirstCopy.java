@@ -12,7 +12,9 @@ public record FirstCopy(int generation, int term) {
     /** These attachments, and the note for a writer in this state. */
     public static Map<String, String> noted(Link writer, Map<String, String> others) {
         Map<String, String> all = new HashMap<>(others);
-        all.put(KEY, Json.write(new FirstCopy(writer.generation(), writer.state().term())));
+        all.put(
+                KEY,
+                Json.write(new FirstCopy(writer.generation(), writer.state().term())));
         return all;
     }
 

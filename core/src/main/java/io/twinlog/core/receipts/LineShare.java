@@ -50,7 +50,9 @@ final class LineShare {
                 .reduce(Arrears::plus)
                 .map(all -> all.share() * lineBytesPerSecond)
                 .orElse(0.0);
-        balance = bytesPerSecond == 0 ? 0 : Math.min(bytesPerSecond, balance + bytesPerSecond * passedNanos / SECOND_NANOS);
+        balance = bytesPerSecond == 0
+                ? 0
+                : Math.min(bytesPerSecond, balance + bytesPerSecond * passedNanos / SECOND_NANOS);
     }
 
     /** A line that has room may have grown wider. */

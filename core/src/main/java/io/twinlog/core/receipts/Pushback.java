@@ -1,12 +1,11 @@
 package io.twinlog.core.receipts;
 
-import java.util.Optional;
-
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
@@ -28,7 +27,6 @@ public final class Pushback<L, W> {
 
     /** A write that has not shown in its log by then was refused, or was a duplicate. */
     private static final double APPENDING_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
-
 
     private final Map<L, Amounts> logs = new HashMap<>();
     private final Map<W, Map<L, Integer>> waiting = new LinkedHashMap<>();
@@ -183,7 +181,8 @@ public final class Pushback<L, W> {
     public synchronized Optional<Arrears> arrears() {
         return all.isClose() && logs.values().stream().allMatch(Amounts::isClose)
                 ? Optional.empty()
-                : Optional.of(new Arrears(all.awaiting, Math.max(all.arrears().bytesPerSecond(), line.lineBytesPerSecond())));
+                : Optional.of(
+                        new Arrears(all.awaiting, Math.max(all.arrears().bytesPerSecond(), line.lineBytesPerSecond())));
     }
 
     /** Of any broker of the writer, this one too. It must be repeated every second or two. */

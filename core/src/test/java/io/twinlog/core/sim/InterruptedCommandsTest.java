@@ -47,23 +47,36 @@ class InterruptedCommandsTest extends SynchronousStories {
         Operator.AlterLink drop = alter(FEWER, null, null, null);
         Operator.DisarmLink disarm = new Operator.DisarmLink(null, false);
         SetFailoverPolicy async = new SetFailoverPolicy(null, null, null, null, LinkMode.ASYNC, null);
-        Stream<Command> onEither = Stream.of(false, true).flatMap(west -> Stream.of(
-                new Command("pause", west, pause),
-                new Command("resume", west, alter(null, null, null, false), after(pause)),
-                new Command("drop a topic", west, drop),
-                new Command("add a topic", west, alter(SimOperator.topics(0), null, null, null), after(drop)),
-                new Command("drop a principal", west, alter(null, FEWER, null, null)),
-                new Command("change the witness", west, alter(null, null, World.SECOND_WITNESS, null)),
-                new Command("async", west, async),
-                new Command("sync", west, new SetFailoverPolicy(null, null, null, null, LinkMode.SYNC, null), after(async)),
-                new Command("never", west, new SetFailoverPolicy(null, null, null, null, null, FailoverPolicy.NEVER)),
-                new Command("observe", west, new SetFailoverPolicy(null, Mode.OBSERVE, null, 2000L)),
-                new Command("delete", west, new Operator.DeleteLink(null, false))));
-        return Stream.concat(onEither, Stream.of(
-                new Command("disarm", false, disarm),
-                new Command("arm", false, new Operator.ArmLink(null), after(disarm)),
-                new Command("replace-standby", false, new Operator.ReplaceStandby(null, null, List.of("peer"), null, false),
-                        story -> story.world.forgetting.rebuild(story.world.west, false))));
+        Stream<Command> onEither = Stream.of(false, true)
+                .flatMap(west -> Stream.of(
+                        new Command("pause", west, pause),
+                        new Command("resume", west, alter(null, null, null, false), after(pause)),
+                        new Command("drop a topic", west, drop),
+                        new Command("add a topic", west, alter(SimOperator.topics(0), null, null, null), after(drop)),
+                        new Command("drop a principal", west, alter(null, FEWER, null, null)),
+                        new Command("change the witness", west, alter(null, null, World.SECOND_WITNESS, null)),
+                        new Command("async", west, async),
+                        new Command(
+                                "sync",
+                                west,
+                                new SetFailoverPolicy(null, null, null, null, LinkMode.SYNC, null),
+                                after(async)),
+                        new Command(
+                                "never",
+                                west,
+                                new SetFailoverPolicy(null, null, null, null, null, FailoverPolicy.NEVER)),
+                        new Command("observe", west, new SetFailoverPolicy(null, Mode.OBSERVE, null, 2000L)),
+                        new Command("delete", west, new Operator.DeleteLink(null, false))));
+        return Stream.concat(
+                onEither,
+                Stream.of(
+                        new Command("disarm", false, disarm),
+                        new Command("arm", false, new Operator.ArmLink(null), after(disarm)),
+                        new Command(
+                                "replace-standby",
+                                false,
+                                new Operator.ReplaceStandby(null, null, List.of("peer"), null, false),
+                                story -> story.world.forgetting.rebuild(story.world.west, false))));
     }
 
     private static Operator.AlterLink alter(NameFilter topics, NameFilter principals, String witness, Boolean paused) {
@@ -87,7 +100,9 @@ class InterruptedCommandsTest extends SynchronousStories {
         for (Fault fault : Fault.values()) {
             for (long step = first; step <= first + steps; step++) {
                 interrupt(command, fault, step);
-                assertThat(outcome()).as("%s after step %d", fault, step - first).isEqualTo(expected);
+                assertThat(outcome())
+                        .as("%s after step %d", fault, step - first)
+                        .isEqualTo(expected);
                 noPromiseIsBroken();
             }
         }
@@ -138,7 +153,11 @@ class InterruptedCommandsTest extends SynchronousStories {
         return Stream.of(world.east.link(), world.west.link())
                 .<Object>map(link -> link == null
                         ? "no link"
-                        : List.of(link.spec(), link.phase(), link.state().arming(), link.state().protection().stage()))
+                        : List.of(
+                                link.spec(),
+                                link.phase(),
+                                link.state().arming(),
+                                link.state().protection().stage()))
                 .toList();
     }
 }

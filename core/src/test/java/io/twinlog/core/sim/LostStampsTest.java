@@ -1,12 +1,11 @@
 package io.twinlog.core.sim;
 
-import org.junit.jupiter.api.Test;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.core.call.Operator;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -30,8 +29,7 @@ class LostStampsTest extends Stories {
             assertThat(ask(world.east, replace)).asString().contains("accept-restore");
             world.stamps.turn(world.east);
         }
-        assertThat(ask(world.east, replace))
-                .isInstanceOf(Operator.LinkInfo.class);
+        assertThat(ask(world.east, replace)).isInstanceOf(Operator.LinkInfo.class);
         runUntil(() -> world.east.brokers.stream().allMatch(broker -> broker.acceptsWrites() && !broker.lacksStamp()));
 
         assertThat(world.promises.backupHeldLease).isEqualTo(!witnessRestarts);

@@ -1,11 +1,9 @@
 package io.twinlog.core.sim;
 
-import io.twinlog.core.call.ProtocolVersion;
-
-import io.twinlog.core.call.Operator;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinlog.core.call.Operator;
+import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.core.call.SetFailoverPolicy;
 import io.twinlog.core.call.Steps;
 import io.twinlog.core.link.FailoverPolicy.Mode;

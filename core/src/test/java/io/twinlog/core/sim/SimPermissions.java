@@ -74,7 +74,8 @@ final class SimPermissions {
                         known.unbrokenSince(),
                         known.ageMs(),
                         known.peersPin(),
-                        told.stamp(), known.serial());
+                        told.stamp(),
+                        known.serial());
     }
 
     void restored(SimCluster cluster) {

@@ -1,7 +1,5 @@
 package io.twinlog.core.sim;
 
-import java.util.Iterator;
-
 import io.twinlog.core.Call;
 import io.twinlog.core.call.LeaseCalls;
 import io.twinlog.core.call.LeaseCalls.AskWitness;
@@ -12,6 +10,7 @@ import io.twinlog.core.lease.WitnessLedger;
 import io.twinlog.core.link.Ticket;
 import io.twinlog.core.link.WitnessPin;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
@@ -76,7 +75,8 @@ final class SimWitness {
     Runnable snapshot(UUID boot) {
         List<Call<?>> known = List.copyOf(served);
         return () -> {
-            Iterator<UUID> boots = Stream.concat(Stream.of(boot), Stream.generate(world::randomId)).iterator();
+            Iterator<UUID> boots = Stream.concat(Stream.of(boot), Stream.generate(world::randomId))
+                    .iterator();
             ledger = new WitnessLedger(boots::next, new NodeClock(world)::nanos);
             known.forEach(this::serve);
         };
@@ -144,7 +144,8 @@ final class SimWitness {
                     null,
                     null,
                     Ticket.LOWEST,
-                    WitnessPin.NONE, null));
+                    WitnessPin.NONE,
+                    null));
         }
         if (earlier) {
             Standing now = ledger.tell(told.sealing(null));
@@ -159,7 +160,8 @@ final class SimWitness {
                     null,
                     null,
                     0,
-                    null, null,
+                    null,
+                    null,
                     null);
         }
         return hidingGrants(told, world.permissions.told(told, ledger.tell(told)));
@@ -192,7 +194,8 @@ final class SimWitness {
                 known.unbrokenSince(),
                 known.ageMs(),
                 known.peersPin(),
-                known.standbyStamp(), known.serial());
+                known.standbyStamp(),
+                known.serial());
     }
 
     private long shortestSetting() {
@@ -220,7 +223,8 @@ final class SimWitness {
                 told.seal(),
                 told.stamp(),
                 told.unbrokenSince(),
-                told.pin(), told.after());
+                told.pin(),
+                told.after());
     }
 
     /** For a witness that hides its grants, and so agrees to any seal. */

@@ -3,7 +3,6 @@ package io.twinlog.core.sim;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Stream;
 
 /** A twin behind the witness's name, as with a load balancer or a record in DNS that some brokers still cache. */
 final class StrayWitnesses {

@@ -1,9 +1,5 @@
 package io.twinlog.core.sim;
 
-import org.junit.jupiter.params.provider.ValueSource;
-
-import org.junit.jupiter.params.ParameterizedTest;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.core.call.Operator;
@@ -19,6 +15,8 @@ import io.twinlog.core.report.FlipReport.Kind;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Single stories of a synchronous link that east writes. */
 class SynchronousTest extends SynchronousStories {
@@ -158,7 +156,8 @@ class SynchronousTest extends SynchronousStories {
         world.west.brokers.get(0).killed = true;
         world.witnesses.get(World.FIRST_WITNESS).restart(60_000);
         world.faults.revive(world.west);
-        List<Object> outcome = follow(world.west, Kind.FAILOVER, world.west.link().generation() + 1);
+        List<Object> outcome =
+                follow(world.west, Kind.FAILOVER, world.west.link().generation() + 1);
 
         if (vouched) {
             failOver(new Operator.StartFlip(null, Kind.FAILOVER, false, 0, true));

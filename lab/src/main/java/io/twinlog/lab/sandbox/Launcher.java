@@ -109,7 +109,9 @@ final class Launcher {
 
     private void addLinkId(Node node) {
         if (Files.exists(linkId()) && Files.exists(agentSettings(node))) {
-            Disk.write(agentSettings(node), Disk.io(() -> Files.readString(agentSettings(node)) + Files.readString(linkId())));
+            Disk.write(
+                    agentSettings(node),
+                    Disk.io(() -> Files.readString(agentSettings(node)) + Files.readString(linkId())));
         }
     }
 

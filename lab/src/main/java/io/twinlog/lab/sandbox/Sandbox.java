@@ -167,7 +167,9 @@ public final class Sandbox implements AutoCloseable {
     /** As the install steps say. */
     private void nameLink(JsonNode link) {
         if (link.hasNonNull("id")) {
-            List<Node> nodes = Stream.of(EAST, WEST).flatMap(name -> processes.nodes(name).stream()).toList();
+            List<Node> nodes = Stream.of(EAST, WEST)
+                    .flatMap(name -> processes.nodes(name).stream())
+                    .toList();
             processes.launcher().nameLink(link.path("id").asText(), nodes);
         }
     }

@@ -61,7 +61,8 @@ final class FetchStream {
         }
 
         int wantedBytes() {
-            return (int) Math.max(THROTTLED_BYTES, Math.min(PARTITION_BYTES, tap.copy().throttledBytes()));
+            return (int) Math.max(
+                    THROTTLED_BYTES, Math.min(PARTITION_BYTES, tap.copy().throttledBytes()));
         }
     }
 
