@@ -1,13 +1,30 @@
 package io.twinlog.agent.feed;
 
+import io.twinlog.agent.broker.Private;
 import java.io.IOException;
+import java.lang.reflect.Field;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import kafka.server.KafkaConfig;
+import org.apache.kafka.common.network.Selectable;
 import org.apache.kafka.network.SocketServerConfigs;
+import org.apache.kafka.server.config.ReplicationConfigs;
 
 /** How far this machine lets a connection's buffers grow, in bytes. Only Linux says; elsewhere there is no known limit. */
 public final class SocketBuffers {
+    private static final Field FOLLOWERS = Private.field(KafkaConfig.class, "replicaSocketReceiveBufferBytes");
+
     private SocketBuffers() {}
+
+    /** With Kafka's default of 64 KiB a busy follower stalls for long enough to degrade a link. Call it before any fetches. */
+    public static void leaveFollowersToKernel(KafkaConfig config) {
+        if (!config.originals().containsKey(ReplicationConfigs.REPLICA_SOCKET_RECEIVE_BUFFER_BYTES_CONFIG)) {
+            Private.run(() -> {
+                FOLLOWERS.set(config, Selectable.USE_DEFAULT_BUFFER_SIZE);
+                return config;
+            });
+        }
+    }
 
     public static long receive() {
         return kernels("tcp_rmem");

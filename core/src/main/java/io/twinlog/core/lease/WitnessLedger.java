@@ -4,6 +4,7 @@ import io.twinlog.core.call.LeaseCalls;
 import io.twinlog.core.call.LeaseCalls.AskWitness;
 import io.twinlog.core.call.LeaseCalls.Grant;
 import io.twinlog.core.call.LeaseCalls.Seat;
+import io.twinlog.core.call.LeaseCalls.Serial;
 import io.twinlog.core.call.LeaseCalls.Standing;
 import io.twinlog.core.call.LeaseCalls.TellWitness;
 import io.twinlog.core.link.Ticket;
@@ -52,7 +53,7 @@ public final class WitnessLedger {
         /** For each of those, the latest generation whose standby it was. */
         final Map<String, Integer> mirrored = new HashMap<>();
 
-        /** The standby's last word, not its highest: it may be restored too. */
+        /** The standby's last word, not its highest: it may be restored too. The writer's words since then only raise it. */
         Map<Integer, Long> stampByGeneration = Map.of();
 
         /** By cluster and broker. */
@@ -65,9 +66,11 @@ public final class WitnessLedger {
 
         final Map<String, ToldPin> pins = new HashMap<>();
 
+        final Map<String, LinkedTopics> topics = new HashMap<>();
         final ExpectedStamp expected = new ExpectedStamp();
         Ticket floor = Ticket.LOWEST;
         Ticket aloneAt = Ticket.LOWEST;
+        long answers;
 
         @Nullable
         UUID sealedFor;
@@ -117,6 +120,10 @@ public final class WitnessLedger {
                     .orElse(null);
         }
 
+        Serial nextAnswer() {
+            return new Serial(boot, ++answers);
+        }
+
         long ageMs(long now) {
             return (now - bootNanos) / 1_000_000;
         }
@@ -129,6 +136,7 @@ public final class WitnessLedger {
     }
 
     public synchronized Grant ask(AskWitness ask) {
+        forgetIfRewound(ask.seat(), ask.after());
         Entry seat = seats.get(ask.seat());
         if (seat == null) {
             return new Grant(false);
@@ -144,7 +152,15 @@ public final class WitnessLedger {
             Ticket next = new Ticket(ask.ticket().generation(), ask.ticket().term() + 1);
             seat.grantedUnbroken.merge(ask.peerClusterId(), next, Ticket::max);
         }
-        return new Grant(true, seat.stampByGeneration.get(ask.ticket().generation()), seat.boot);
+        return new Grant(true, seat.stampByGeneration.get(ask.ticket().generation()), seat.boot, seat.nextAnswer());
+    }
+
+    /** An old memory lacks seals and grants, so it must not keep its boot. */
+    private void forgetIfRewound(Seat name, @Nullable Serial shown) {
+        Entry seat = seats.get(name);
+        if (seat != null && shown != null && shown.boot().equals(seat.boot) && shown.number() > seat.answers) {
+            seats.remove(name);
+        }
     }
 
     /** A restored cluster may hold leases of a generation that ended without this witness's knowledge. */
@@ -169,8 +185,23 @@ public final class WitnessLedger {
                 seat != null && keeps ? seat.pulses.merge(broker, told.count(), Math::max) : told.count());
     }
 
+    public synchronized LinkedTopics trade(LinkedTopics told) {
+        Entry seat = seats.get(told.seat());
+        if (seat == null) {
+            return told;
+        }
+        if (seat.heard.containsKey(told.clusterId())) {
+            seat.topics.put(told.clusterId(), told);
+        }
+        return seat.topics.values().stream()
+                .filter(word -> !word.clusterId().equals(told.clusterId()))
+                .findAny()
+                .orElse(told);
+    }
+
     public synchronized Standing tell(TellWitness told) {
         long now = nanos.getAsLong();
+        forgetIfRewound(told.seat(), told.after());
         if (!seats.containsKey(told.seat())) {
             // A backup may still name an earlier seat, which nobody seals any more.
             seats.keySet()
@@ -189,8 +220,10 @@ public final class WitnessLedger {
         if (told.mirrors() && seat.heard.containsKey(told.clusterId())) {
             seat.mirrored.merge(told.clusterId(), told.floor().generation(), Math::max);
         }
-        if (told.mirrors() && told.stamp() != null && told.floor().generation() == seat.floor.generation()) {
-            seat.stampByGeneration = Map.of(told.floor().generation(), told.stamp());
+        if (told.stamp() != null && told.floor().generation() == seat.floor.generation()) {
+            int generation = seat.floor.generation();
+            long least = told.mirrors() ? 0 : seat.stampByGeneration.getOrDefault(generation, 0L);
+            seat.stampByGeneration = Map.of(generation, Math.max(least, told.stamp()));
         }
         if (told.stamp() != null && seat.heard.containsKey(told.clusterId())) {
             seat.expected.told(told.floor().generation(), told.stamp(), told.mirrors());
@@ -220,7 +253,8 @@ public final class WitnessLedger {
                 seat.peerUnbrokenSince(told.clusterId()),
                 seat.ageMs(now),
                 seat.peersPin(told),
-                seat.expected.in(seat.floor.generation()));
+                seat.expected.in(seat.floor.generation()),
+                seat.nextAnswer());
     }
 
     private static boolean stands(LeaseCalls.Seal seal, Entry seat, String standby, LastGrant last, long now) {
