@@ -1,6 +1,6 @@
 # A deletion that followed a lost commit was repeated on the new writer
 
-IDs: apps-1
+IDs: apps-1, 0.5.0 K23
 State: fixed; open for what the [known issues](../../docs/known-issues.md) list
 Found by: a model testing applications and frameworks
 
@@ -27,16 +27,20 @@ On a direct listener a group without an offset no longer holds up a deletion, so
 After the five minutes, another group that had got as far at first let it pass. Now a group whose offset has yet to pass the cut holds it up regardless.
 At first one without an offset did too. By reading, a dead reader that never commits could then hold up deletions after Kafka had removed its group, so that was undone.
 
-A stale deletion still passes if its own group has no offset there, and another has reached its offset or the five minutes are over. It also does once the link is deleted.
-The request names no group, so it is the same as the other group's sound deletion. To refuse one is to refuse both.
+That left K23: a stale deletion passed if its own group had no offset there, and another had reached its offset or the five minutes were over.
+The request names no group, so it is the same as the other group's sound deletion. Both are now refused, with no limit in time. Only Streams' purge names its group, by its topic.
+
+Two narrower rules were dropped by reasoning. One passes a deletion that equals a commit made since the failover, but two groups at the end of a quiet log have the same offset.
+The other passes a client's second, different deletion, but one that deletes with a delay has several stale ones.
+
+**Left:** the refusal ends with the next flip, with the link, and once the log's start has passed the cut. A connection that has listed offsets has only the five minutes' rule.
 
 ## Test
 
-`cases/producers/stale_requests.py`, which is expected to fail for that remainder alone. The tester's Streams application made all 1,000 results, in one run.
+`cases/groups/degraded_link_fails_over.py`, which failed for this before the fix, and `cases/producers/stale_requests.py`. The tester's Streams application made all 1,000 results, in one run.
 `by-hand/late_deletion.py` has the five minutes, with a restart, and `StaleDeletionsTest` the rules.
 
 ## Cost
 
 Such deletions take one call to each coordinator, and wait for one that is offline. An operator cannot delete unread records up to an offset in those five minutes.
-An application that deletes by offsets of its own, through a following listener, waits five minutes, and longer if an abandoned group has an offset there.
-Such a group, if it stands between the log's start and the cut, holds up the other groups' deletions there too. Delete it, or use a direct listener.
+A sound application that deletes through a following listener, and never lists offsets, is refused until an operator has deleted past the cut. `check` names its partitions.

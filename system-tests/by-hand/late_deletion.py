@@ -48,8 +48,8 @@ def check():
         wrong += ["the late deletion took unread records"] * deletes(following, "purged")
         need(not wrong, wrong)
         commit(p.west, "g", "purged", 10)
-        need(deletes(following, "purged"), "it is refused although the group has read the records again")
-        return "the late deletion waits for its group"
+        need(deletes(p.west, "purged"), "it is refused on a direct listener too")
+        return "the late deletion waits for an operator"
 
 
 main(check, mode="async")

@@ -1,6 +1,6 @@
 """Requests that reach the new writer after a failover, but rest on what was before it: a write that the network held, a
 deletion that followed a lost commit, the commit that Flink repeats at each restart, and a write of Connect's leader.
-One deletion is an open bug: nothing of its group had crossed, and another group had got as far."""
+Of one deletion's group nothing had crossed, and another group had got as far."""
 
 import struct
 import time
@@ -142,4 +142,4 @@ def check():
         return "none took effect, and each client can go on"
 
 
-main(check, known="^a lost group's deletion passes", mode="async")
+main(check, mode="async")

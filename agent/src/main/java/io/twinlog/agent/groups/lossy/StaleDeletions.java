@@ -4,6 +4,7 @@ import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Clients;
 import io.twinlog.agent.broker.Component;
 import io.twinlog.agent.broker.GroupCoordinators;
+import io.twinlog.agent.broker.Health;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.call.Access;
 import io.twinlog.agent.fence.Listeners;
@@ -22,10 +23,10 @@ import io.twinlog.core.link.Cuts;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.Position;
 import io.twinlog.core.producers.Recent;
+import io.twinlog.core.report.Problem;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -34,7 +35,6 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Predicate;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.errors.NotLeaderOrFollowerException;
@@ -50,15 +50,19 @@ import org.slf4j.LoggerFactory;
 /**
  * Refuses a deletion of records that may rest on a commit which a failover has undone. Clients retry deletions, and Kafka
  * Streams repeats its last one until it hears that it was dismissed. So while a failover is recent, none may pass a group's
- * offset; and Streams' own never passes that of its group. The group may be lost too, or stay away for longer. So a client
- * that may have brought its offset from the old writer also needs a group that has reached it.
+ * offset; and Streams' own never passes that of its group. Any other names no group, and its own may be lost without a
+ * trace. So a client that may have brought its offset from the old writer deletes no survivor, whoever has read it.
  */
 public final class StaleDeletions implements Component {
     private static final Logger LOG = LoggerFactory.getLogger(StaleDeletions.class);
     private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
     private static final int MAX_REMEMBERED = 100_000;
-    private static final String WAY_ON = "; to delete all the same, use a direct listener";
+
+    /** For how long after its last refusal a partition is named. */
+    private static final Duration NAMED = Duration.ofHours(1);
+
+    private static final int MAX_NAMED = 10;
 
     /**
      * @param byAnyGroup false if only the group counts whose repartition topic it is
@@ -72,7 +76,11 @@ public final class StaleDeletions implements Component {
             boolean byAnyGroup,
             boolean byStreams,
             boolean direct,
-            @Nullable Survivors survivors) {}
+            @Nullable Survivors survivors) {
+        boolean mayBeOfLostGroup() {
+            return survivors != null && !byStreams;
+        }
+    }
 
     /** The log's start, and its cut. */
     record Survivors(long start, long cut) {}
@@ -82,11 +90,10 @@ public final class StaleDeletions implements Component {
 
     /**
      * @param followed the deletions by Streams that its group has reached
-     * @param reached those that any group has
+     * @param doubts from a coordinator of release 0.5.0 or earlier; such a leader needs it and {@code reached} as lists
      */
     record Judged(List<String> unread, List<Deletion> followed, List<Doubt> doubts, List<Deletion> reached) {}
 
-    /** Stands unless some group has reached the deletion's offset. */
     record Doubt(Deletion deletion, String reason) {}
 
     private record Promotion(UUID link, int generation) {}
@@ -99,6 +106,8 @@ public final class StaleDeletions implements Component {
     /** The connections that have asked this cluster for a log's offsets. */
     private final Recent<String, Boolean> informed = new Recent<>(MAX_REMEMBERED);
 
+    private final Map<TopicPartition, Long> refusedNanos = new ConcurrentHashMap<>();
+
     public StaleDeletions(Broker broker) {
         this.broker = broker;
         listeners = new Listeners(broker);
@@ -109,6 +118,7 @@ public final class StaleDeletions implements Component {
             return false;
         });
         broker.requests().before(ApiKeys.DELETE_RECORDS, this::intercept);
+        broker.health().register(this::report);
         broker.calls()
                 .serveAsync(
                         JudgeDeletions.class,
@@ -184,6 +194,9 @@ public final class StaleDeletions implements Component {
             boolean uninformed = follows && informed.get(request.context().connectionId) == null;
             for (var partition : topic.partitions()) {
                 int index = partition.partitionIndex();
+                if (!uninformed) {
+                    refusedNanos.remove(new TopicPartition(topic.name(), index));
+                }
                 Survivors survivors = uninformed
                         ? survivors(view, link, new TopicPartition(topic.name(), index), partition.offset())
                         : null;
@@ -220,8 +233,7 @@ public final class StaleDeletions implements Component {
     private static Judged judge(Shard shard, List<Deletion> deletions) {
         Judged judged = new Judged(new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
         List<String> groups = shard.allNames();
-        Map<Slot, String> unplaced = unplaced(shard, start -> true);
-        Map<Slot, String> away = unplaced(shard, start -> start.state() == Start.State.OWED);
+        Map<Slot, String> unplaced = unplaced(shard);
         for (Deletion deletion : deletions) {
             Slot slot = new Slot(deletion.topic(), deletion.partition());
             Shard topics = shard.ofTopic(slot.topic());
@@ -235,7 +247,7 @@ public final class StaleDeletions implements Component {
                     offsets.put(group, commit.offset());
                 }
             }
-            judge(deletion, recent, offsets, (recent ? unplaced : away).get(slot), judged);
+            judge(deletion, recent, offsets, unplaced.get(slot), judged);
         }
         return judged;
     }
@@ -244,35 +256,20 @@ public final class StaleDeletions implements Component {
     static void judge(
             Deletion deletion, boolean recent, Map<String, Long> offsets, @Nullable String unplaced, Judged judged) {
         String where = " in " + deletion.topic() + "-" + deletion.partition();
-        Survivors survivors = deletion.survivors();
-        if (unplaced != null) {
-            String reason = "group " + unplaced + " had begun, and has no offset" + where;
-            if (recent && !deletion.direct()) {
-                judged.unread().add(reason);
-            } else if (survivors != null) {
-                // Only a doubt, since a group that is gone has no offset to delete, and would hold up the others for
-                // days.
-                judged.doubts().add(new Doubt(deletion, reason));
-            }
-        }
-        if (recent && survivors != null) {
-            judged.doubts().add(new Doubt(deletion, "no group has reached " + deletion.offset() + where));
+        if (unplaced != null && recent && !deletion.direct()) {
+            judged.unread().add("group " + unplaced + " had begun, and has no offset" + where);
         }
         offsets.forEach((group, offset) -> {
             boolean owns = deletion.byStreams() && deletion.topic().startsWith(group + "-");
-            String reason = "group " + group + " is at " + offset + where;
-            if (offset >= deletion.offset()) {
-                judged.reached().add(deletion);
-                if (owns) {
-                    judged.followed().add(deletion);
-                }
-            } else if (owns || recent) {
-                judged.unread().add(reason);
-            } else if (survivors != null && offset >= survivors.start() && offset <= survivors.cut()) {
-                // Another group that has got as far shows nothing, since the request does not say whose it is.
-                judged.unread().add(reason + WAY_ON);
+            if (offset < deletion.offset() && (owns || recent)) {
+                judged.unread().add("group " + group + " is at " + offset + where);
+            } else if (owns) {
+                judged.followed().add(deletion);
             }
         });
+        if (deletion.mayBeOfLostGroup()) {
+            judged.unread().add("nothing shows whose offset " + deletion.offset() + " is" + where);
+        }
     }
 
     /** A broker that has restarted knows only that the failover came before. The mark has its time, once it is written. */
@@ -282,12 +279,11 @@ public final class StaleDeletions implements Component {
     }
 
     /** For each partition, a group that began there before the failover, which may have undone its first commit. */
-    private static Map<Slot, String> unplaced(Shard shard, Predicate<Start> chosen) {
+    private static Map<Slot, String> unplaced(Shard shard) {
         Map<Slot, String> groups = new HashMap<>();
         for (Note note : shard.notes().all()) {
             Start start = note.kind() == Note.Kind.START ? shard.notes().start(note.group(), note.subject()) : null;
             if (start != null
-                    && chosen.test(start)
                     && start.generation() < shard.link().generation()
                     && shard.offset(note.group(), note.subject()) == null) {
                 groups.put(note.subject(), ShareOffsets.owner(note.group()));
@@ -301,23 +297,22 @@ public final class StaleDeletions implements Component {
         List<String> reasons = new ArrayList<>();
         List<Deletion> unfounded =
                 new ArrayList<>(doubted.stream().filter(Deletion::byStreams).toList());
-        Set<Deletion> reached = new HashSet<>();
         for (Judged answer : answers) {
             reasons.addAll(answer.unread());
             unfounded.removeAll(answer.followed());
-            reached.addAll(answer.reached());
+            answer.doubts().forEach(doubt -> reasons.add(doubt.reason()));
         }
         unfounded.forEach(
                 deletion -> reasons.add("no group has read " + deletion.topic() + "-" + deletion.partition()));
-        answers.stream()
-                .flatMap(answer -> answer.doubts().stream())
-                .filter(doubt -> !reached.contains(doubt.deletion()))
-                .forEach(doubt -> reasons.add(doubt.reason() + WAY_ON));
         return reasons;
     }
 
     private void decide(Request request, List<Deletion> doubted, List<Judged> answers) {
         List<String> reasons = reasons(doubted, answers);
+        doubted.stream()
+                .filter(Deletion::mayBeOfLostGroup)
+                .forEach(each ->
+                        refusedNanos.put(new TopicPartition(each.topic(), each.partition()), System.nanoTime()));
         if (reasons.isEmpty()) {
             admitted.add(request);
             broker.requests().resume(request);
@@ -326,6 +321,27 @@ public final class StaleDeletions implements Component {
                     "Refused a deletion of records, which may rest on a commit that the failover undid: {}",
                     reasons.get(0));
             broker.requests().fail(request, new PolicyViolationException(reasons.get(0)));
+        }
+    }
+
+    /** Only the refusals that do not end by themselves. */
+    private void report(Link link, Health.Report report) {
+        refusedNanos.values().removeIf(nanos -> System.nanoTime() - nanos > NAMED.toNanos());
+        List<String> names = refusedNanos.keySet().stream()
+                .filter(partition -> link.spec().coversTopic(partition.topic()))
+                .map(TopicPartition::toString)
+                .sorted()
+                .limit(MAX_NAMED)
+                .toList();
+        if (!names.isEmpty() && noticedNanos.containsKey(promotion(link))) {
+            report.problems()
+                    .add(
+                            new Problem(
+                                    "deletions_refused",
+                                    false,
+                                    "Deletions of records may rest on commits that the failover lost, and are refused, as in "
+                                            + String.join(", ", names) + ".",
+                                    "Once every application has read past a partition's cut, delete to there through a direct listener."));
         }
     }
 }

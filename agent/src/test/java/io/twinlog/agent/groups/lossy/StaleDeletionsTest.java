@@ -43,21 +43,35 @@ class StaleDeletionsTest {
     }
 
     @Test
-    void noOtherGroupHoldsUpALateDeletion() {
-        assertThat(refusesLate(Map.of(), null)).isFalse();
-        assertThat(refusesLate(Map.of("reading", 51L, "outOfRange", 9L), null)).isFalse();
+    void noGroupSpeaksForOneThatMayBeLost() {
+        assertThat(refusesLate(Map.of(), null)).isTrue();
+        assertThat(refusesLate(Map.of("away", 30L, "other", 80L), null)).isTrue();
+        assertThat(refusesLate(Map.of("other", 80L), "neverCommits")).isTrue();
+        assertThat(refusesLate(Map.of("other", 80L), null)).isTrue();
     }
 
     @Test
-    void aGroupThatHasGotAsFarDoesNotSpeakForOneThatIsStillAway() {
-        assertThat(refusesLate(Map.of("away", 30L, "other", 80L), null)).isTrue();
-        assertThat(refusesLate(Map.of("other", 80L), "neverCommits")).isFalse();
-        assertThat(refusesLate(Map.of("back", 51L, "other", 80L), null)).isFalse();
+    void noGroupHoldsUpALateDeletionWhoseOffsetIsFromThisCluster() {
+        var informed = new Deletion("t", 0, 80, false, false, false, null);
+
+        assertThat(refuses(informed, Map.of("away", 30L), "neverCommits")).isFalse();
+    }
+
+    @Test
+    void aPurgeOfStreamsGoesByItsOwnGroup() {
+        var purge = new Deletion("app-x-repartition", 0, 80, false, true, false, new Survivors(10, 50));
+
+        assertThat(refuses(purge, Map.of("app", 80L), null)).isFalse();
+        assertThat(refuses(purge, Map.of("app", 79L, "other", 80L), null)).isTrue();
+        assertThat(refuses(purge, Map.of("other", 80L), null)).isTrue();
     }
 
     /** A deletion up to 80, of a log that starts at 10 and was cut at 50. */
     private static boolean refusesLate(Map<String, Long> offsets, @Nullable String unplaced) {
-        var deletion = new Deletion("t", 0, 80, false, false, false, new Survivors(10, 50));
+        return refuses(new Deletion("t", 0, 80, false, false, false, new Survivors(10, 50)), offsets, unplaced);
+    }
+
+    private static boolean refuses(Deletion deletion, Map<String, Long> offsets, @Nullable String unplaced) {
         var judged = new Judged(new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
         StaleDeletions.judge(deletion, false, offsets, unplaced, judged);
         return !StaleDeletions.reasons(List.of(deletion), List.of(judged)).isEmpty();
