@@ -3,11 +3,11 @@
 from confluent_kafka.admin import AclBinding, AclBindingFilter
 
 from books import cut_off_what_follows, transact, values
-from lib import admin, main, need, pair, read, until, write
+from lib import admin, main, need, pair, until
 from linking import AUTHORIZER
 
 GRANT = ("TOPIC", "plain", "LITERAL", "User:clerk", "*", "READ", "ALLOW")
-LIMITS = ["a grant is back", "a topic is back", "a commit lacks its cause", "the lost suffix is served"]
+LIMITS = ["a grant is back", "a topic is back", "a commit lacks its cause"]
 
 
 def has_grant(client):
@@ -26,7 +26,6 @@ def check():
         p.lag()
         next(iter(east.delete_acls([AclBindingFilter(*GRANT)]).values())).result(30)
         east.delete_topics(["deleted"])["deleted"].result(60)
-        write(p.east, "plain", ["lost"])
         p.fail_over()
         granted = has_grant(west)  # the old writer brings the revocation when it returns
         p.act("heal", "east")
@@ -36,7 +35,6 @@ def check():
             granted,
             "deleted" in west.list_topics(timeout=30).topics,
             values(p.west, "effect") and not values(p.west, "cause"),
-            read(p.east, "plain") == ["lost"],
         )
         found = [limit for limit, shows in zip(LIMITS, seen) if shows]
         need(not found, ", ".join(found))

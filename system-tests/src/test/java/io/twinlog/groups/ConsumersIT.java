@@ -426,7 +426,7 @@ class ConsumersIT {
     void aDirectReaderOfTheOldWriterFindsTheTruncation() {
         sandbox.heal(EAST);
         sandbox.start(EAST);
-        try (KafkaConsumer<String, String> reader = east.consumer("auto.offset.reset", "none")) {
+        try (var reader = east.consumer("auto.offset.reset", "none", "client.id", KafkaConnection.CLIENT_ID)) {
             reader.assign(List.of(ORDERS));
             reader.seek(ORDERS, 0);
             poll(reader, CUT + 50);

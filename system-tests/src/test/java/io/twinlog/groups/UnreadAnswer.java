@@ -2,6 +2,7 @@ package io.twinlog.groups;
 
 import static io.twinlog.groups.Clients.soon;
 
+import io.twinlog.client.KafkaConnection;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -28,7 +29,9 @@ final class UnreadAnswer implements AutoCloseable {
 
     private static final int MORE_THAN_AN_EMPTY_ANSWER = 200;
 
-    private final RequestHeader header = new RequestHeader(ApiKeys.FETCH, VERSION, "busy", 1);
+    /** No other client is sent an old writer's records. */
+    private final RequestHeader header = new RequestHeader(ApiKeys.FETCH, VERSION, KafkaConnection.CLIENT_ID, 1);
+
     private final Socket socket;
 
     /** Waits until records have been sent. */

@@ -1,53 +1,84 @@
 package io.twinlog.agent.fence;
 
 import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.broker.Clients;
 import io.twinlog.agent.broker.Component;
 import io.twinlog.agent.broker.Leases;
 import io.twinlog.agent.broker.LinkView;
+import io.twinlog.core.link.EpochBands;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.Phase;
+import io.twinlog.core.producers.Recent;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.record.internal.FileRecords;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.Records;
 import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.FetchRequest;
 import org.apache.kafka.common.requests.FetchResponse;
 import org.apache.kafka.image.TopicImage;
 import org.apache.kafka.network.Request;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Sends copies of the records that a rejoin may truncate. Kafka hands the socket the file's own pages, and a truncation
- * fills those with zeros until the reader has taken them, which it reports as a corrupt record.
+ * Keeps consumers from the records that a rejoin may truncate. An old writer does not know the cuts, so they get none.
+ *
+ * <p>Other readers are sent copies. Kafka hands the socket the file's own pages, and a truncation fills those with zeros
+ * until the reader has taken them, which it reports as a corrupt record.
  */
 public final class SuffixAnswers implements Component {
     /** Of one answer. A reader that is sent more than this is far from the log's end. */
     private static final int MAX_COPIED_BYTES = 16 << 20;
 
+    private static final int MAX_REMEMBERED = 100_000;
+
     private final Broker broker;
+
+    /** The connections from whose last answer records were withheld. */
+    private final Recent<String, Boolean> waiting = new Recent<>(MAX_REMEMBERED);
 
     public SuffixAnswers(Broker broker) {
         this.broker = broker;
-        broker.requests().after(ApiKeys.FETCH, this::copy);
+        broker.requests().before(ApiKeys.FETCH, this::pace);
+        broker.requests().after(ApiKeys.FETCH, this::amend);
     }
 
-    private AbstractResponse copy(Request request, AbstractResponse response) {
+    /** Kafka finds records, and would answer such a consumer as fast as it can ask. */
+    private boolean pace(Request request) {
+        if (broker.view().links().stream().anyMatch(this::mayHaveSuffix)
+                && waiting.remove(request.context().connectionId) != null) {
+            request.body(FetchRequest.class).data().setMinBytes(Integer.MAX_VALUE);
+        }
+        return false;
+    }
+
+    private AbstractResponse amend(Request request, AbstractResponse response) {
         LinkView view = broker.view();
         if (view.links().stream().noneMatch(this::mayHaveSuffix)) {
             return response;
         }
+        boolean consumer = !request.body(FetchRequest.class).isFromFollower() && !Clients.isTwinlog(request.context());
         int left = MAX_COPIED_BYTES;
         for (var topic : ((FetchResponse) response).data().responses()) {
             TopicImage image = view.image().topics().getTopic(topic.topicId());
             // Newer requests give only the ID, which a broker that has just started may not know.
             String name = image == null ? topic.topic() : image.name();
             Link link = name == null ? null : view.linkOfTopic(name);
-            if (link == null || !mayHaveSuffix(link)) {
+            if (name == null || link == null || !mayHaveSuffix(link)) {
                 continue;
             }
             for (var partition : topic.partitions()) {
-                if (partition.records() instanceof FileRecords file && file.sizeInBytes() <= left) {
+                if (consumer
+                        && FetchResponse.recordsSize(partition) > 0
+                        && (link.phase().writerSide()
+                                || awaitsTruncation(
+                                        broker, link, new TopicPartition(name, partition.partitionIndex())))) {
+                    partition.setRecords(MemoryRecords.EMPTY);
+                    waiting.put(request.context().connectionId, true);
+                } else if (partition.records() instanceof FileRecords file && file.sizeInBytes() <= left) {
                     left -= file.sizeInBytes();
                     partition.setRecords(copyOf(file));
                 }
@@ -61,6 +92,15 @@ public final class SuffixAnswers implements Component {
         return link.phase() == Phase.DEPOSED
                 || link.phase() == Phase.REJOINING
                 || (link.phase().takesWrites() && !broker.service(Leases.class).holds(link));
+    }
+
+    /** An old writer's log has lost its suffix once it has a record of the new writer, or the rejoin has ended. */
+    static boolean awaitsTruncation(Broker broker, @Nullable Link link, TopicPartition partition) {
+        if (link == null || link.phase() != Phase.REJOINING || !link.state().hasRejoinOrder()) {
+            return false;
+        }
+        var log = broker.server().replicaManager().localLog(partition);
+        return log.isDefined() && EpochBands.bandOf(log.get().latestEpoch().orElse(0)) < link.generation();
     }
 
     /** A file that has been truncated already is left to Kafka, which then closes the connection. */

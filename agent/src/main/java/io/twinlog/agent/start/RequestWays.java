@@ -32,7 +32,14 @@ final class RequestWays {
                             "EarlyAcks",
                             "ConnectLeaders"),
             Way.of(ApiKeys.FETCH)
-                    .before("RestingCopies", "Streams", "OldPositions", "Resets", "OldBuffers", "LateStarts")
+                    .before(
+                            "RestingCopies",
+                            "Streams",
+                            "OldPositions",
+                            "Resets",
+                            "OldBuffers",
+                            "LateStarts",
+                            "SuffixAnswers")
                     .after("LateAnswers", "SuffixAnswers", "StandbyReaders", "AbortedTails"),
             Way.of(ApiKeys.LIST_OFFSETS)
                     .before("Resets", "StaleDeletions")
