@@ -1,7 +1,7 @@
 # Python members read their topic again from 0 after a lossy failover
 
 IDs: libs-2, owners-1
-State: fixed for members with a `client.id` of their own; open for the others
+State: fixed
 Found by: a model testing clients and connectors
 
 ## How it showed
@@ -18,8 +18,13 @@ It holds those of every client but librdkafka, which is held at its check.
 
 **Cost:** a consumer that shares its client ID with a dead member can wait for that member's session. One run showed 6 s, and none on 0.5.0.
 
-**Left:** a model testing this fix left out the client IDs, and 6 and 11 of 16 members began too early or too late. The first namesake that joins again frees all the others, since a leader cannot tell them apart.
+A model testing this fix left out the client IDs, and 6 and 11 of 16 members began too early or too late (owners-1). The first namesake that joined again freed all the others.
+
+A leader can tell them apart after all. A member that has joined again resumes at or below the cut, and one that has not fetches past it. So under a shared ID only a connection that has fetched at or below the cut goes on.
+The coordinator also counts a group's namesakes, where the first to join stood for all.
+
+**Cost:** a sound consumer that begins past the cut, under the client ID and on the topic of a dead member, waits for that member's session.
 
 ## Test
 
-`cases/groups/members_without_epochs.py`, which fails on 0.5.0. `namesakes_without_epochs.py` is the expected failure.
+`cases/groups/members_without_epochs.py`, which fails on 0.5.0, and `namesakes_without_epochs.py`, which was the expected failure.

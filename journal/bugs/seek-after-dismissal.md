@@ -1,7 +1,7 @@
 # A dismissed member that seeks reads out of order until its next heartbeat
 
-IDs: cli-9
-State: fixed for Java; open for librdkafka
+IDs: cli-9, 0.5.0 K32
+State: fixed for members with a `client.id` of their own; open for the others
 Found by: a model testing clients and connectors
 
 ## How it showed
@@ -25,8 +25,8 @@ that it has dismissed, until they join again or their sessions would have run ou
 
 The list is not durable, and is lost if the coordinator moves.
 At first a member that died with its region held up every consumer of its client ID and topic, for 42 to 129 s (bgrp3-3, found by a model testing the fix).
-Now librdkafka's default ID is never listed, and neither is one that a kept member has, or under which anyone has joined any group. So of several members with one ID, the first to join ends the wait for all.
-librdkafka's fetches are not held.
+Now librdkafka's default ID is never listed, and neither is one that a kept member has, or under which anyone has joined any group. Under such a shared ID, [a connection goes on](members-that-check-no-epoch.md) once it has fetched at or below the cut.
+A member may do that as it finds the truncation, and seek afterwards. librdkafka's fetches were at first not held at all.
 
 A fetch that waited for the list also met `OldBuffers` twice, which left a paused consumer fenced for good (bgrp3-4, found by the same model). `OldPositions` now comes first.
 
@@ -34,7 +34,7 @@ A fetch that waited for the list also met `OldBuffers` twice, which left a pause
 
 `cases/groups/before_the_next_heartbeat.py`. One Java member seeks as Spring does, and one without a commit. They heartbeat every 40 s to widen the race. The new log is longer than their positions, so they need no reset.
 The case also shows [an error in the same interval](committed-throws-after-dismissal.md), and its failure names each by itself.
-It is expected to fail, as a race, for a librdkafka member that seeks.
+It is expected to fail, as a race, for a librdkafka member that seeks under the default ID.
 
 ## Cost
 

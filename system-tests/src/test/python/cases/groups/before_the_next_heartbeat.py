@@ -2,8 +2,8 @@
 dismissal. One commits, seeks back to its record when that fails, and must read the new log in order. Another asks for
 its committed offsets after a newcomer has formed its group again, and must get no fatal error.
 The third seeks back without a commit. A librdkafka member is behind, has fetched past the cut, and checks its position
-meanwhile. They must read in order too. A long heartbeat interval widens the race.
-A fourth Java member pauses its assignment as it hears, one of librdkafka seeks back, and one that is behind has the default
+meanwhile. Another, with a client ID of its own, seeks back. They must read in order too. A long heartbeat interval widens the race.
+A fourth Java member pauses its assignment as it hears, and two of librdkafka, which seek back or are behind, have the default
 client ID. Those are open bugs. Members that die with the writer must hold up no consumer of their names."""
 
 import threading
@@ -36,6 +36,11 @@ def jumps(member):
     return "kept19" not in member.seen[: member.seen.index("new0")]
 
 
+def first_new(member):
+    until(lambda: "new0" in member.seen, "a librdkafka member that seeks reads on", 120)
+    return next(value for value in member.seen if value.startswith("new"))
+
+
 def check():
     with pair("--combined", *(word for setting in SETTINGS for word in ("--set", setting))) as p:
         p.topics(t=1, other=1, queue=1)
@@ -58,7 +63,8 @@ def check():
                 p.clients, "none", lambda c: c.assign([TopicPartition("queue", 0, 0)]), **named_so
             ).seen
         seeker = Polling(p.clients, "seeker", lambda c: c.subscribe(["t"]), "busy", **settings)
-        groups = [*members, "seeker"]
+        known = Polling(p.clients, "known", lambda c: c.subscribe(["t"]), "busy", **settings, **{"client.id": "known"})
+        groups = [*members, "seeker", "known"]
         until(lambda: all(stored(p.west, group, "t") == 5 for group in groups), "the commits on the standby", 180)
         for group in ("behind", "unnamed", *namesakes):
             until(lambda: stored(p.west, group, "queue") == 5, "librdkafka's commits on the standby", 120)
@@ -68,6 +74,7 @@ def check():
         write(p.east, "queue", named("lost", 0, 20))
         write(p.east, "t", [*named("lost", 0, 5), "busy"])
         until(lambda: all("busy" in each.lines for each in members.values()) and seeker.busy, "all are busy", 120)
+        until(lambda: known.busy, "the other that seeks is busy")
         p.fail_over()
         say("failed over")
         write(p.west, "queue", named("new", 0, 20))
@@ -80,10 +87,11 @@ def check():
         until(lambda: newcomer.ended, "the group is formed again", 120)
         for each in members.values():
             each.tell("go")
-        # It may have lost the partition already.
-        with suppress(KafkaException):
-            seeker.consumer.seek(TopicPartition("t", 0, 10))
-        seeker.busy = False
+        for each in (seeker, known):
+            # It may have lost the partition already.
+            with suppress(KafkaException):
+                each.consumer.seek(TopicPartition("t", 0, 10))
+            each.busy = False
         say("go")
         seeks, asks, retries, pauses = members.values()
         until(lambda: starting("new", seeks) and starting("new", retries), "the members that seek read on", 120)
@@ -96,14 +104,14 @@ def check():
         first = starting("new", retries)[0]
         wrong += [f"after a seek without a commit it read {first} first"] * (first != "new0")
         wrong += ["librdkafka read new records before the surviving ones"] * jumps(behind)
+        wrong += ["librdkafka with its own client ID read out of order after its seek"] * (first_new(known) != "new0")
         # Well within the dead members' sessions.
         with suppress(Short):
             until(lambda: all("new19" in seen for seen in namesakes.values()), "the namesakes read on", 60)
         wrong += [f"a dead member holds up another {name}" for name, seen in namesakes.items() if "new19" not in seen]
         need(not wrong, "; ".join(wrong))
         until(lambda: starting("paused", pauses), "the member that pauses has heard", 120)
-        until(lambda: "new0" in seeker.seen, "the librdkafka member that seeks reads on", 120)
-        first = next(value for value in seeker.seen if value.startswith("new"))
+        first = first_new(seeker)
         still = [line for line in starting("paused", pauses) if line != "paused"]
         still += [f"after its seek librdkafka read {first} first"] * (first != "new0")
         still += ["with the default client ID librdkafka read new records first"] * jumps(unnamed)

@@ -27,10 +27,11 @@ import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 import org.apache.kafka.coordinator.group.generated.ConsumerGroupMemberMetadataValue;
 import org.apache.kafka.coordinator.group.generated.GroupMetadataValue;
 import org.apache.kafka.network.Request;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Lists the members that this broker's coordinators have dismissed, until they join again or their sessions would have run
- * out. Many have died with their region, so a client ID that is known to be another's too holds up nobody.
+ * out. Many have died with their region, so it also lists the client IDs that are known to be another's too.
  * {@link OldPositions} asks for the list. Nothing is durable.
  */
 public final class AwayMembers implements Component {
@@ -49,7 +50,13 @@ public final class AwayMembers implements Component {
 
     private record Client(String group, String clientId) {}
 
-    private record Absence(Set<String> topics, long untilNanos) {}
+    /** Of a group's members that share a client ID. */
+    private record Absence(Set<String> topics, long untilNanos, int members) {
+        @Nullable
+        Absence lessOne() {
+            return members == 1 ? null : new Absence(topics, untilNanos, members - 1);
+        }
+    }
 
     private final Broker broker;
     private final Map<Client, Absence> away = new ConcurrentHashMap<>();
@@ -119,7 +126,7 @@ public final class AwayMembers implements Component {
             long longestMs = Math.min(each.stream().reduce(0, Math::max), Notes.WINDOW_MS);
             away.put(
                     new Client(group, clientId),
-                    new Absence(topics, System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(longestMs)));
+                    new Absence(topics, System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(longestMs), each.size()));
         });
     }
 
@@ -130,7 +137,7 @@ public final class AwayMembers implements Component {
 
     private void joins(Request request, String group) {
         String clientId = Clients.id(request.context());
-        away.remove(new Client(group, clientId));
+        away.computeIfPresent(new Client(group, clientId), (same, absence) -> absence.lessOne());
         if (System.nanoTime() - watchUntilNanos < 0 && present.size() < MAX_PRESENT) {
             present.add(clientId);
         }

@@ -16,8 +16,8 @@ import io.twinlog.core.link.EpochBands;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Position;
+import io.twinlog.core.producers.Recent;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +27,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -38,8 +39,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a dismissed member from reading the new log at an old position, ahead of the records that it will be led back to.
- * Java gets there by a seek, librdkafka by the answer to its check, and others by checking nothing. All wait until they
- * have joined again.
+ * Any gets there by a seek, librdkafka also by the answer to its check, and others by checking nothing. All wait until they
+ * have joined again. One that shares its client ID shows that by fetching at or below the cut.
  */
 public final class OldPositions implements Component {
     private static final Duration TIMEOUT = Duration.ofSeconds(1);
@@ -47,19 +48,32 @@ public final class OldPositions implements Component {
     /** Between two looks at the {@link AwayMembers}, and before a refusal, which Java repeats at once. */
     private static final Duration PAUSE = Duration.ofMillis(250);
 
+    private static final int MAX_REMEMBERED = 200_000;
+
     private record Promotion(UUID link, int generation) {}
 
-    /** @param readers empty if a coordinator has yet to answer */
-    private record Look(CompletableFuture<Optional<Set<Reader>>> readers, long nanos) {}
+    /** @param away empty if a coordinator has yet to answer */
+    private record Look(CompletableFuture<Optional<Away>> away, long nanos) {}
+
+    private record Reading(String connection, PartitionId partition, int generation) {}
+
+    /** @param mayBeNamesake whether it goes on once its client ID is known to be another's too */
+    private record Suspect(Reader reader, boolean mayBeNamesake) {
+        boolean waits(Away away) {
+            return away.readers().contains(reader)
+                    && !(mayBeNamesake && away.present().contains(reader.clientId()));
+        }
+    }
 
     private final Broker broker;
     private final Set<Request> admitted = ConcurrentHashMap.newKeySet();
+    private final Recent<Reading, Boolean> cameFromCut = new Recent<>(MAX_REMEMBERED);
     private volatile @Nullable Long promotedNanos;
     private @Nullable Look latest;
     private Map<Integer, Away> lastAnswers = new ConcurrentHashMap<>();
 
     /** The list only shrinks, so whoever was not on it need not wait for another look. */
-    private volatile @Nullable Set<Reader> known;
+    private volatile @Nullable Away known;
 
     public OldPositions(Broker broker) {
         this.broker = broker;
@@ -96,46 +110,49 @@ public final class OldPositions implements Component {
 
     private boolean fetching(Request request) {
         FetchRequest fetch = request.body(FetchRequest.class);
-        if (fetch.isFromFollower()
-                || !isWatched(request)
-                || Clients.isLibrdkafka(request.context())
-                || Clients.isTwinlog(request.context())) {
+        if (fetch.isFromFollower() || !isWatched(request) || Clients.isTwinlog(request.context())) {
             return false;
         }
         LinkView view = broker.view();
-        Set<Reader> readers = new HashSet<>();
+        Set<Suspect> suspects = new HashSet<>();
         for (var topic : fetch.data().topics()) {
             TopicImage named = view.image().topics().getTopic(topic.topic());
             TopicImage image = named != null ? named : view.image().topics().getTopic(topic.topicId());
             Cuts cuts = image == null ? null : lossyCuts(view, image.name());
+            if (image == null || cuts == null) {
+                continue;
+            }
+            Reader reader = new Reader(Resets.client(request).clientId(), image.name());
             for (var asked : topic.partitions()) {
-                Position cut = image == null || cuts == null
-                        ? null
-                        : cuts.positions().get(new PartitionId(LinkView.id(image.id()), asked.partition()));
-                if (image != null && cut != null && asked.fetchOffset() > cut.offset()) {
-                    readers.add(new Reader(Resets.client(request).clientId(), image.name()));
+                PartitionId id = new PartitionId(LinkView.id(image.id()), asked.partition());
+                Reading reading = new Reading(request.context().connectionId, id, cuts.generation());
+                Position cut = cuts.positions().get(id);
+                if (cut != null && asked.fetchOffset() > cut.offset()) {
+                    suspects.add(new Suspect(reader, cameFromCut.get(reading) != null));
+                } else if (cut != null) {
+                    cameFromCut.put(reading, true);
                 }
             }
         }
-        return withhold(request, readers);
+        return withhold(request, suspects);
     }
 
     private boolean checking(Request request) {
         if (!isWatched(request) || !Clients.isLibrdkafka(request.context())) {
             return false;
         }
-        Set<Reader> readers = new HashSet<>();
+        Set<Suspect> suspects = new HashSet<>();
         for (var topic : request.body(OffsetsForLeaderEpochRequest.class).data().topics()) {
             Cuts cuts = lossyCuts(broker.view(), topic.topic());
             for (var asked : topic.partitions()) {
                 if (cuts != null
                         && EpochBands.bandOf(asked.leaderEpoch()) < cuts.generation()
                         && asked.leaderEpoch() != StoredOffsets.uncheckedEpoch(cuts.generation())) {
-                    readers.add(new Reader(Resets.client(request).clientId(), topic.topic()));
+                    suspects.add(new Suspect(new Reader(Resets.client(request).clientId(), topic.topic()), true));
                 }
             }
         }
-        return withhold(request, readers);
+        return withhold(request, suspects);
     }
 
     static @Nullable Cuts lossyCuts(LinkView view, String topic) {
@@ -143,14 +160,15 @@ public final class OldPositions implements Component {
         return link == null ? null : view.cuts(link).filter(Cuts::lossy).orElse(null);
     }
 
-    private boolean withhold(Request request, Set<Reader> readers) {
-        Set<Reader> last = known;
-        if (readers.isEmpty() || (last != null && Collections.disjoint(last, readers))) {
+    private boolean withhold(Request request, Set<Suspect> suspects) {
+        Predicate<Away> frees = away -> suspects.stream().noneMatch(suspect -> suspect.waits(away));
+        Away last = known;
+        if (suspects.isEmpty() || (last != null && frees.test(last))) {
             return false;
         }
         look().thenAcceptAsync(
                         away -> {
-                            if (away.isPresent() && Collections.disjoint(away.get(), readers)) {
+                            if (away.filter(frees).isPresent()) {
                                 admitted.add(request);
                                 broker.requests().resume(request);
                             } else {
@@ -171,10 +189,10 @@ public final class OldPositions implements Component {
     }
 
     /** A silent broker's last answer stands. Without one, anybody may be its member until Kafka fences it. */
-    private synchronized CompletableFuture<Optional<Set<Reader>>> look() {
+    private synchronized CompletableFuture<Optional<Away>> look() {
         Look last = latest;
-        if (last != null && (!last.readers().isDone() || System.nanoTime() - last.nanos() < PAUSE.toNanos())) {
-            return last.readers();
+        if (last != null && (!last.away().isDone() || System.nanoTime() - last.nanos() < PAUSE.toNanos())) {
+            return last.away();
         }
         Map<Integer, Away> heard = lastAnswers;
         List<CompletableFuture<Optional<Away>>> answers = broker.liveBrokers().stream()
@@ -185,26 +203,25 @@ public final class OldPositions implements Component {
                 .toList();
         Look next = new Look(Futures.all(answers).thenApply(OldPositions::awaited), System.nanoTime());
         latest = next;
-        next.readers().thenAccept(whole -> whole.ifPresent(readers -> learn(next, readers)));
-        return next.readers();
+        next.away().thenAccept(whole -> whole.ifPresent(away -> learn(next, away)));
+        return next.away();
     }
 
-    private static Optional<Set<Reader>> awaited(List<Optional<Away>> asked) {
+    private static Optional<Away> awaited(List<Optional<Away>> asked) {
         List<Away> answers = asked.stream().flatMap(Optional::stream).toList();
         if (answers.size() < asked.size()) {
             return Optional.empty();
         }
         Set<String> present =
                 answers.stream().flatMap(each -> each.present().stream()).collect(Collectors.toSet());
-        return Optional.of(answers.stream()
-                .flatMap(each -> each.readers().stream())
-                .filter(reader -> !present.contains(reader.clientId()))
-                .collect(Collectors.toSet()));
+        Set<Reader> readers =
+                answers.stream().flatMap(each -> each.readers().stream()).collect(Collectors.toSet());
+        return Optional.of(new Away(readers, present));
     }
 
-    private synchronized void learn(Look look, Set<Reader> readers) {
+    private synchronized void learn(Look look, Away away) {
         if (look.equals(latest)) {
-            known = readers;
+            known = away;
         }
     }
 }
