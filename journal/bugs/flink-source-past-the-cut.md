@@ -1,6 +1,6 @@
 # A Flink job that reads a linked topic writes its input again after a failover
 
-IDs: cli3-5 (b)
+IDs: cli3-5 (b), 0.5.0 K16
 State: open after a lossy failover
 Found by: a model testing clients and connectors
 
@@ -19,4 +19,4 @@ The manual's steps for Flink did not say so, and now do. Its advice, to stop the
 
 ## Test
 
-None with Flink, which the build lacks. `cases/groups/own_positions.py` is expected to fail for the same cause.
+None with Flink, which the build lacks. `cases/groups/own_positions.py` is expected to fail for a reader that starts from such an offset.

@@ -1,6 +1,6 @@
 # Leads on groups
 
-IDs: none; leads from reading, and from the refused 0.4.0
+IDs: 0.5.0 K31; leads from reading, and from the refused 0.4.0
 State: open after a lossy failover, for the second and third leads
 Found by: a model reading the code of groups
 

@@ -1,6 +1,6 @@
 # The successor of a kept member starts at the cut, or at the end
 
-IDs: cli-5
+IDs: cli-5, 0.5.0 K21, 0.5.0 K22
 State: fixed; open for what the [known issues](../../docs/known-issues.md) list
 Found by: a model testing clients and connectors
 

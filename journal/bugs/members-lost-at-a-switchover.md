@@ -1,5 +1,6 @@
 # A switchover whose new driver loses its disk drops the members of consumer groups
 
+IDs: 0.5.0 K192
 State: fixed
 Found by: a model's [independent check](../independent-check-0.5.md) of a5c4d383
 
@@ -43,6 +44,10 @@ settlement stands. Otherwise the coordinator stays `CLOSED` until the new mark i
 A repeated settlement and a shadow that is not whole are now logged.
 
 A repeated settlement of a lossy failover also forgot that the failover before it was recent (`GroupMark.settled`). That was found by reading, and is mended too.
+
+The other path (K192) was read again, and not staged. At a switchover every commit is safe and the final point covers all, so a gap from compaction leaves a shadow whole.
+One that is short of the point [now waits for the operator](new-writer-loses-power.md), in either mode, and its members rejoin only if the loss is accepted.
+That leaves a coordinator that settles after the opening, while the note of its shadow's refill still stands. Its members join again, which is the safe side.
 
 ## Test
 

@@ -1,6 +1,6 @@
 # A member without an offset skipped all that was written before it returned
 
-IDs: K2, clients-3, bgroups-2
+IDs: K2, clients-3, bgroups-2, 0.5.0 K18, 0.5.0 K19
 State: fixed; open for what the [known issues](../../docs/known-issues.md) list
 Found by: a model testing consumers and groups
 
@@ -31,16 +31,22 @@ At first the samples were only in memory, so a leader that had restarted gave th
 That was first done only while the standby was behind. A leader that was down when the loss began had no file, and its members skipped 50 of 50 records.
 Now the file is always kept, and synced. It also says which partitions existed, so a later one is read from its start.
 
-Left over: a leader that has lost that file, or got its replica only after the loss began, gives its earliest sample, or else the cut.
-And a group that began within the loss starts at the end if none of its members comes back. No fix can exist: the new writer has no trace of it, so its requests are those of a new group, which must start there.
+That left two skips. A leader that had lost that file, or got its replica only after the loss began, gave its earliest sample or the cut (K19). A sample now counts only if it is known to be early enough.
+Without one, a group of which a member has come back under its old ID is led to the log's start.
+
+And a group that began within the loss started at the end if none of its members came back (K18). We had argued that no fix can exist, since its requests are those of a new group. That shows only that no exact one does.
+For five minutes every group without a note now starts just before the loss window. A group that may be new never gets the log's start, or every new one would after a quick switch back.
+
+**Left:** a lost group that first comes after those five minutes starts at the end. One that comes with new members to a leader without a sample starts at the cut.
 
 ## Test
 
 `cases/groups/members_without_offsets.py` and `start_behind_the_records.py`, `by-hand/leader_away_at_the_loss.py`, `EarlierEndsTest`, `OwedResetsTest`, `NoteTest` and `ClampTest`.
-`cases/groups/unknown_starts.py` is expected to fail, and so is `start_behind_the_records.py` with `FORGET=1`, which is run by hand.
+`degraded_link_fails_over.py` has K18, and `unknown_starts.py` K19.
 
 ## Cost
 
+A `latest` group that really is new in those five minutes gets all that has survived or was written since the loss began.
 A member's first "no offset" waits for a call to each leader and one write. For a moment after a failover, a client with a returning member's principal and client ID is told too low an end. A static member that never commits reads all of its own run again.
 A member whose start is lost also gets the records of up to a second before the loss window, or 4 s if the leader has restarted.
 If the leader was down when the loss began, it gets all since that broker stopped.

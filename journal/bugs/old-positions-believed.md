@@ -1,6 +1,6 @@
 # A position from before a failover was believed
 
-IDs: K4, K5, K45
+IDs: K4, K5, K45, 0.5.0 K166
 State: fixed
 Found by: a model testing consumers and groups
 

@@ -1,7 +1,7 @@
 # Consumers that are not dismissed skip records, or results
 
-IDs: K3, history-5, bgrp3-2, bgrp6-2
-State: open after a lossy failover, for librdkafka, for pipelines, and for a Java consumer that has had no record of a partition and stays paused for five minutes
+IDs: K3, history-5, bgrp3-2, bgrp6-2, 0.5.0 K11, 0.5.0 K12, 0.5.0 K13, 0.5.0 K14
+State: open after a lossy failover, for librdkafka, and for a Java consumer that has had no record of a partition and stays paused for five minutes
 Found by: a model testing consumers and groups
 
 ## How it showed
@@ -30,7 +30,6 @@ and is not at an offset that its connection has just listed (`FirstFetches`). A 
 A service that sought again and again caused 143 elections, and the partition's mirror stood still for 37 s (bgrp6-2, found by a model testing the fix). Elections for refused fetches are now 3 s apart.
 
 A gap in the offsets after the cut mended K3 in a trial. But the rejoin then kept 300 lost records while `check` passed, an idle group lagged by 2^33, and what it stores is permanent. It does nothing for history-5.
-Refusing the pipeline's commit would not help, since its next one passes the same inputs.
 
 A second trial answered a position check with the offset that the client's group had at the failover, in place of the cut. The pipeline then went back, and made all 100 results. The other two consumers skipped as before.
 It was not kept. A check names no group, so the trial read that from Java's default `client.id`, and librdkafka's clients all share theirs. A consumer that never commits has no such offset.
@@ -40,14 +39,24 @@ A third trial kept librdkafka's queue. It passed the check, answered the next fe
 It was not kept, since it harmed two consumers that are right today. One that stood at the cut was given 300 lost records. One that paused and resumed among the lost records skipped 101 new ones.
 All three send the leader the same requests until then. A fetch names no epoch of its last record, and a pipeline's fetch is sound, so nothing at the fetch helps history-5.
 
+For long we held that refusing the pipeline's commit would not help, since its next one passes the same inputs. The mistake was to refuse only one.
+On a following listener, every plain commit without a member is now refused until its connection has read the group's offsets (`OwnPositions`). The pipeline goes on making results, and its next start makes the lost ones.
+
+To refuse all such commits would stop sound consumers after every reconnection, for ever. So the doubt is only about an offset that dates from the failover and lies below the cut, and ends with the first commit that is stored.
+Where a group has no offset it lasts five minutes. A refusal is noted, and so outlasts the coordinator and later flips.
+**Left:** a pipeline whose first commit on the new writer comes after the next flip, or after five minutes if all its commits were lost. And one that reads its offsets and does not go back.
+
 The failover's runbook has the steps that keep these applications right.
 
 ## Test
 
-`cases/groups/paused_buffers.py`, `by-hand/unopened_buffer.py` and `by-hand/paused_through_failback.py`.
+`cases/groups/degraded_link_fails_over.py` has the pipelines, and failed for them before the fix.
+`cases/groups/paused_buffers.py`, which is expected to fail only for the lost records in the buffer, `by-hand/unopened_buffer.py` and `by-hand/paused_through_failback.py`.
 `cases/groups/own_positions.py` is expected to fail, and so is `unopened_buffer.py` with `LATE=1`.
 
 ## Cost
+
+A running `assign()` consumer that was behind the cut has its commits refused until it is restarted, also if it writes no results. So has a sound one that reconnects between its start and its first commit there. `check` names them.
 
 One more leader epoch for each partition in which such a consumer has an old buffer, seeks past the cut before it fetches, or closes. After switchovers alone, closing costs one in five minutes at most.
 For five minutes after a failover, or a leader's restart in that generation, so does a Java consumer that starts past the cut from a seek or an offset without an epoch. It waits up to 3 s for that epoch, and so for the controller.

@@ -1,6 +1,6 @@
 # A plain pipeline from one link to another loses results at a failover
 
-IDs: cli-6
+IDs: cli-6, 0.5.0 K24
 State: open after a lossy failover
 Found by: a model testing clients
 

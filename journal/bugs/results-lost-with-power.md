@@ -1,6 +1,6 @@
 # A commit outlives results that the standby lost with its power
 
-IDs: hist-3, blog-2
+IDs: hist-3, blog-2, 0.5.0 K29, 0.5.0 K30
 State: fixed; open for what the [known issues](../../docs/known-issues.md) list
 Found by: a model testing histories of clients' requests
 
@@ -31,12 +31,12 @@ A pipeline that uses `assign()` has no start, and its first commit is the same r
 So neither is done: every offset above the marked one is withheld until someone commits it again (`UnprovenOffsets`). That also covers a shadow that has lost the generation's first records, or is being copied again.
 Going back to the log's start was rejected, since it would repeat all that an operator had meant to skip.
 
-A consumer that is still running asks for no offset, and its next commit ends the hold. The report therefore names held groups too.
+A consumer that is still running asks for no offset, and its next commit ended the hold (K29). On a following listener [that commit is now refused](own-positions.md). The report names held groups too.
 
 ## Test
 
 The cases `results_lost_with_power`, `results_on_an_absent_broker` and `resets_and_power` (blog-2), and `CausesTest`.
-`results_lost_with_their_start` has the lost start and `assign()`. `resets_and_power` used to ask that a first offset is served; it now asks that it is served or withheld by name.
+`results_lost_with_their_start` has the lost start and `assign()`, with the running consumer. `resets_and_power` used to ask that a first offset is served; it now asks that it is served or withheld by name.
 
 `SynchronousTest` shows that the note stops an automatic or lossless failover, and that one takes answers back without it. There the note is a stand-in; only the cases show that it is stored.
 
@@ -44,5 +44,6 @@ The cases `results_lost_with_power`, `results_on_an_absent_broker` and `resets_a
 
 After such a failover plain groups read about 10 to 20 s again, also if only one broker had rebooted, or was killed with the only copy of a partition.
 If that partition had records without a mark, every plain group goes back to before them, and so by the broker's whole outage: 92 s in one run (blink3-1). Any later commit may rest on those records.
+That stays (K30), as the safe answer: a group that wrote those records and one that wrote none send the same requests. `results_on_an_absent_broker` is expected to fail for it.
 `rewound_groups` names them. Left to try: count no reboot of a follower that led nothing and has caught up.
 A log start takes one more pass of the point to cross, and a round if a leader of the writer has changed. The metadata log gets one more record every 2 to 10 s.

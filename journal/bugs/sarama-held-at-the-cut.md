@@ -1,6 +1,6 @@
 # Sarama's transactions never got past a failover's cut
 
-IDs: none
+IDs: 0.5.0 K25
 State: fixed; open for what the [known issues](../../docs/known-issues.md) list
 Found by: a model reading the changed tests, and Sarama's source
 
@@ -28,3 +28,4 @@ Sarama's transactions name no member, so they would be refused at a coordinator 
 ## Cost
 
 Those clients have only the protection of commits without an epoch: once the group is back, a stale transaction of another instance is believed.
+No broker can do better: old work and new are then the same request. A plain commit without a member is [refused](own-positions.md) until its own connection has read the group. `VerdictTest` has the expected failure.

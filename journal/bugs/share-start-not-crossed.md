@@ -1,6 +1,6 @@
 # A share group whose start had not crossed skipped records at a failover
 
-IDs: cli-2
+IDs: cli-2, 0.5.0 K18
 State: fixed
 Found by: a model testing clients and connectors
 
@@ -26,11 +26,11 @@ Without a note, a group that returns from the failover begins no later than the 
 Exempting the first start offset from the wait was dropped by reasoning: it can count a second of acknowledgements, whose results an `earliest` group would then lose.
 
 A group whose note had not crossed is led back [as a consumer group is](members-without-offsets.md), with the same remainder. The note is written within a second of the first fetch.
-If its members were all restarted too, nothing tells it from a new group.
+If its members were all restarted too, nothing tells it from a new group. So for five minutes after the failover, new groups are led back too.
 
 ## Test
 
-`cases/groups/share_start_not_crossed.py`. Without the fix its three groups skipped 150, 100 and 100 records.
+`cases/groups/share_start_not_crossed.py`. Without the fix its three groups skipped 150, 100 and 100 records. `degraded_link_fails_over.py` has the group that no member returns to.
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # A short offsets shadow opened, and pipelines repeated results
 
-IDs: core-3, brk-2
+IDs: core-3, brk-2, 0.5.0 K167
 State: fixed
 Found by: a model testing logs and transactions
 
@@ -24,7 +24,7 @@ A group whose every record was in the lost tail looks like a new one. So for `of
 
 ## Test
 
-`cases/groups/short_offsets_shadow.py`.
+`cases/groups/short_offsets_shadow.py`. It is expected to fail only for the cost below.
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # Kafka Streams' local stores keep what a failover lost
 
-IDs: connectors-3, connectors-5, connectors-6, apps-2, cli3-3
+IDs: connectors-3, connectors-5, connectors-6, apps-2, cli3-3, 0.5.0 K15
 State: open after a lossy failover
 Found by: a model testing applications and frameworks
 

@@ -3,7 +3,8 @@ cut to come. A Java member must read the open partition and commit, and the admi
 offset in the closed one. Once that opens, the member must skip nothing there.
 
 Another group's offsets lie below the logs' starts, of which one is past a gap. Only there may it be raised. So must that of
-a Java and a librdkafka member that join while the partition is closed, or they would jump to its end."""
+a Java and a librdkafka member that join while the partition is closed, or they would jump to its end. The same holds for a Java
+consumer with assign()."""
 
 from confluent_kafka import Consumer, TopicPartition
 from confluent_kafka.admin import NewTopic
@@ -12,7 +13,7 @@ from lib import QUIET, Java, Short, admin, main, missing, named, need, pair, unt
 from logs import extent, named_in, state, trim
 from polling import Polling, finish, stored
 
-EARLY = ("java", "librdkafka")
+EARLY = ("java", "librdkafka", "assigned")
 
 
 def check():
@@ -68,9 +69,11 @@ def check():
 
         early = {
             "java": Java(p, "early", "Reader", alive, "t", "group.id=java").lines,
+            "assigned": Java(p, "assigned", "Reader", alive, "t", "group.id=assigned", "assign=all").lines,
             "librdkafka": Polling(alive, "librdkafka", lambda c: c.subscribe(["t"])).seen,
         }
-        until(lambda: all("new99" in seen for seen in early.values()), "the early members read the open partition", 120)
+        for group, seen in early.items():
+            until(lambda: "new99" in seen, f"{group} reads the open partition", 120)
 
         member.tell("hold")
         until(lambda: "holding" in member.lines, "the member is busy")

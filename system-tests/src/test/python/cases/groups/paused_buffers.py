@@ -1,7 +1,7 @@
 """Java consumers with assign() are paused below the cut through a failover, with buffers that reach past it. Each must get
 every new record, also where the new log ends before its buffer does. One that seeks past the cut must not be sent back.
 A client that checks its position and loses its connection must be made to check again, also after the switch back.
-So must one that fetches past the cut with no check."""
+So must one that fetches past the cut with no check. That the lost records in a buffer are delivered is an open bug."""
 
 import struct
 
@@ -77,7 +77,6 @@ def check():
             finish(p.west, name, [java.lines])
         got = [value for value in javas.pop("seeks").lines if value.startswith("new")]
         need(got == new["seeks"][SOUGHT:], f"after its seek a consumer got {len(got)} records, from {got[:1]}")
-        need("lost299" in javas["classic"].lines, "inconclusive: its buffer did not reach past the cut")
         wrong = {name: missing(named("kept", 0, KEPT) + new[name], java.lines) for name, java in javas.items()}
         need(not any(wrong.values()), wrong)
 
@@ -91,7 +90,8 @@ def check():
         write(p.east, "quiet", ["back"])
         for _ in range(3):
             check_and_hang_up(p.east, "quiet", old_epoch)
+        need("lost299" not in javas["classic"].lines, "a consumer was given lost records from its buffer")
         return "nothing skipped"
 
 
-main(check, mode="async")
+main(check, known="^a consumer was given lost records", mode="async")

@@ -1,6 +1,6 @@
 """`latest` share groups have no start offset on the standby at a failover, and are busy then. One began behind another
 topic's backlog, and one behind a cut line, where an old group also took up the topic. None may skip a record that
-survives, or one written to the new writer. A group that is new after the failover begins at the end.
+survives, or one written to the new writer. A group that is new just after the failover may be a lost one.
 
 An idle group is reset as soon as the new writer allows it, and later loses its offsets by an order. Both must stand,
 and the order must not make it skip records of another topic, which it may have taken up unheard."""
@@ -90,7 +90,8 @@ def check():
         wrong = {group: gone for group, (reader, values) in due.items() if (gone := missing(values, reader.lines))}
         need(not wrong, wrong)
         need("before0" not in behind.lines + unheard[0].lines + unheard[1].lines, "a group went back before its start")
-        need(not set(new) & set(newcomer.lines), "a new group began before the end")
+        need(not missing(new, newcomer.lines), "a group that may be lost began at the end")
+        need("before0" not in newcomer.lines, "a new group began long before the loss")
 
         until(lambda: "done" in reset.lines, "the reset", 180)
         write(p.west, "earlier", new)

@@ -1,7 +1,8 @@
 """Two exactly-once pipelines have handled their inputs, and the recovery point covers them. The standby then loses the
 tail of its offsets shadow, as at a loss of power, and the writer dies. The coordinator of "a" still has the last offset, and
 that of "b" has lost it too. Each input must keep its one result, so "b" is stopped until its offset is set. So is
-"c", of which only a plain commit is left, as after a switchover, and "d", of which nothing is left."""
+"c", of which only a plain commit is left, as after a switchover, and "d", of which nothing is left.
+That "a" is stopped too is an open bug."""
 
 import glob
 import os
@@ -73,6 +74,7 @@ def check():
             error = run_pipeline(p.west, group, range(max(0, stored(p.west, group, "in")), INPUTS))
             need(error == KafkaError.POLICY_VIOLATION, f"{group} handled inputs again that have results: {error}")
         until(lambda: any("b, c, d" in problem["text"] for problem in held(p)), "status names the groups")
+        stops_a = any("wait: a," in problem["text"] for problem in held(p))
 
         west = admin(p.west)
         write(p.west, "in", named("v", INPUTS, INPUTS + 1))
@@ -84,7 +86,8 @@ def check():
             until(lambda: f"v{INPUTS}" in read(p.west, group), "the last result")
             need(read(p.west, group) == named("v", 0, INPUTS + 1), f"{group} has results twice")
         until(lambda: not held(p), "status names no group")
+        need(not stops_a, "a pipeline that lost nothing was stopped")
         return "each input keeps its one result"
 
 
-main(check, mode="async")
+main(check, known="^a pipeline that lost nothing", mode="async")

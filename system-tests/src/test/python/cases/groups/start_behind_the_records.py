@@ -1,23 +1,19 @@
 """The offsets log has a backlog while two `latest` groups begin, so their starts do not cross. Later records do. After the
 failover each member must get those, and none from long before it began. Three members with `by_duration`, of which
 two began before the backlog, must go back to no later a record than their first. Two that search for a fixed time
-as they return must be told the truth. The standby is restarted before the failover. FORGET=1 has it lose its
-file of earlier ends then, and is expected to fail. NO_RESTART=1 leaves it running."""
+as they return must be told the truth. The standby is restarted before the failover. NO_RESTART=1 leaves it running."""
 
 import os
 import time
-from pathlib import Path
 
 from confluent_kafka import Producer
 
-from backlogs import COMMITS, FILLER, GROUPS, fill_the_offsets_log, member
+from backlogs import begin_behind_a_backlog, make_a_backlog, read_again
 from lib import QUIET, Java, attempt, main, missing, named, need, pair, read, until, write
-from polling import finish, stored
 
 # The last one's name is a stream thread's, whose search is its reset.
 SEARCHERS = [("search-classic", "classic"), ("search-consumer", "consumer"), ("app-StreamThread-1-consumer", "classic")]
 RUNGS = 1200
-FORGET = os.environ.get("FORGET")
 
 
 def write_a_ladder(p):
@@ -55,34 +51,16 @@ def check():
         climbers = {"early": climber(p, "early", "classic"), "modern": climber(p, "modern", "consumer")}
         until(lambda: all(java.lines for java in searchers), "the first searches", 120)
         p.settle()
-        p.command("link alter", p.east, "--throttle", "20000")
-        p.command("link pause", p.east)
-        until(lambda: p.command("status", p.west)["paused"], "the pause")
-        fill_the_offsets_log(p)
-        p.command("link resume", p.east)
-
-        members = {group: member(p, group) for group in GROUPS}
+        make_a_backlog(p)
         climbers["s"] = climber(p, "s", "classic")
-        until(lambda: all(each.ended for each in members.values()), "their positions", 120)
-        for each in members.values():
-            each.hold()
-        write(p.east, "t", kept)
-        until(lambda: read(p.west, "t") == old + kept, "the later records on the standby", 120)
+        members = begin_behind_a_backlog(p, kept)
         p.act("kill", "east")
         if not os.environ.get("NO_RESTART"):
             p.act("stop", "west")
-            for file in Path(p.folder).rglob("twinlog-ends.*") if FORGET else []:
-                file.unlink()
             p.act("start", "west")
         until(lambda: attempt("failover", "--dry-run", "--bootstrap-server", p.west).returncode == 0, "west", 120)
         p.command("failover", p.west)
-        need(stored(p.west, FILLER, "filler") < COMMITS - 1, "inconclusive: the backlog had crossed")
-        for each in members.values():
-            each.busy = False
-        until(lambda: all(len(each.assignments) > 1 for each in members.values()), "they have joined again", 120)
-        finish(p.west, "t", [each.seen for each in members.values()])
-        # Whether one first drains its old buffer is a matter of timing, so that does not count.
-        again = {group: each.seen[each.assignments[1] :] for group, each in members.items()}
+        again = read_again(p, members)
         wrong = {group: gone for group, seen in again.items() if (gone := missing(kept, seen))}
         need(not wrong, wrong)
         early = [group for group, seen in again.items() if set(old) & set(seen)]
@@ -97,4 +75,4 @@ def check():
         return "each got all that came after it began"
 
 
-main(check, known=FORGET and "50 of 50 skipped", mode="async")
+main(check, mode="async")

@@ -1,49 +1,30 @@
-"""Nothing tells where two `latest` groups began. One was behind when the link was made. The other began within the loss,
-and its member died with the region. Their successors must skip nothing that those had yet to read."""
+"""The starts of two `latest` members do not cross a degraded link, and later records do. The standby then loses its file of
+earlier ends, as with a new disk. Nothing tells where those members began, and they must skip nothing."""
 
-from confluent_kafka import TopicPartition
-from confluent_kafka.admin import NewTopic
+from pathlib import Path
 
-from lib import admin, attempt, create_topic, main, missing, named, need, pair, until, write
-from polling import Polling, finish
+from backlogs import begin_behind_a_backlog, make_a_backlog, read_again
+from lib import attempt, main, missing, named, need, pair, until
 
-
-def member(servers, group):
-    """It reads the topic of its group's name. Returns once it has a position."""
-    settings = {"client.id": group, "group.protocol": "consumer", "enable.auto.commit": False}
-    each = Polling(servers, group, lambda c: c.subscribe([group]), **settings, **{"enable.partition.eof": True})
-    until(lambda: each.ended, f"the position of {group}", 120)
-    return each
+KEPT = named("kept", 0, 50)
 
 
 def check():
-    with pair("--combined", "--no-link") as p:
-        unread = named("unread", 0, 50)
-        east = admin(p.east)
-        for topic in ("behind", "lost"):
-            create_topic(east, NewTopic(topic, 1, 1))
-        member(p.east, "behind").hold()
-        write(p.east, "behind", unread)
-
-        clusters = p.layout["clusters"]
-        peers = ("--standby", clusters["west"]["peer"], "--witness", clusters["east"]["witness_url"])
-        p.command("link create", p.east, *peers, "--writer", clusters["east"]["peer"], "--follow-listener", "CLIENTS")
-        until(lambda: attempt("check", "--bootstrap-server", p.west).returncode == 0, "west is ready", 120)
+    with pair("--combined") as p:
+        p.topics(t=1, filler=50)
         p.settle()
-        p.lag()
-        lost = member(p.east, "lost")
-        lost.hold()
-        lost.consumer.commit(offsets=[TopicPartition("lost", 0, 0)], asynchronous=False)
-        p.fail_over()
-        write(p.west, "lost", unread)
-
-        skipped = {}
-        for group in ("behind", "lost"):
-            successor = member(p.west, group)
-            finish(p.west, group, [successor.seen])
-            skipped[group] = missing(unread, successor.seen)
-        need(not any(skipped.values()), skipped)
+        make_a_backlog(p)
+        members = begin_behind_a_backlog(p, KEPT)
+        p.act("kill", "east")
+        p.act("stop", "west")
+        for file in Path(p.folder).rglob("twinlog-ends.*"):
+            file.unlink()
+        p.act("start", "west")
+        order = ("failover", "--accept-loss", "--bootstrap-server", p.west)
+        until(lambda: attempt(*order).returncode == 0, "the failover", 120)
+        wrong = {group: gone for group, seen in read_again(p, members).items() if (gone := missing(KEPT, seen))}
+        need(not wrong, wrong)
         return "nothing skipped"
 
 
-main(check, known="'behind': '50 of 50 skipped.*'lost': '50 of 50 skipped", mode="async")
+main(check)

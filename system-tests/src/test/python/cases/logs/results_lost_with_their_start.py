@@ -7,10 +7,11 @@ import json
 import os
 import signal
 import time
+from contextlib import suppress
 
-from confluent_kafka import Consumer, Producer, TopicPartition
+from confluent_kafka import Consumer, KafkaException, Producer, TopicPartition
 
-from lib import QUIET, attempt, main, missing, named, need, pair, read, until, write
+from lib import QUIET, attempt, main, missing, named, need, pair, patiently, read, until, write
 from logs import commit
 from nodes import checked, pids
 from polling import is_withheld, stored
@@ -92,6 +93,10 @@ def check():
         named_groups = report["rewound_groups"]
         need(set(BEGIN) <= set(named_groups) and "idle" not in named_groups, f"the report names {named_groups}")
         until(lambda: "assigned" in checked(p.west)[1], "check names the group that waits")
+        running = Consumer({"bootstrap.servers": p.clients, "group.id": "assigned", **QUIET})
+        with suppress(KafkaException):
+            patiently(lambda: running.commit(offsets=[TopicPartition("in", 0, len(INPUTS))], asynchronous=False))
+            need(False, "the commit of a consumer that kept its position ended the hold")
         need(is_withheld(p.west, "assigned", "in"), "assigned is given an offset beyond its results")
         commit(p.west, "assigned", "in", 0)
         for group in BEGIN:

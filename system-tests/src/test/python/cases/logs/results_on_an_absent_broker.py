@@ -1,5 +1,6 @@
 """One broker of the standby has the only copy of a plain pipeline's results. It loses their tail with its power, and is still
-down at the failover. The group must not resume beyond the results that are left."""
+down at the failover. The group must not resume beyond the results that are left.
+That a group without results goes back too is an open bug."""
 
 import glob
 import os
@@ -10,7 +11,7 @@ from confluent_kafka import Consumer, Producer, TopicPartition
 from confluent_kafka.admin import NewTopic
 
 from lib import QUIET, Short, admin, create_topic, main, named, need, pair, read, until, write
-from logs import state
+from logs import commit, state
 from nodes import pids
 from polling import stored
 
@@ -31,6 +32,7 @@ def check():
         pipeline = Consumer({"bootstrap.servers": p.east, "group.id": "g", **QUIET})
         pipeline.committed([TopicPartition("t", inputs)], 60)
         pipeline.commit(offsets=[TopicPartition("t", inputs, 10)], asynchronous=False)
+        commit(p.east, "bystander", "t", 5)
         p.settle()
         until(lambda: stored(p.west, "g", "t", inputs) == 10, "the first commit on the standby")
         [folder] = glob.glob(f"{p.folder}/west/202/**/t-{results}", recursive=True)
@@ -46,6 +48,7 @@ def check():
         for value in named("i", 10, 20):
             producer.produce("t", value, partition=results)
         need(producer.flush(60) == 0, "inconclusive: the results were not written")
+        commit(p.east, "bystander", "t", 10)
         pipeline.commit(offsets=[TopicPartition("t", inputs, 20)], asynchronous=False)
         until(
             lambda: watcher.committed([TopicPartition("t", inputs)], 60)[0].offset == 20,
@@ -60,6 +63,7 @@ def check():
         need(report["pending"], "inconclusive: no partition stayed closed")
         at = stored(alive, "g", "t", inputs)
         if at <= 10:
+            need(stored(alive, "bystander", "t") == 10, "a group without results went back too")
             return f"the group resumes at {at}"
 
         # A sweep may have marked the results just in time, and then their partition stays closed.
@@ -71,4 +75,4 @@ def check():
         raise Short(f"the group resumes at {at}, and the results are {read(p.west, 't', results)}")
 
 
-main(check, mode="async")
+main(check, known="^a group without results", race=True, mode="async")

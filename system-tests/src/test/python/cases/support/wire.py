@@ -33,7 +33,7 @@ class Wire:
     def __init__(self, address, producer_id=-1, epoch=0, name=None, software="librdkafka"):
         self.producer_id, self.epoch, self.name, self.software = producer_id, epoch, name, software
         self.timestamp = int(time.time() * 1000)
-        self.correlation_id, self.client_id = 1, "wire"
+        self.correlation_id, self.client_id, self.release = 1, "wire", "2.1"
         self.move(address)
 
     def move(self, address):
@@ -42,7 +42,7 @@ class Wire:
 
     def connect(self):
         self.socket = socket.create_connection(self.address, 30)
-        self.exchange(18, 3, b"\0" + compact(self.software) + b"\x042.1\0")
+        self.exchange(18, 3, b"\0" + compact(self.software) + compact(self.release) + b"\0")
 
     def exchange(self, api, version, body):
         request = struct.pack(">hhi", api, version, self.correlation_id) + text(self.client_id) + body

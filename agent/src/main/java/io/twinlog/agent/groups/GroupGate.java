@@ -15,6 +15,7 @@ import io.twinlog.agent.groups.lossy.AwayMembers;
 import io.twinlog.agent.groups.lossy.CarriedMembers;
 import io.twinlog.agent.groups.lossy.DismissedThreads;
 import io.twinlog.agent.groups.lossy.HeldPipelines;
+import io.twinlog.agent.groups.lossy.OwnPositions;
 import io.twinlog.agent.groups.lossy.Returns;
 import io.twinlog.agent.groups.lossy.StaleCommits;
 import io.twinlog.agent.groups.lossy.UnprovenOffsets;
@@ -68,9 +69,9 @@ final class GroupGate {
 
     GroupGate(Broker broker, Coordinator.Finder coordinators) {
         this.broker = broker;
-        unheard = new UnheardMembers(broker.requests());
         own = new OwnMembers(broker, coordinators);
         returns = new Returns(coordinators);
+        unheard = new UnheardMembers(broker.requests(), returns);
         carried = new CarriedMembers(returns);
         staleCommits = new StaleCommits(broker, returns);
         broker.requests().after(ApiKeys.SYNC_GROUP, this::synced);
@@ -113,6 +114,7 @@ final class GroupGate {
         if (shard != null && !(shard.access() == GroupAccess.FROZEN && Memberships.isStable(shard.group(name)))) {
             classicMember(coordinator, name, memberId, false);
             carried.heardFrom(shard, name, memberId, false);
+            unheard.classicHeartbeat(shard, name, memberId);
         }
     }
 
@@ -261,7 +263,7 @@ final class GroupGate {
         }
         requireWriter(shard, admission);
         HeldPipelines.judge(shard, request, admission, returns);
-        UnprovenOffsets.release(shard, request, admission);
+        OwnPositions.release(shard, request, admission);
         List<CoordinatorRecord> claims = new ArrayList<>();
         OwnMembers.claim(shard, request.group(), shard.follows(client), claims);
         claims.forEach(admission::alsoWrite);

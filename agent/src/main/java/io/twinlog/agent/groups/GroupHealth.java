@@ -20,6 +20,7 @@ final class GroupHealth {
     static void report(Link link, Collection<Keeper> keepers, Health.Report report) {
         if (link.phase().writerSide()) {
             reportHeld(keepers, report);
+            reportRefused(keepers, report);
         } else if (link.phase().mirrors() && !keepers.isEmpty()) {
             reportCopies(keepers, report);
         }
@@ -37,6 +38,20 @@ final class GroupHealth {
                                     "After a failover, the offsets of these groups may not match their results, so they wait: "
                                             + named(held) + ".",
                                     "Set each one's offsets with kafka-consumer-groups.sh, just past the last input that has a result."));
+        }
+    }
+
+    private static void reportRefused(Collection<Keeper> keepers, Health.Report report) {
+        Set<String> refused = new TreeSet<>();
+        keepers.forEach(keeper -> refused.addAll(keeper.refusedGroups()));
+        if (!refused.isEmpty()) {
+            report.problems()
+                    .add(new Problem(
+                            "group_commits_refused",
+                            false,
+                            "Consumers of these groups have kept their positions through a lossy failover, so their commits are refused: "
+                                    + named(refused) + ".",
+                            "Restart them from their committed offsets."));
         }
     }
 

@@ -21,6 +21,7 @@ public final class EarlierEnds<T> {
 
     private final List<Sample<T>> samples = new ArrayList<>();
     private final List<Sample<T>> older = new ArrayList<>();
+    private boolean early;
 
     /** @param crossedNanos all that the writer acknowledged before then has crossed; null if that is not known */
     public synchronized void add(T ends, long nowNanos, @Nullable Long crossedNanos) {
@@ -39,6 +40,12 @@ public final class EarlierEnds<T> {
         while (older.size() > 1 && isLongBefore(older.get(1))) {
             older.remove(0);
         }
+        early = crossedNanos != null && samples.get(0).nanos() - crossedNanos <= 0;
+    }
+
+    /** Whether those of {@link #get} are known to be as old as that moment. */
+    public synchronized boolean areEarlyEnough() {
+        return early;
     }
 
     /** Ends from at least five minutes before those of {@link #get}; null if there are none. */

@@ -46,7 +46,7 @@ public record GroupMark(
 
     /**
      * @param generation the one that it began
-     * @param closeAfter the one that the failover before it began, if that was still recent
+     * @param closeAfter the one that the first of a run of failovers began, each while the last was still recent
      */
     public record Failover(
             int generation, long wallMillis, @Nullable Integer closeAfter) {
@@ -104,7 +104,7 @@ public record GroupMark(
         if (earlier != null && earlier.generation() >= cuts.generation()) {
             closeAfter = earlier.closeAfter();
         } else if (earlier != null && earlier.isRecent(wallMillis)) {
-            closeAfter = earlier.generation();
+            closeAfter = earlier.firstMissed();
         }
         return new GroupMark(
                 true,

@@ -41,7 +41,13 @@ public record Note(Kind kind, String group, Slot subject) {
         /** The writer deleted offsets of this share group, of which this cluster has state from when it last wrote. */
         OUTLIVED,
         /** The runs of a share group's {@link ShareState} in a partition. */
-        DELIVERED;
+        DELIVERED,
+        /** A consumer that is no member was refused a commit in this partition, and none has been stored since. */
+        REFUSED,
+        /** In the generation in its offset, all members of this classic group send their heartbeats often. */
+        QUICK,
+        /** The start that was noted at the time in its offset stands in for an earlier one, which nobody knows. */
+        PREDATES;
 
         private final String prefix = name().toLowerCase(Locale.ROOT) + ":";
     }
@@ -79,6 +85,11 @@ public record Note(Kind kind, String group, Slot subject) {
             }
         }
         return null;
+    }
+
+    /** Another note about the same. */
+    public Note as(Kind other) {
+        return new Note(other, group, subject);
     }
 
     public boolean fits() {

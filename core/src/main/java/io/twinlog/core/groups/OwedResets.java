@@ -30,8 +30,16 @@ public final class OwedResets {
 
     public record Client(String principal, String clientId) {}
 
-    /** An offset, or the end of that generation's records if it comes first. The time is as in a {@link Start}. */
-    public record Place(int generation, long offset, long notedMs, Holder holder) {
+    /**
+     * An offset, or the end of that generation's records if it comes first. The time is as in a {@link Start}.
+     *
+     * @param ranThen whether the group is known to have run in that generation, and so may have begun anywhere in it
+     */
+    public record Place(int generation, long offset, long notedMs, Holder holder, boolean ranThen) {
+        public Place(int generation, long offset, long notedMs, Holder holder) {
+            this(generation, offset, notedMs, holder, false);
+        }
+
         public Place(int generation, long offset, long notedMs) {
             this(generation, offset, notedMs, Holder.RETURNING);
         }

@@ -71,6 +71,10 @@ public record Start(long offset, int generation, State state, int holder, UUID t
         return new Start(offset, later, state, holder, topicId, sinceMs, notedMs);
     }
 
+    public Start at(long other) {
+        return new Start(other, generation, state, holder, topicId, sinceMs, notedMs);
+    }
+
     public Start heldBy(int member) {
         return new Start(offset, generation, state, member, topicId, sinceMs, notedMs);
     }

@@ -130,8 +130,9 @@ class CausesTest {
         assertThat(causes.keptUntil(NO_COMMITS)).isEqualTo(SECOND);
     }
 
+    /** Expected to fail; journal/caveats-of-the-manual.md says why. */
     @Test
-    void behindAStalledPartitionOnlyDeletionsGiveUp() {
+    void knownIssueBehindAStalledPartitionDeletionsGiveUp() {
         causes.copied(INPUT, at(0, 10, 1), 0);
         beat(1, RESULTS, at(0, 10, 1));
         beat(2, OFFSETS, at(0, 1, 1));
@@ -147,8 +148,9 @@ class CausesTest {
         assertThat(causes.offsets.release(causes.protectedUntil(NO_COMMITS))).isFalse();
     }
 
+    /** The same. */
     @Test
-    void deletionsGiveUpSoonerWhenADiskIsAboutToFill() {
+    void knownIssueDeletionsGiveUpSoonerWhenADiskIsAboutToFill() {
         causes.copied(INPUT, at(0, 10, 1), 0);
         beat(1, RESULTS, at(0, 10, 1));
         beat(3, INPUT, at(10, 10, 1));

@@ -41,6 +41,16 @@ class EarlierEndsTest {
     }
 
     @Test
+    void endsThatWereFirstTakenWithinALossAreTooLate() {
+        ends.add(1L, 10, null);
+        assertThat(ends.areEarlyEnough()).isFalse();
+        ends.add(2L, 20, 5L);
+        assertThat(ends.areEarlyEnough()).isFalse();
+        ends.add(3L, 30, 15L);
+        assertThat(ends.areEarlyEnough()).isTrue();
+    }
+
+    @Test
     void keepsOnlyTheLatestWhileNothingIsKnownToHaveCrossed() {
         ends.add(1L, 1, null);
         ends.add(2L, 2, null);

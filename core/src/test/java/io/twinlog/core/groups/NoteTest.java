@@ -2,7 +2,10 @@ package io.twinlog.core.groups;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinlog.core.link.Cuts;
+import io.twinlog.core.link.Positions;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 
@@ -19,6 +22,18 @@ class NoteTest {
         }
         assertThat(Note.of(GroupMark.SLOT)).isNull();
         assertThat(Start.of(AT_50.toCommit())).isEqualTo(AT_50);
+    }
+
+    @Test
+    void aMemberMayHaveMissedEveryFailoverOfARun() {
+        GroupMark mark = null;
+        for (int generation = 1; generation <= 4; generation++) {
+            mark = GroupMark.settled(
+                    new Cuts(generation, true, Positions.NONE, Set.of()), mark, null, generation * 1000L);
+            assertThat(mark.failover())
+                    .extracting(GroupMark.Failover::firstMissed)
+                    .isEqualTo(1);
+        }
     }
 
     @Test

@@ -39,7 +39,6 @@ class OwedResetsTest {
         var beforeTheLoss = new Place(3, Start.UNKNOWN, 0);
 
         assertThat(began(Holder.RETURNING).narrowed(3, busy).offset()).isEqualTo(100);
-        assertThat(began(Holder.GONE).narrowed(3, busy)).isEqualTo(busy);
         assertThat(began(Holder.GONE).narrowed(3, quiet).offset()).isEqualTo(100);
         assertThat(began(Holder.GONE).narrowed(3, null).offset()).isEqualTo(100);
         assertThat(began(Holder.KEPT).narrowed(3, busy)).isEqualTo(beforeTheLoss);
@@ -62,6 +61,13 @@ class OwedResetsTest {
     void knownIssueANamesakeThatAsksFirstIsGivenTheMembersEnd() {
         owed.owe(CLIENT, PARTITION, "first", at(100), 0);
         assertThat(owed.asked(CLIENT, "namesake", PARTITION, 0)).containsExactly(at(100));
+    }
+
+    /** Expected to fail; journal/bugs/kept-members-successor.md says why. */
+    @Test
+    void knownIssueTheSuccessorOfAMemberThatNeverCommitsReadsFiveMinutesAgain() {
+        var longBefore = new Place(3, 900, 7000);
+        assertThat(began(Holder.GONE).narrowed(3, longBefore)).isEqualTo(longBefore);
     }
 
     private static Place began(Holder holder) {

@@ -35,6 +35,20 @@ class VerdictTest {
         assertThat(Verdict.of(NO_EPOCH, CUT, CUT + 1, Sender.STRANGER)).isEqualTo(Verdict.STORE);
     }
 
+    /** Expected to fail; journal/bugs/sarama-held-at-the-cut.md says why. */
+    @Test
+    void knownIssueSaramasOldWorkIsStoredOnceItHasReadItsGroup() {
+        Position sent = Verdict.isOfLastRecord(OLD_EPOCH.leaderEpoch(), "sarama") ? OLD_EPOCH : NO_EPOCH;
+        assertThat(Verdict.of(sent, CUT, CUT, Sender.UP_TO_DATE)).isEqualTo(Verdict.STORE);
+    }
+
+    /** Expected to fail; journal/bugs/old-positions-believed.md says why. */
+    @Test
+    void knownIssueAClientThatNeverReadsItsGroupIsRefusedHoweverFarItGets() {
+        assertThat(Verdict.of(new Position(1000 * CUT, -1), CUT, CUT, Sender.STRANGER))
+                .isEqualTo(Verdict.REFUSE);
+    }
+
     @Test
     void onlySaramasEpochsAndAnUnnamedClientsZeroSayNothing() {
         assertThat(Verdict.isOfLastRecord(3, "sarama")).isFalse();

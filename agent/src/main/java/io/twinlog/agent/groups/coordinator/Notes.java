@@ -67,6 +67,11 @@ public final class Notes {
         }
     }
 
+    /** Whether one of the group's members has lately come over from the old writer. */
+    public boolean isReturning(String group) {
+        return isYoungerThan(Note.on(Note.Kind.RETURNED, group), WINDOW_MS);
+    }
+
     public boolean isYoungerThan(Note note, long millis) {
         Commit stored = get(note);
         return stored != null && System.currentTimeMillis() - stored.timestampMs() < millis;
@@ -80,7 +85,15 @@ public final class Notes {
 
     /** For a note that says only when it was made. */
     public void put(Note note, List<CoordinatorRecord> records) {
-        put(note, new Commit(new Position(0, -1), "", System.currentTimeMillis(), -1, Commit.NO_TOPIC_ID), records);
+        put(note, 0, records);
+    }
+
+    /** For one that also has a number. */
+    public void put(Note note, long number, List<CoordinatorRecord> records) {
+        put(
+                note,
+                new Commit(new Position(number, -1), "", System.currentTimeMillis(), -1, Commit.NO_TOPIC_ID),
+                records);
     }
 
     public void delete(Note note, List<CoordinatorRecord> records) {
@@ -96,8 +109,7 @@ public final class Notes {
 
     public void noteRejoin(List<CoordinatorRecord> records) {
         if (shard.takesNotes() && hasRejoined() && !isRejoinNoted()) {
-            Position generation = new Position(shard.link().generation(), -1);
-            put(REJOIN, new Commit(generation, "", System.currentTimeMillis(), -1, Commit.NO_TOPIC_ID), records);
+            put(REJOIN, shard.link().generation(), records);
         }
     }
 
@@ -128,11 +140,11 @@ public final class Notes {
             }
         });
         if (cuts.lossy()) {
-            // The results of those records may be lost.
-            notes.keySet().removeIf(note -> note.kind() == Note.Kind.DELIVERED);
+            // The results of delivered records may be lost, and dismissed groups count their generations anew.
+            notes.keySet().removeIf(note -> note.kind() == Note.Kind.DELIVERED || note.kind() == Note.Kind.QUICK);
             groups.forEach((name, group) -> addMissingStarts(cuts, name, group.kept(), notes));
             notes.replaceAll((note, value) -> note.kind() == Note.Kind.START
-                    ? failedOver(cuts, Start.of(value), groups.get(note.group()))
+                    ? failedOver(cuts, earliest(note, Start.of(value), crossed), groups.get(note.group()))
                             .toCommit()
                     : value);
         }
@@ -151,6 +163,12 @@ public final class Notes {
                 notes.putIfAbsent(Note.start(name, slot), start.toCommit());
             }
         }
+    }
+
+    /** A member that ran before its start was noted may have been anywhere in the log by then. */
+    private static Start earliest(Note note, Start start, Map<Slot, Commit> crossed) {
+        Commit predates = crossed.get(note.as(Note.Kind.PREDATES).stored());
+        return predates != null && predates.offset() == start.notedMs() ? start.at(0) : start;
     }
 
     private static Start failedOver(Cuts cuts, Start start, WriterGroup.@Nullable Cut<CoordinatorRecord> group) {
@@ -177,11 +195,13 @@ public final class Notes {
         return switch (note.kind()) {
             case START -> isNeededStart(note, group, retentionMs);
             case REJOINED -> isRejoinNoted();
-            case AWAITED, LOST_TAIL, CLEARED -> isYoungerThan(note, retentionMs);
+            case AWAITED, LOST_TAIL, CLEARED, REFUSED -> isYoungerThan(note, retentionMs);
             case RETURNED, DELETING -> isYoungerThan(note, WINDOW_MS);
             case DISMISSED -> isYoungerThan(note, Memberships.pollLimitMs(group));
             case BEHIND -> group != null || get(Note.on(Note.Kind.LOST_TAIL, "")) != null;
             case UNPROVEN, DELIVERED -> holdsOffset(note);
+            case QUICK -> group != null && !group.isEmpty();
+            case PREDATES -> start(note.group(), note.subject()) != null;
             case GUEST, OUTLIVED -> group != null;
         };
     }

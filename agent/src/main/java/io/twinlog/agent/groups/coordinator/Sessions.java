@@ -46,6 +46,10 @@ public final class Sessions {
     private static final Method RENEW_CONSUMER = renewal("Consumer");
     private static final Method RENEW_STREAMS = renewal("Streams");
     private static final Method RENEW_SHARE = renewal("Share");
+    private static final Method CONSUMER_INTERVAL =
+            method(GroupMetadataManager.class, "consumerGroupHeartbeatIntervalMs", String.class);
+    private static final Method STREAMS_INTERVAL =
+            method(GroupMetadataManager.class, "streamsGroupHeartbeatIntervalMs", String.class);
 
     private final GroupMetadataManager groups;
     private final CoordinatorTimer<CoordinatorRecord> timer;
@@ -104,6 +108,12 @@ public final class Sessions {
         } else if (group instanceof StreamsGroup streams) {
             streams.members().keySet().forEach(id -> run(() -> CANCEL.invoke(groups, name, id)));
         }
+    }
+
+    /** The time between heartbeats that a consumer or streams group's members are told. */
+    public int intervalMs(Group group) {
+        Method interval = group instanceof StreamsGroup ? STREAMS_INTERVAL : CONSUMER_INTERVAL;
+        return (Integer) run(() -> interval.invoke(groups, group.groupId()));
     }
 
     /** A member's next heartbeat gives it a whole session again. */

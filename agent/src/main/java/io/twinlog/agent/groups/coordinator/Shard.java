@@ -284,7 +284,7 @@ public final class Shard {
                 offsets, (group, topic) -> covers(group) && covers(new Slot(topic, 0)));
     }
 
-    boolean precedesMark(String group, Slot slot) {
+    public boolean precedesMark(String group, Slot slot) {
         OffsetAndMetadata stored = CoordinatorInternals.offset(offsets, group, slot);
         return stored != null && precedesMark(stored.recordOffset);
     }

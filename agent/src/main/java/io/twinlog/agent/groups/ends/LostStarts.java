@@ -41,7 +41,13 @@ public final class LostStarts {
         }
     }
 
-    private record Followed(int generation, EarlierEnds<Ends> ends) {}
+    private record Followed(int generation, EarlierEnds<Ends> ends) {
+        /** No other sample is saved. */
+        boolean precedesLoss() {
+            Ends earliest = ends.get();
+            return earliest != null && (earliest.restored() || ends.areEarlyEnough());
+        }
+    }
 
     private final Broker broker;
     private final Map<UUID, Followed> byLink = new ConcurrentHashMap<>();
@@ -103,7 +109,7 @@ public final class LostStarts {
         Followed followed = byLink.get(link);
         Ends earliest = followed == null ? null : followed.ends().get();
         long lastMs = savedMs.getOrDefault(link, 0L);
-        if (followed == null || earliest == null) {
+        if (followed == null || earliest == null || !followed.precedesLoss()) {
             return;
         }
         if (Math.abs(earliest.wallMs() - lastMs) >= SAVE_EVERY_MS) {
@@ -114,8 +120,21 @@ public final class LostStarts {
         }
     }
 
-    /** The place's offset, or its bound if it has none. That is {@link Start#UNKNOWN} if this broker had no copy of the partition in that generation. */
+    /** Whether the group ran before a failover, and neither a note nor a sample of this broker's says from where. */
+    public boolean isUnbounded(Link link, OwedResets.Place place, PartitionId partition) {
+        if (!place.ranThen() || place.offset() != Start.UNKNOWN) {
+            return false;
+        }
+        Ends ends = ends(link, place.generation());
+        Followed followed = byLink.get(link.spec().id());
+        return ends == null || followed == null || !followed.precedesLoss() || ends.of(partition) == Start.UNKNOWN;
+    }
+
+    /** The place's offset, or its bound if it has none. That is {@link Start#UNKNOWN} for a group that may be new, where there is no sample. */
     public long earliest(Link link, OwedResets.Place place, PartitionId partition) {
+        if (isUnbounded(link, place, partition)) {
+            return 0;
+        }
         Ends ends = ends(link, place.generation());
         if (ends == null || place.offset() != Start.UNKNOWN) {
             return place.offset();

@@ -8,7 +8,6 @@ import io.twinlog.core.groups.Note;
 import io.twinlog.core.groups.Slot;
 import io.twinlog.core.groups.Start;
 import io.twinlog.core.link.PartitionId;
-import io.twinlog.core.link.Position;
 import io.twinlog.core.producers.Recent;
 import java.util.HashMap;
 import java.util.List;
@@ -59,8 +58,7 @@ public final class CarriedMembers {
                 }
             });
         }
-        awaited.forEach((note, untilMs) -> shard.notes()
-                .put(note, new Commit(new Position(untilMs, -1), "", now, -1, Commit.NO_TOPIC_ID), records));
+        awaited.forEach((note, untilMs) -> shard.notes().put(note, untilMs, records));
     }
 
     /** Whether a kept member began so lately that it may be one that commits, and has lost its first. */

@@ -13,11 +13,12 @@ import io.twinlog.core.link.PartitionId;
 import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponseGroup;
 import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponsePartitions;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.OffsetFetchRequest;
 import org.apache.kafka.common.requests.OffsetFetchResponse;
 import org.apache.kafka.network.Request;
 
 /**
- * Keeps a partition that awaits its cut from holding up a member's others, which it asks for all at once. The member gets
+ * Keeps a partition that awaits its cut from holding up a consumer's others, which it asks for all at once. It gets
  * its offset with an epoch that no record has, so it waits at that partition's leader, and is sent back to the cut there.
  */
 final class ClosedPartitions {
@@ -45,8 +46,13 @@ final class ClosedPartitions {
                 boolean member = !Memberships.idsOf(
                                 shard.group(group), Resets.client(request).clientId())
                         .isEmpty();
-                // librdkafka may begin to read without a check.
-                if (member && (java || (Clients.isLibrdkafka(request.context()) && isCovered(its, slot, commit)))) {
+                // librdkafka may begin to read without a check, and a consumer that is no member may seek to the
+                // offset.
+                boolean served = (member && java)
+                        || ((member || request.body(OffsetFetchRequest.class).requireStable())
+                                && (java || Clients.isLibrdkafka(request.context()))
+                                && isCovered(its, slot, commit));
+                if (served && !UnprovenOffsets.holds(shard, group, slot)) {
                     serve(
                             response,
                             partition,

@@ -147,7 +147,7 @@ public final class Resets {
     private void moveBack(Request request, Link link, PartitionId id, ListOffsetsPartition asked) {
         String connection = request.context().connectionId;
         long sinceMs = owed.places(client(request), connection, id).stream()
-                .mapToLong(place -> msSince(link, place))
+                .mapToLong(place -> lostStarts.isUnbounded(link, place, id) ? asked.timestamp() : msSince(link, place))
                 .reduce(0, Math::max);
         if (sinceMs == 0) {
             return;

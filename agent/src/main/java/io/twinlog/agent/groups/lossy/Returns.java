@@ -81,16 +81,14 @@ public final class Returns {
         }
     }
 
-    /** Whether a commit may be of work that its member was given before it was dismissed. */
-    static boolean mayBeOldWork(Shard shard, RequestContext client, CommitRequest request) {
-        GroupMark.Failover failover = shard.failover();
-        if (failover == null
-                || request.memberId().isEmpty()
-                || shard.notes().get(Note.dismissed(request.group(), request.memberId())) == null) {
-            return false;
-        }
-        // A new epoch is weaker proof, since a member can read on before it hears of its dismissal.
-        return !(Clients.takesPartitionsInBackground(client) && request.byMember() && hasNewEpoch(request, failover));
+    /**
+     * Whether a commit may be of work that its member was given before it was dismissed. A new epoch shows nothing, since a
+     * member can read on before it hears of its dismissal.
+     */
+    static boolean mayBeOldWork(Shard shard, CommitRequest request) {
+        return shard.failover() != null
+                && !request.memberId().isEmpty()
+                && shard.notes().get(Note.dismissed(request.group(), request.memberId())) != null;
     }
 
     /**
@@ -151,7 +149,7 @@ public final class Returns {
     }
 
     /** The present operation is Kafka's, or is about to be refused. This one follows it. */
-    void next(Shard shard, String group, BiConsumer<Shard, List<CoordinatorRecord>> operation) {
+    public void next(Shard shard, String group, BiConsumer<Shard, List<CoordinatorRecord>> operation) {
         Coordinator coordinator = coordinators.of(shard.link(), group);
         if (coordinator != null) {
             coordinator.submit((later, records) -> {

@@ -30,7 +30,8 @@ import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 
 /**
  * Notes the {@link Start} of members that took their positions before a link had their group or topic, or under an earlier
- * release. They ask for no offset again, so the partition's present end stands in for where they began.
+ * release. They ask for no offset again, so the partition's present end stands in for where they began. They may
+ * be behind it, so a failover that dismisses them leads them to the log's start.
  */
 public final class RunningMembers {
     private static final Duration TIMEOUT = Duration.ofSeconds(1);
@@ -88,7 +89,7 @@ public final class RunningMembers {
         Notes notes = shard.notes();
         for (String group : shard.names()) {
             // Until it has asked for its offsets, a member that returns is owed a place that has no note.
-            if (notes.isYoungerThan(Note.on(Note.Kind.RETURNED, group), Notes.WINDOW_MS)) {
+            if (notes.isReturning(group)) {
                 throw new NoAnswer("group " + group + " is returning from a failover");
             }
             Memberships.holders(shard.group(group), broker.view().image().topics())
@@ -141,6 +142,7 @@ public final class RunningMembers {
                         each.partition().topic(),
                         System.currentTimeMillis());
                 shard.notes().put(each.note(), start.toCommit(), records);
+                shard.notes().put(each.note().as(Note.Kind.PREDATES), start.notedMs(), records);
             }
         }
         return complete;

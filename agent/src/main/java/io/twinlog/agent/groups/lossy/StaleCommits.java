@@ -55,13 +55,25 @@ public final class StaleCommits {
     /** Throws to refuse the whole request. */
     public void judge(Shard shard, RequestContext client, CommitRequest request) {
         String connection = client.connectionId;
-        if (Returns.mayBeOldWork(shard, client, request)
+        if (Returns.mayBeOldWork(shard, request)
                 || (Returns.leftUnheard(shard, client, request)
                         && !committers.hasRead(shard.link(), connection, request))) {
             LOG.info(
                     "Refused group {} a commit of member {}, which has not polled since a failover dismissed it",
                     request.group(),
                     request.memberId());
+            throw stale();
+        }
+        // An abort sends a transaction's consumer back. And only a following listener's clients cross by themselves.
+        if (!request.byMember()
+                && !request.transactional()
+                && shard.follows(client)
+                && !committers.hasRead(shard.link(), connection, request)
+                && OwnPositions.refuses(shard, request, returns)) {
+            LOG.info(
+                    "Refused group {} a commit that may pass records whose results a failover lost; connection {} must first read the group's offsets",
+                    request.group(),
+                    connection);
             throw stale();
         }
         List<BandEnds.Question> unknown = new ArrayList<>();

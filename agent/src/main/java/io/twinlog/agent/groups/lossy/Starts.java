@@ -184,7 +184,7 @@ public final class Starts {
             long outageMs,
             List<CoordinatorRecord> records) {
         Group members = shard.group(group);
-        boolean returning = shard.notes().isYoungerThan(Note.on(Note.Kind.RETURNED, group), Notes.WINDOW_MS)
+        boolean returning = shard.notes().isReturning(group)
                 || (shard.recentFailover() != null && Memberships.mayHaveTimedOut(members, outageMs));
         boolean commits = !slots.isEmpty() && !shard.slots(group).isEmpty();
         Needs needs = new Needs(
@@ -202,7 +202,7 @@ public final class Starts {
             Start known = shard.notes().start(group, slot);
             Start owed = owed(shard, note, known, returning, partition.topic());
             if (owed != null) {
-                needs.owed().add(new Debt(partition, place(shard, group, owed, returning || commits)));
+                needs.owed().add(new Debt(partition, place(shard, group, owed, returning, commits)));
                 if (known == null || known.state() == Start.State.OWED) {
                     shard.notes()
                             .put(
@@ -238,7 +238,8 @@ public final class Starts {
             Shard shard, Note note, @Nullable Start known, boolean returning, UUID topicId) {
         GroupMark.Failover failover = shard.failover();
         if (known == null) {
-            return returning && failover != null
+            // A group that was lost with all its members looks like a new one.
+            return failover != null && (returning || shard.recentFailover() != null)
                     ? Start.unknown(failover.firstMissed(), topicId, System.currentTimeMillis())
                     : null;
         }
@@ -250,8 +251,8 @@ public final class Starts {
         };
     }
 
-    /** @param mayBeBehind whether the member may be back, or its group is one that commits */
-    private static OwedResets.Place place(Shard shard, String group, Start owed, boolean mayBeBehind) {
+    /** @param returning whether the member may be back */
+    private static OwedResets.Place place(Shard shard, String group, Start owed, boolean returning, boolean commits) {
         GroupMark.Failover failover = shard.failover();
         boolean lastFlip =
                 failover != null && failover.generation() == shard.link().generation();
@@ -262,10 +263,16 @@ public final class Starts {
         }
         boolean gone = lastFlip
                 && !kept
-                && !mayBeBehind
+                && !returning
+                && !commits
                 && owed.generation() == shard.link().generation() - 1;
         Holder holder = keptLong ? Holder.KEPT : gone ? Holder.GONE : Holder.RETURNING;
-        return new OwedResets.Place(owed.generation(), owed.offset(), owed.notedMs(), holder);
+        return new OwedResets.Place(
+                owed.generation(),
+                owed.offset(),
+                owed.notedMs(),
+                holder,
+                shard.notes().isReturning(group));
     }
 
     /** Fails unless each leader has heard. */

@@ -1,12 +1,9 @@
 package io.twinlog.agent.groups.lossy;
 
-import io.twinlog.agent.groups.coordinator.Admission;
-import io.twinlog.agent.groups.coordinator.CommitRequest;
 import io.twinlog.agent.groups.coordinator.Shard;
 import io.twinlog.core.groups.Note;
 import io.twinlog.core.groups.ShareOffsets;
 import io.twinlog.core.groups.Slot;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -54,8 +51,7 @@ public final class UnprovenOffsets {
     public static void withhold(Shard shard, OffsetFetchResponseGroup answer) {
         for (var topic : answer.topics()) {
             for (var partition : topic.partitions()) {
-                if (shard.notes()
-                        .holdsOffset(note(answer.groupId(), new Slot(topic.name(), partition.partitionIndex())))) {
+                if (holds(shard, answer.groupId(), new Slot(topic.name(), partition.partitionIndex()))) {
                     partition
                             .setErrorCode(Errors.UNSTABLE_OFFSET_COMMIT.code())
                             .setCommittedOffset(-1)
@@ -65,10 +61,8 @@ public final class UnprovenOffsets {
         }
     }
 
-    public static void release(Shard shard, CommitRequest request, Admission admission) {
-        List<CoordinatorRecord> records = new ArrayList<>();
-        request.entries().forEach(entry -> shard.notes().delete(note(request.group(), entry.slot()), records));
-        records.forEach(admission::alsoWrite);
+    static boolean holds(Shard shard, String group, Slot slot) {
+        return shard.notes().holdsOffset(note(group, slot));
     }
 
     public static Set<String> of(Shard shard) {
@@ -79,7 +73,7 @@ public final class UnprovenOffsets {
                 .collect(Collectors.toSet());
     }
 
-    private static Note note(String group, Slot slot) {
+    static Note note(String group, Slot slot) {
         return new Note(Note.Kind.UNPROVEN, group, slot);
     }
 }

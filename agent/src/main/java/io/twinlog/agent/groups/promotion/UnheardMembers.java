@@ -3,6 +3,7 @@ package io.twinlog.agent.groups.promotion;
 import io.twinlog.agent.broker.Requests;
 import io.twinlog.agent.groups.coordinator.Memberships;
 import io.twinlog.agent.groups.coordinator.Shard;
+import io.twinlog.agent.groups.lossy.Returns;
 import io.twinlog.core.groups.Commit;
 import io.twinlog.core.groups.GroupAccess;
 import io.twinlog.core.groups.GroupMark;
@@ -10,6 +11,7 @@ import io.twinlog.core.link.Cuts;
 import io.twinlog.core.producers.Recent;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import org.apache.kafka.common.errors.CoordinatorLoadInProgressException;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.HeartbeatRequestData;
@@ -27,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A switchover and a lossless failover keep every member. A newcomer may replace one that died or was stopped with its
- * region, and must not wait for it.
+ * region, and must not wait for it. But it does wait for one that may only be slow.
  */
 public final class UnheardMembers {
     private static final int MAX_REMEMBERED = 200_000;
@@ -53,7 +55,10 @@ public final class UnheardMembers {
 
     private final ShortSessions sessions = new ShortSessions(() -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
 
-    public UnheardMembers(Requests requests) {
+    private final Paces paces;
+
+    public UnheardMembers(Requests requests, Returns returns) {
+        paces = new Paces(returns);
         requests.after(ApiKeys.CONSUMER_GROUP_HEARTBEAT, (request, response) -> {
             var answer = ((ConsumerGroupHeartbeatResponse) response).data();
             String group =
@@ -76,17 +81,24 @@ public final class UnheardMembers {
         }
     }
 
+    public void classicHeartbeat(Shard shard, String name, String id) {
+        paces.beat(shard, name, id);
+    }
+
     /** Runs just before Kafka lets a member in. */
     public void joining(Shard shard, String name, String id) {
+        shorten(shard, name, id, null);
+    }
+
+    /** @param replaced a member whose instance ID the newcomer has */
+    private void shorten(Shard shard, String name, String newcomer, @Nullable String replaced) {
         Group group = shard.group(name);
-        if (group != null && !Memberships.knows(group, id)) {
+        if (group != null && !Memberships.knows(group, newcomer)) {
             int generation = shard.link().generation();
+            Predicate<String> overdue = id -> heard.get(new Member(generation, name, id)) == null
+                    && (id.equals(replaced) || Paces.isQuick(shard, group, id));
             sincePromotionMs(shard)
-                    .ifPresent(sinceMs -> shard.sessions()
-                            .shorten(
-                                    group,
-                                    other -> heard.get(new Member(generation, name, other)) == null,
-                                    sessions.leftMs(name, sinceMs)));
+                    .ifPresent(sinceMs -> shard.sessions().shorten(group, overdue, sessions.leftMs(name, sinceMs)));
         }
     }
 
@@ -104,7 +116,7 @@ public final class UnheardMembers {
                 && !holder.equals(claim.memberId())
                 && sincePromotionMs(shard).isPresent()
                 && heard.get(new Member(shard.link().generation(), name, holder)) == null) {
-            joining(shard, name, claim.memberId());
+            shorten(shard, name, claim.memberId(), holder);
             throw new CoordinatorLoadInProgressException("The last holder of this instance ID has yet to be heard.");
         }
     }

@@ -122,7 +122,7 @@ final class ShareStarts {
         Commit held = shard.offset(holder, call.slot());
         if (held != null) {
             // An earlier leader began, and went before the first acknowledgement was stored.
-            boolean owed = isReturning(shard, call.group(), call.slot());
+            boolean owed = mayBeReturning(shard, call.group(), call.slot());
             return new Owed(owed ? new OwedResets.Place(call.generation(), held.offset(), 0) : null, false);
         }
         Start start = shard.notes().start(holder, call.slot());
@@ -132,18 +132,25 @@ final class ShareStarts {
         return start == null
                 ? new Owed(null, false)
                 : new Owed(
-                        new OwedResets.Place(start.generation(), start.offset(), start.notedMs()),
+                        new OwedResets.Place(
+                                start.generation(),
+                                start.offset(),
+                                start.notedMs(),
+                                OwedResets.Holder.RETURNING,
+                                shard.notes().isReturning(call.group())),
                         start.offset() != Start.UNKNOWN);
     }
 
-    private static boolean isReturning(Shard shard, String group, Slot slot) {
-        return shard.covers(slot) && shard.notes().isYoungerThan(Note.on(Note.Kind.RETURNED, group), Notes.WINDOW_MS);
+    /** A group that was lost with all its members looks like a new one. */
+    private static boolean mayBeReturning(Shard shard, String group, Slot slot) {
+        return shard.covers(slot)
+                && (shard.recentFailover() != null || shard.notes().isReturning(group));
     }
 
     private static @Nullable Start unheardOf(Shard shard, String group, Slot slot, UUID topicId) {
         var failover = shard.failover();
         return failover != null
-                        && isReturning(shard, group, slot)
+                        && mayBeReturning(shard, group, slot)
                         && shard.notes().get(Note.cleared(group, slot.topic(), failover.generation())) == null
                 ? Start.unknown(failover.firstMissed(), topicId, System.currentTimeMillis())
                 : null;

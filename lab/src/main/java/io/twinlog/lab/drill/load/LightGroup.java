@@ -230,7 +230,10 @@ final class LightGroup {
         if (error != Errors.NONE) {
             coordinator = Optional.empty();
             retryUs = Clock.nowUs() + Wire.BACKOFF_US;
-            if (!(error.exception() instanceof RetriableException)) {
+            if (error == Errors.UNKNOWN_MEMBER_ID) {
+                // After a lossy failover, a connection must read the offsets before it commits.
+                cursors.forEach(cursor -> cursor.leaderEpoch = Optional.empty());
+            } else if (!(error.exception() instanceof RetriableException)) {
                 stage.failed(client, error.exception());
             }
         }

@@ -1,0 +1,89 @@
+package io.twinlog.agent.groups.lossy;
+
+import io.twinlog.agent.groups.coordinator.Admission;
+import io.twinlog.agent.groups.coordinator.CommitRequest;
+import io.twinlog.agent.groups.coordinator.Shard;
+import io.twinlog.core.groups.Commit;
+import io.twinlog.core.groups.Note;
+import io.twinlog.core.groups.Slot;
+import io.twinlog.core.link.Cuts;
+import io.twinlog.core.link.PartitionId;
+import io.twinlog.core.link.Position;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
+
+/**
+ * A consumer that is no member cannot be dismissed, and goes on from its own position. The failover may have lost what it
+ * made of the records between its group's offset and there. So that offset stands until a client has resumed from it.
+ */
+public final class OwnPositions {
+    /** For how long after its last refusal a group is named. */
+    private static final Duration NAMED = Duration.ofHours(1);
+
+    private OwnPositions() {}
+
+    /** Whether a client that has not read the group's offsets is refused. It then stays so, through any later flip. */
+    static boolean refuses(Shard shard, CommitRequest request, Returns returns) {
+        List<Note> doubted = request.entries().stream()
+                .filter(entry -> mayPassLostResults(shard, request.group(), entry))
+                .map(entry -> note(request.group(), entry.slot()))
+                .toList();
+        if (!doubted.stream().allMatch(note -> shard.notes().isYoungerThan(note, NAMED.toMillis() / 2))) {
+            returns.next(
+                    shard,
+                    request.group(),
+                    (later, records) -> doubted.forEach(note -> later.notes().put(note, records)));
+        }
+        return !doubted.isEmpty();
+    }
+
+    private static boolean mayPassLostResults(Shard shard, String group, CommitRequest.Entry entry) {
+        Slot slot = entry.slot();
+        if (shard.notes().get(note(group, slot)) != null || UnprovenOffsets.holds(shard, group, slot)) {
+            return true;
+        }
+        Shard its = shard.ofTopic(slot.topic());
+        Cuts cuts = its == null ? null : its.cuts();
+        PartitionId partition = shard.partition(slot, Commit.NO_TOPIC_ID);
+        if (its == null || cuts == null || !cuts.lossy() || partition == null) {
+            return false;
+        }
+        Position cut = cuts.positions().get(partition);
+        long survivorsEnd = cuts.pending().contains(partition) ? Long.MAX_VALUE : cut == null ? 0 : cut.offset();
+        Commit stored = shard.offset(group, slot);
+        if (stored == null) {
+            // A group whose every commit is lost looks like a new one, and those must not be doubted for ever.
+            return Math.min(entry.position().offset(), survivorsEnd) > 0 && its.recentFailover() != null;
+        }
+        return its.precedesMark(group, slot)
+                && stored.offset() < survivorsEnd
+                && entry.position().offset() >= stored.offset();
+    }
+
+    /** For a commit that is stored. */
+    public static void release(Shard shard, CommitRequest request, Admission admission) {
+        List<CoordinatorRecord> records = new ArrayList<>();
+        for (CommitRequest.Entry entry : request.entries()) {
+            shard.notes().delete(note(request.group(), entry.slot()), records);
+            shard.notes().delete(UnprovenOffsets.note(request.group(), entry.slot()), records);
+        }
+        records.forEach(admission::alsoWrite);
+    }
+
+    /** The groups that were refused lately. */
+    public static Set<String> refused(Shard shard) {
+        return shard.notes().all().stream()
+                .filter(note ->
+                        note.kind() == Note.Kind.REFUSED && shard.notes().isYoungerThan(note, NAMED.toMillis()))
+                .map(Note::group)
+                .collect(Collectors.toSet());
+    }
+
+    private static Note note(String group, Slot slot) {
+        return new Note(Note.Kind.REFUSED, group, slot);
+    }
+}
