@@ -21,7 +21,7 @@ from synchronous import await_zero_loss
 from wire import Wire, compact
 
 ORDERS, NEW = named("order", 0, 100), named("new", 0, 50)
-UNKNOWN_MEMBER, NEW_LEADER_EPOCH = 25, 1 << 20
+UNKNOWN_MEMBER, BAND = 25, 1 << 20
 
 
 def problems(p, code):
@@ -68,7 +68,7 @@ def judge_deletion(p):
     return [] if deletes(client) else ["a deletion is refused although its client has listed offsets"]
 
 
-def judge_old_java(p):
+def judge_old_java(p, new_epoch):
     wire, group, member = Wire(p.west, software="apache-kafka-java"), compact("busy"), compact("m" * 22)
     wire.release = "4.2.0"
 
@@ -78,7 +78,7 @@ def judge_old_java(p):
 
     need(beat(1) == UNKNOWN_MEMBER and beat(0) == 0, "inconclusive: the member did not join again")
     epoch = wire.answer[8 + len(member) :][:4]
-    offsets = b"\x02" + compact("orders") + b"\x02" + struct.pack(">iqi", 0, 101, NEW_LEADER_EPOCH) + b"\x01\0\0\0"
+    offsets = b"\x02" + compact("orders") + b"\x02" + struct.pack(">iqi", 0, 101, new_epoch) + b"\x01\0\0\0"
     answer = wire.coordinate(8, 9, b"\0" + group + epoch + member + b"\0" + offsets, 18)
     return [f"a commit of a member that has not polled again gets {answer}"] * (answer != UNKNOWN_MEMBER)
 
@@ -124,11 +124,11 @@ def check():
         commit(p.east, "purger", "jobs", 10)
         latest_groups(p, p.east)
         p.act("cut", "east", "--to", "witness")
-        p.command("failover", p.west, "--accept-loss", "--depose-live-writer")
+        report = p.command("failover", p.west, "--accept-loss", "--depose-live-writer")
         wrong = judge_old_writer(p, "while it is cut off")
         p.act("kill", "east")
 
-        wrong += judge_deletion(p) + judge_old_java(p)
+        wrong += judge_deletion(p) + judge_old_java(p, report["generation"] * BAND)
         work(relays, 2)
         if answers(relays[0])[-1].startswith("refused"):
             until(lambda: "known, unknown" in problems(p, "group_commits_refused"), "status names the pipelines")

@@ -8,6 +8,7 @@ import io.twinlog.agent.groups.lossy.AwayMembers;
 import io.twinlog.agent.groups.lossy.CarriedMembers;
 import io.twinlog.agent.groups.lossy.HeldPipelines;
 import io.twinlog.agent.groups.lossy.UnprovenOffsets;
+import io.twinlog.agent.groups.share.ShareGroups;
 import io.twinlog.agent.groups.standby.CopiedStarts;
 import io.twinlog.agent.groups.standby.Copies;
 import io.twinlog.agent.groups.standby.ShadowReader;
@@ -165,6 +166,7 @@ public final class Settlement {
     private void mark(@Nullable GroupMark theirs) {
         coordinator.run(unlessOpen(Done.DONE, (shard, records) -> {
             StoredOffsets.clampAll(shard, cuts, true, records);
+            ShareGroups.arrive(shard, records);
             CarriedMembers.await(
                     shard, cuts.generation(), coordinator.lossMs(shard.link(), cuts.generation()), records);
             records.add(shard.marking(GroupMark.settled(cuts, theirs, shard.mark(), System.currentTimeMillis())));
