@@ -17,10 +17,10 @@ def settings(old):
 
 
 def takes(producer):
-    errors = []
-    producer.produce("orders", None, partition=0, on_delivery=lambda error, _: errors.append(error))
+    stored = []
+    producer.produce("orders", None, partition=0, on_delivery=lambda error, _: stored.append(error is None))
     producer.flush(30)
-    return errors == [None]
+    return any(stored)
 
 
 def aborts(old):

@@ -31,7 +31,7 @@ record MigratedAcls(TwinlogPermissions kafka, PermissionGuard guard) {
      *
      * @return Kafka's reason for each that it refused
      */
-    Map<String, String> take(UUID migration, List<AccessEntry> wanted, Batch batch) {
+    Map<String, String> take(UUID migration, Predicate<Uuid> removable, List<AccessEntry> wanted, Batch batch) {
         Function<Permission, List<ApiMessageAndVersion>> notes = guard.ownNotes();
         Predicate<ApiMessageAndVersion> fits = record -> {
             Permission change = Objects.requireNonNull(AccessCodec.change(record.message(), kafka.acls()));
@@ -42,7 +42,7 @@ record MigratedAcls(TwinlogPermissions kafka, PermissionGuard guard) {
         boolean room = additions(migration, wanted, true, refused).allMatch(fits);
         boolean denied = refused.isEmpty();
         room = room && (!denied || additions(migration, wanted, false, refused).allMatch(fits));
-        for (ApiMessageAndVersion removal : removals(migration, wanted, denied)) {
+        for (ApiMessageAndVersion removal : removals(removable, wanted, denied)) {
             room = room && fits.test(removal);
         }
         return refused;
@@ -66,10 +66,10 @@ record MigratedAcls(TwinlogPermissions kafka, PermissionGuard guard) {
         });
     }
 
-    private List<ApiMessageAndVersion> removals(UUID migration, List<AccessEntry> wanted, boolean denialsToo) {
+    private List<ApiMessageAndVersion> removals(Predicate<Uuid> removable, List<AccessEntry> wanted, boolean denialsToo) {
         Set<StandardAcl> kept = wanted.stream().map(AccessCodec::acl).collect(Collectors.toSet());
         return kafka.acls().entrySet().stream()
-                .filter(acl -> MigrationStore.isAddedBy(migration, acl.getKey()) && !kept.contains(acl.getValue()))
+                .filter(acl -> removable.test(acl.getKey()) && !kept.contains(acl.getValue()))
                 .filter(acl -> denialsToo || !denies(acl.getValue()))
                 .sorted(Comparator.comparing(acl -> denies(acl.getValue())))
                 .map(acl ->

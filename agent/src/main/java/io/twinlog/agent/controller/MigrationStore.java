@@ -63,10 +63,7 @@ public final class MigrationStore {
         this.narrowed = narrowed;
     }
 
-    /** The ID of each ACL that a migration adds begins as the migration's does, so no list of them is kept. */
-    public static boolean isAddedBy(UUID migration, Uuid acl) {
-        return acl.getMostSignificantBits() == migration.getMostSignificantBits();
-    }
+    
 
     CompletableFuture<Stored> read(ReadMigration call) {
         return log.write("ReadMigration", batch -> log.migration())
@@ -102,6 +99,9 @@ public final class MigrationStore {
                         Migration.OWNER,
                         Map.of(Migration.KEY, next == null ? "" : Json.write(next))),
                 batch);
+        if (next == null || current.filter(before -> before.spec().id().equals(next.spec().id())).isEmpty()) {
+            LinkStore.write(AdoptedAcls.none(log.quorum().settings(LinkView.STATE)), batch);
+        }
         log.hurry();
         return Map.of();
     }
@@ -175,7 +175,8 @@ public final class MigrationStore {
     }
 
     Map<String, String> take(TakeAcls call, Batch batch) {
-        return acls.take(at(call.at()).spec().id(), call.acls(), batch);
+        UUID id = at(call.at()).spec().id();
+ return acls.take(id, AdoptedAcls.onlyOf(id, log.quorum().settings(LinkView.STATE)), call.acls(), batch);
     }
 
     private Migration at(Migration.Version version) {

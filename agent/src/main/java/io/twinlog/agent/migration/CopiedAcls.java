@@ -1,5 +1,7 @@
 package io.twinlog.agent.migration;
 
+import io.twinlog.agent.permissions.UsedIds;
+import io.twinlog.agent.controller.AdoptedAcls;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.controller.AccessCodec;
@@ -59,7 +61,7 @@ final class CopiedAcls {
                     var split = new MigratedAccess.Split(
                             groups,
                             hasNone ? Set.of() : offsets.groups(Set.of()).own());
-                    return new MigratedAccess(choice, here(UUID.randomUUID(), topics, split))
+                    return new MigratedAccess(choice, here(UUID.randomUUID(), topics, split, acls))
                             .plan(acls.unfenced(null), Optional::empty);
                 })
                 .orElse(MigratedAccess.Plan.NONE);
@@ -69,7 +71,7 @@ final class CopiedAcls {
         Set<String> topics = migration.topics().keySet();
         return SourceAcls.read(source)
                 .map(acls -> new MigratedAccess(
-                                migration.spec().choice(), here(migration.spec().id(), topics, groups(migration)))
+                                migration.spec().choice(), here(migration.spec().id(), topics, groups(migration), acls))
                         .plan(
                                 acls.unfenced(migration.fence()),
                                 () -> source.saidToOpenUnguarded().or(() -> findOut(migration, acls))))
@@ -85,7 +87,7 @@ final class CopiedAcls {
     private MigratedAccess.Split groups(Migration migration) {
         Predicate<String> named = MigratedAccess.namedGroups(entries(
                 broker.view().image(),
-                id -> MigrationStore.isAddedBy(migration.spec().id(), id)));
+                addedBy(migration.spec().id())));
         MigratedAccess.Split groups = offsets.groups(migration.topics().keySet());
         groups.migrated().stream()
                 .filter(group -> !copiedGroups.getOrDefault(group, named.test(group)))
@@ -124,11 +126,10 @@ final class CopiedAcls {
         MetadataImage image = broker.view().image();
         return entries(image, id -> true).containsAll(wanted)
                 && wanted.containsAll(entries(
-                        image, id -> MigrationStore.isAddedBy(migration.spec().id(), id)));
+                        image, addedBy(migration.spec().id())));
     }
 
-    private MigratedAccess.Here here(UUID migration, Set<String> copies, MigratedAccess.Split groups) {
-        LinkView view = broker.view();
+    private MigratedAccess.Here here(UUID migration, Set<String> copies, MigratedAccess.Split groups, SourceAcls theirs) { LinkView view = broker.view();
         MetadataImage image = view.image();
         Set<String> ownTopics = image.topics().topicsByName().keySet().stream()
                 .filter(name -> !copies.contains(name) && !Internal.isInternal(name))
@@ -140,17 +141,27 @@ final class CopiedAcls {
                         .stream()
                         .map(Permission::entry)
                         .collect(Collectors.toSet());
-        Set<AccessEntry> own = entries(image, id -> !MigrationStore.isAddedBy(migration, id));
+        Set<AccessEntry> own = entries(image, addedBy(migration).negate());
         own.removeAll(narrowed);
         LocalAccess access = new LocalAccess(broker);
         return new MigratedAccess.Here(
-                new MigratedAccess.Split(copies, ownTopics),
-                groups,
+                new MigratedAccess.Split(copies, ownTopics), groups, ownIds(theirs),
                 view.links(),
                 own,
                 narrowed,
-                entries(image, id -> MigrationStore.isAddedBy(migration, id)),
+                entries(image, addedBy(migration)),
                 access.enforced() ? access.allowsEveryone() : null);
+    }
+
+    private Set<String> ownIds(SourceAcls theirs) {
+        List<AccessEntry> named = theirs.unfenced(null).stream()
+                .filter(acl -> acl.key().get(3).equals("TRANSACTIONAL_ID") && acl.prefix() == null)
+                .toList();
+        return named.isEmpty() ? Set.of() : Attempts.briefly(() -> UsedIds.here(broker, named));
+    }
+
+    private Predicate<Uuid> addedBy(UUID migration) {
+        return AdoptedAcls.onlyOf(migration, broker.view().image().configs().configMapForResource(LinkView.STATE));
     }
 
     private static Set<AccessEntry> entries(MetadataImage image, Predicate<Uuid> ids) {

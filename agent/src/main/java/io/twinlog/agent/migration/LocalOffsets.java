@@ -1,5 +1,6 @@
 package io.twinlog.agent.migration;
 
+import org.jspecify.annotations.Nullable;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.call.Access;
@@ -56,14 +57,14 @@ final class LocalOffsets {
      * @param logs the partitions of the offsets topic that the broker must lead
      * @param groups one that is not named is left alone
      * @param renew whether to commit unchanged offsets too, since their retention runs from the commit
+     * @param gone by group, what was copied and the source no longer has. Null before release 0.5.1
      */
     record TakeOffsets(
             Migration.Version at,
             long metadataOffset,
             Set<Integer> logs,
             Map<String, List<GroupOffset>> groups,
-            boolean renew)
-            implements Call<Untaken> {}
+            boolean renew, @Nullable Map<String, List<GroupOffset>> gone) implements Call<Untaken> {}
 
     /** @param live the groups that were left alone, since they have members here */
     record Untaken(Set<String> live) {}
@@ -81,12 +82,13 @@ final class LocalOffsets {
     }
 
     /** On the driver. Blocks, and returns the groups that have members here. */
-    Set<String> spread(Migration migration, Map<String, List<GroupOffset>> groups, boolean renew) {
-        long offset = broker.view().image().offset();
+    Set<String> spread(Migration migration, Map<String, List<GroupOffset>> groups, Map<String, List<GroupOffset>> gone, boolean renew) { long offset = broker.view().image().offset();
         return onCoordinators(logs -> {
                     Map<String, List<GroupOffset>> its = new TreeMap<>(groups);
                     its.keySet().removeIf(group -> !logs.contains(coordinator().partitionFor(group)));
-                    return new TakeOffsets(migration.at(), offset, logs, its, renew);
+                    Map<String, List<GroupOffset>> itsGone = new TreeMap<>(gone);
+                    itsGone.keySet().retainAll(its.keySet());
+                    return new TakeOffsets(migration.at(), offset, logs, its, renew, itsGone);
                 })
                 .stream()
                 .flatMap(untaken -> untaken.live().stream())
@@ -188,19 +190,22 @@ final class LocalOffsets {
                         group.getKey(),
                         Set.copyOf(group.getValue().join())))
                 .toList()));
-        live.removeIf(group -> call.groups().getOrDefault(group, List.of()).isEmpty());
+        live.retainAll(call.groups().keySet());
+ if (call.gone() == null) {
+ live.removeIf(group -> call.groups().getOrDefault(group, List.of()).isEmpty());
+}
         return new Untaken(live);
     }
 
     private CompletableFuture<Void> match(
             Migration migration, TakeOffsets call, String group, Set<GroupOffset> present) {
         List<GroupOffset> wanted = call.groups().getOrDefault(group, List.of());
-        Set<TopicPartition> named = wanted.stream().map(GroupOffset::name).collect(Collectors.toSet());
+        Set<TopicPartition> removed = Objects.requireNonNullElse(call.gone(), Map.<String, List<GroupOffset>>of()).getOrDefault(group, List.of()).stream().map(GroupOffset::name).collect(Collectors.toSet());
         List<GroupOffset> changed = wanted.stream()
                 .filter(offset -> call.renew() || !present.contains(offset))
                 .toList();
         List<GroupOffset> gone = present.stream()
-                .filter(offset -> migration.copies(offset.topic()) && !named.contains(offset.name()))
+                .filter(offset -> migration.copies(offset.topic()) && removed.contains(offset.name()))
                 .toList();
         return CompletableFuture.allOf(
                 changed.isEmpty() ? CompletableFuture.allOf() : commit(migration, group, changed),

@@ -28,7 +28,7 @@ record OwnDestination(
         SourceCluster source,
         CopiedMetadata metadata,
         CopiedAcls acls,
-        LocalOffsets offsets)
+        CopiedOffsets offsets)
         implements Cutover.Destination {
 
     @Override
@@ -106,7 +106,7 @@ record OwnDestination(
     public Map<String, Integer> takeOffsets(Migration migration, boolean last) {
         SourceGroups theirs = new SourceGroups(source);
         Set<SourceLayout.Route> coordinators = theirs.requireCoordinators();
-        Map<String, List<GroupOffset>> groups = read(migration, copiedGroups(migration), last);
+        Map<String, List<GroupOffset>> groups = read(migration, offsets.groups(migration), last);
         // A group that moves from one coordinator to another may be listed by neither.
         if (!theirs.requireCoordinators().equals(coordinators)) {
             throw new NoAnswer(SourceGroups.MOVING);
@@ -117,14 +117,10 @@ record OwnDestination(
 
     /** While copying. A group keeps its offsets until its own coordinator says that they are gone. */
     void followOffsets(Migration migration) {
-        spread(migration, read(migration, copiedGroups(migration), false), false);
+        spread(migration, read(migration, offsets.groups(migration), false), false);
     }
 
-    private Set<String> copiedGroups(Migration migration) {
-        return offsets.groups(migration.topics().keySet()).migrated().stream()
-                .filter(migration.spec().choice().groups()::matches)
-                .collect(Collectors.toSet());
-    }
+    
 
     private Map<String, List<GroupOffset>> read(Migration migration, Set<String> copied, boolean stable) {
         Map<String, List<GroupOffset>> groups =

@@ -1,5 +1,6 @@
 package io.twinlog.agent.permissions;
 
+import io.twinlog.core.migration.MigratedNames;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.call.Access;
 import io.twinlog.core.Call;
@@ -14,8 +15,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import scala.jdk.javaapi.CollectionConverters;
 
-/** Finds the transactional IDs that the other cluster's coordinators have under some ACLs. */
-final class UsedIds {
+/** Finds the transactional IDs that a cluster's coordinators have under some ACLs. */
+public final class UsedIds {
     private static final Duration TIMEOUT = Duration.ofSeconds(1);
     private static final int MOST_PER_BROKER = 1_000;
 
@@ -32,7 +33,7 @@ final class UsedIds {
     static void serve(Broker broker) {
         broker.calls()
                 .serveOnDriver(
-                        GatherIds.class, Access.NODE, (call, caller) -> gather(broker, new ListIds(call.acls())));
+                        GatherIds.class, Access.NODE, (call, caller) -> new Ids(here(broker, call.acls())));
         broker.calls().serve(ListIds.class, Access.NODE, (call, caller) -> list(broker, call.acls()));
     }
 
@@ -40,11 +41,13 @@ final class UsedIds {
         return broker.network().call(Address.peer(link.spec()), new GatherIds(acls), TIMEOUT.multipliedBy(2));
     }
 
-    private static Ids gather(Broker broker, ListIds call) {
+    /** Blocks. */
+ public static Set<String> here(Broker broker, List<AccessEntry> acls) {
+ ListIds call = new ListIds(acls);
         List<Ids> all = Futures.await(Futures.all(broker.liveBrokers().stream()
                 .map(id -> broker.network().call(new Address.Broker(id), call, TIMEOUT))
                 .toList()));
-        return new Ids(all.stream().flatMap(some -> some.names().stream()).collect(Collectors.toSet()));
+        return all.stream().flatMap(some -> some.names().stream()).collect(Collectors.toSet());
     }
 
     private static Ids list(Broker broker, List<AccessEntry> acls) {
@@ -52,8 +55,8 @@ final class UsedIds {
                 broker.requests().apis().txnCoordinator().transactionManager().transactionMetadataCache();
         return new Ids(CollectionConverters.asJava(coordinators).values().stream()
                 .flatMap(coordinator -> coordinator.metadataPerTransactionalId().keySet().stream())
-                .filter(id -> acls.stream().anyMatch(acl -> acl.appliesTo(id)))
-                .limit(MOST_PER_BROKER)
+                .filter(MigratedNames.guardedBy("TRANSACTIONAL_ID", acls))
+                .limit(Math.max(MOST_PER_BROKER, acls.size()))
                 .collect(Collectors.toSet()));
     }
 }

@@ -35,6 +35,7 @@ public final class MigratedAccess {
     /**
      * This cluster.
      *
+     * @param transactionalIds those of its coordinators that an ACL of the source names
      * @param acls its own that apply in full
      * @param narrowed those that a link keeps to its own names
      * @param added those that the migration has added
@@ -42,8 +43,7 @@ public final class MigratedAccess {
      */
     public record Here(
             Split topics,
-            Split groups,
-            List<Link> links,
+            Split groups, Set<String> transactionalIds, List<Link> links,
             Set<AccessEntry> acls,
             Set<AccessEntry> narrowed,
             Set<AccessEntry> added,
@@ -81,8 +81,8 @@ public final class MigratedAccess {
                 Set.of());
         topics = new MigratedNames(
                 "TOPIC", choice.topics(), here.topics().migrated(), this::takesTopic, this::takesTopics);
-        transactionalIds =
-                new MigratedNames("TRANSACTIONAL_ID", NameFilter.ALL, Set.of(), id -> true, prefix -> !here.isInUse());
+        Predicate<String> movedEarly = MigratedNames.guardedBy("TRANSACTIONAL_ID", here.added());
+        transactionalIds = new MigratedNames("TRANSACTIONAL_ID", NameFilter.ALL, Set.of(), movedEarly.or(id -> !here.transactionalIds().contains(id)), prefix -> !here.isInUse());
         Set<String> own = ownGroups();
         // As the name of an ACL's resource, one would mean every group, and Kafka refuses the other.
         Predicate<String> takesGroup = group -> choice.groups().matches(group)
@@ -163,6 +163,14 @@ public final class MigratedAccess {
                 plan.unplaced(),
                 "The source's %s would reach this cluster's own transactional IDs; add each here yourself, whole or for the IDs that move, or use --exclude-principals.",
                 unplaced);
+        say(
+                plan.notices(),
+                "The source's %s do not cross, since this cluster's own producers have those IDs; give any that move other IDs, and ACLs here.",
+                chosen.stream()
+                        .filter(acl -> transactionalIds.has(acl) && acl.prefix() == null)
+                        .filter(acl -> !plan.acls().contains(acl) && !here.acls().contains(acl))
+                        .map(AccessEntry::toString)
+                        .toList());
         if (here.opensUnguarded() != null) {
             Stream.of(topics, groups).forEach(names -> matchDefault(names, source, sourceOpensUnguarded, plan));
         }

@@ -40,7 +40,7 @@ class MigratedAccessTest {
                     Stream.generate(() -> acl(random)).limit(random.nextInt(8)).collect(Collectors.toSet());
             boolean openThere = random.nextBoolean();
             boolean openHere = random.nextBoolean();
-            var here = new MigratedAccess.Here(split, split, List.of(), Set.of(), Set.of(), Set.of(), openHere);
+            var here = new MigratedAccess.Here(split, split, Set.of(), List.of(), Set.of(), Set.of(), Set.of(), openHere);
 
             Set<AccessEntry> copied = new MigratedAccess(choice, here)
                     .plan(source, () -> Optional.of(openThere))
@@ -63,7 +63,7 @@ class MigratedAccessTest {
     void aSourceThatHidesItsDefaultLeavesTheCopiesClosedAndTheCutoverRefused() {
         var choice = new Migration.Choice(List.of(), NameFilter.ALL, NameFilter.ALL, NameFilter.ALL);
         var split = new MigratedAccess.Split(Set.of("a"), Set.of());
-        var here = new MigratedAccess.Here(split, split, List.of(), Set.of(), Set.of(), Set.of(), true);
+        var here = new MigratedAccess.Here(split, split, Set.of(), List.of(), Set.of(), Set.of(), Set.of(), true);
 
         MigratedAccess.Plan plan = new MigratedAccess(choice, here).plan(Set.of(), Optional::empty);
 
@@ -76,7 +76,7 @@ class MigratedAccessTest {
         var choice = new Migration.Choice(List.of(), NameFilter.ALL, NameFilter.ALL, NameFilter.ALL);
         Set<String> many = IntStream.range(0, 30_000).mapToObj(n -> "g" + n).collect(Collectors.toSet());
         var split = new MigratedAccess.Split(many, Set.of("own"));
-        var here = new MigratedAccess.Here(split, split, List.of(), Set.of(), Set.of(), Set.of(), false);
+        var here = new MigratedAccess.Here(split, split, Set.of(), List.of(), Set.of(), Set.of(), Set.of(), false);
         var wildcard = new AccessEntry(
                 AccessEntry.Kind.ACL, List.of("User:alice", "ALLOW", "READ", "GROUP", "LITERAL", "*", "*"), "", false);
 
