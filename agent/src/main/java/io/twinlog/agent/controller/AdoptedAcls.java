@@ -1,24 +1,25 @@
 package io.twinlog.agent.controller;
 
-import org.apache.kafka.metadata.authorizer.StandardAcl;
-import java.util.stream.IntStream;
-import java.util.TreeSet;
-import java.util.Optional;
-import java.util.function.Predicate;
-import org.apache.kafka.server.common.ApiMessageAndVersion;
-import java.util.List;
+import io.twinlog.agent.broker.LinkView;
 import io.twinlog.core.link.StateCodec;
+import io.twinlog.core.migration.Migration;
+import io.twinlog.core.store.Json;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.UUID;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.acl.AclBinding;
-import java.util.stream.Stream;
-import java.util.Map;
-import java.util.Set;
-import java.util.UUID;
-import java.util.stream.Collectors;
-import io.twinlog.agent.broker.LinkView;
-import java.util.HashMap;
-import io.twinlog.core.store.Json;
-import io.twinlog.core.migration.Migration;
+import org.apache.kafka.metadata.authorizer.StandardAcl;
+import org.apache.kafka.server.common.ApiMessageAndVersion;
+
 /**
  * A migration's ACLs that a client has asked for too, and that are therefore this cluster's own. Kafka stores nothing for a
  * repeat, and a new ID would lift the ACL for a moment. They are kept in parts, so that a request rewrites little.
@@ -38,7 +39,9 @@ public record AdoptedAcls(Set<Long> ids) {
 
     /** For a client's request that creates these: the records that keep those which a migration had added. */
     static List<ApiMessageAndVersion> notes(List<AclBinding> created, MetadataLog log, Map<Uuid, StandardAcl> held) {
-        Optional<Migration> running = created.isEmpty() ? Optional.empty() : log.migration().filter(now -> !now.step().hasEnded());
+        Optional<Migration> running = created.isEmpty()
+                ? Optional.empty()
+                : log.migration().filter(now -> !now.step().hasEnded());
         if (running.isEmpty()) {
             return List.of();
         }
@@ -58,7 +61,9 @@ public record AdoptedAcls(Set<Long> ids) {
         Map<String, Set<Long>> parts = new HashMap<>();
         acls.stream()
                 .map(Uuid::getLeastSignificantBits)
-                .forEach(id -> parts.computeIfAbsent(PREFIX + Math.floorMod(id, PARTS), key -> new TreeSet<>(read(state, key))).add(id));
+                .forEach(id -> parts.computeIfAbsent(
+                                PREFIX + Math.floorMod(id, PARTS), key -> new TreeSet<>(read(state, key)))
+                        .add(id));
         Map<String, String> values = new HashMap<>();
         parts.forEach((key, ids) -> values.put(key, Json.write(new AdoptedAcls(ids))));
         return StateCodec.changes(state, Migration.OWNER, values);

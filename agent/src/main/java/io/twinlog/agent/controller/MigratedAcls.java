@@ -66,7 +66,8 @@ record MigratedAcls(TwinlogPermissions kafka, PermissionGuard guard) {
         });
     }
 
-    private List<ApiMessageAndVersion> removals(Predicate<Uuid> removable, List<AccessEntry> wanted, boolean denialsToo) {
+    private List<ApiMessageAndVersion> removals(
+            Predicate<Uuid> removable, List<AccessEntry> wanted, boolean denialsToo) {
         Set<StandardAcl> kept = wanted.stream().map(AccessCodec::acl).collect(Collectors.toSet());
         return kafka.acls().entrySet().stream()
                 .filter(acl -> removable.test(acl.getKey()) && !kept.contains(acl.getValue()))

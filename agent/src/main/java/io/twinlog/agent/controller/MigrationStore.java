@@ -24,7 +24,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.metadata.PartitionRecord;
 import org.apache.kafka.common.metadata.RemoveTopicRecord;
@@ -63,8 +62,6 @@ public final class MigrationStore {
         this.narrowed = narrowed;
     }
 
-    
-
     CompletableFuture<Stored> read(ReadMigration call) {
         return log.write("ReadMigration", batch -> log.migration())
                 .thenApply(read -> new Stored(read.answer().orElse(null), read.offset()));
@@ -99,7 +96,10 @@ public final class MigrationStore {
                         Migration.OWNER,
                         Map.of(Migration.KEY, next == null ? "" : Json.write(next))),
                 batch);
-        if (next == null || current.filter(before -> before.spec().id().equals(next.spec().id())).isEmpty()) {
+        if (next == null
+                || current.filter(
+                                before -> before.spec().id().equals(next.spec().id()))
+                        .isEmpty()) {
             LinkStore.write(AdoptedAcls.none(log.quorum().settings(LinkView.STATE)), batch);
         }
         log.hurry();
@@ -176,7 +176,7 @@ public final class MigrationStore {
 
     Map<String, String> take(TakeAcls call, Batch batch) {
         UUID id = at(call.at()).spec().id();
- return acls.take(id, AdoptedAcls.onlyOf(id, log.quorum().settings(LinkView.STATE)), call.acls(), batch);
+        return acls.take(id, AdoptedAcls.onlyOf(id, log.quorum().settings(LinkView.STATE)), call.acls(), batch);
     }
 
     private Migration at(Migration.Version version) {

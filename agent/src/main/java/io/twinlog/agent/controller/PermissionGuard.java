@@ -115,7 +115,7 @@ final class PermissionGuard {
         List<LinkSpec> written = narrowed.written();
         long now = System.currentTimeMillis();
         List<ApiMessageAndVersion> stamped = new ArrayList<>(revocations(command, now));
- stamped.addAll(AdoptedAcls.notes(command.created(), log, kafka.acls()));
+        stamped.addAll(AdoptedAcls.notes(command.created(), log, kafka.acls()));
         for (Permission change : unrecorded(command, covering)) {
             stamped.addAll(admit(change, covering.apply(change), written, principal, now));
         }

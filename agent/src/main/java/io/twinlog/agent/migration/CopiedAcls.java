@@ -1,13 +1,13 @@
 package io.twinlog.agent.migration;
 
-import io.twinlog.agent.permissions.UsedIds;
-import io.twinlog.agent.controller.AdoptedAcls;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.controller.AccessCodec;
+import io.twinlog.agent.controller.AdoptedAcls;
 import io.twinlog.agent.controller.MigrationStore;
 import io.twinlog.agent.controller.PermissionNotes;
 import io.twinlog.agent.permissions.LocalAccess;
+import io.twinlog.agent.permissions.UsedIds;
 import io.twinlog.agent.sync.Intake;
 import io.twinlog.core.link.Internal;
 import io.twinlog.core.migration.MigratedAccess;
@@ -85,9 +85,8 @@ final class CopiedAcls {
 
     /** This cluster's own groups may read a copy too. Until this driver has asked the source, an earlier one's ACLs tell. */
     private MigratedAccess.Split groups(Migration migration) {
-        Predicate<String> named = MigratedAccess.namedGroups(entries(
-                broker.view().image(),
-                addedBy(migration.spec().id())));
+        Predicate<String> named = MigratedAccess.namedGroups(
+                entries(broker.view().image(), addedBy(migration.spec().id())));
         MigratedAccess.Split groups = offsets.groups(migration.topics().keySet());
         groups.migrated().stream()
                 .filter(group -> !copiedGroups.getOrDefault(group, named.test(group)))
@@ -125,11 +124,12 @@ final class CopiedAcls {
     private boolean hasOnly(Migration migration, Set<AccessEntry> wanted) {
         MetadataImage image = broker.view().image();
         return entries(image, id -> true).containsAll(wanted)
-                && wanted.containsAll(entries(
-                        image, addedBy(migration.spec().id())));
+                && wanted.containsAll(entries(image, addedBy(migration.spec().id())));
     }
 
-    private MigratedAccess.Here here(UUID migration, Set<String> copies, MigratedAccess.Split groups, SourceAcls theirs) { LinkView view = broker.view();
+    private MigratedAccess.Here here(
+            UUID migration, Set<String> copies, MigratedAccess.Split groups, SourceAcls theirs) {
+        LinkView view = broker.view();
         MetadataImage image = view.image();
         Set<String> ownTopics = image.topics().topicsByName().keySet().stream()
                 .filter(name -> !copies.contains(name) && !Internal.isInternal(name))
@@ -145,7 +145,9 @@ final class CopiedAcls {
         own.removeAll(narrowed);
         LocalAccess access = new LocalAccess(broker);
         return new MigratedAccess.Here(
-                new MigratedAccess.Split(copies, ownTopics), groups, ownIds(theirs),
+                new MigratedAccess.Split(copies, ownTopics),
+                groups,
+                ownIds(theirs),
                 view.links(),
                 own,
                 narrowed,

@@ -1,15 +1,16 @@
 package io.twinlog.agent.migration;
 
-import io.twinlog.core.sync.Names;
-import java.util.stream.Stream;
-import java.util.Map;
-import java.util.HashSet;
-import java.util.Set;
-import java.util.HashMap;
-import java.util.stream.Collectors;
-import org.apache.kafka.common.TopicPartition;
-import java.util.List;
 import io.twinlog.core.migration.Migration;
+import io.twinlog.core.sync.Names;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.kafka.common.TopicPartition;
+
 /**
  * On the driver: the offsets that it has copied. Only those go when the source has none, since this cluster's own groups may
  * read a copy too. A new driver cannot tell the rest apart, so it keeps and names them.
@@ -46,7 +47,9 @@ final class CopiedOffsets {
                 }
             }
         });
-        onlyHere = source.keySet().stream().filter(group -> !concerned.containsKey(group)).toList();
+        onlyHere = source.keySet().stream()
+                .filter(group -> !concerned.containsKey(group))
+                .toList();
         Set<String> live = new HashSet<>(local.spread(migration, concerned, gone, renew));
         gone.keySet().removeAll(live);
         gone.forEach((group, offsets) -> copied.computeIfPresent(group, (same, known) -> {
@@ -61,6 +64,7 @@ final class CopiedOffsets {
     Stream<String> notices() {
         return Stream.of(onlyHere)
                 .filter(groups -> !groups.isEmpty())
-                .map(groups -> "Only this cluster has offsets of " + Names.some(groups) + " for the copies, and they stay.");
+                .map(groups ->
+                        "Only this cluster has offsets of " + Names.some(groups) + " for the copies, and they stay.");
     }
 }

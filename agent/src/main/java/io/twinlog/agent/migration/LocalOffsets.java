@@ -1,6 +1,5 @@
 package io.twinlog.agent.migration;
 
-import org.jspecify.annotations.Nullable;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.call.Access;
@@ -46,6 +45,7 @@ import org.apache.kafka.common.requests.RequestHeader;
 import org.apache.kafka.common.security.auth.KafkaPrincipal;
 import org.apache.kafka.common.utils.internals.BufferSupplier;
 import org.apache.kafka.coordinator.group.GroupCoordinator;
+import org.jspecify.annotations.Nullable;
 
 /** Makes this cluster's offsets for the migrated topics those of the source. Each broker does the groups that it coordinates. */
 final class LocalOffsets {
@@ -64,7 +64,9 @@ final class LocalOffsets {
             long metadataOffset,
             Set<Integer> logs,
             Map<String, List<GroupOffset>> groups,
-            boolean renew, @Nullable Map<String, List<GroupOffset>> gone) implements Call<Untaken> {}
+            boolean renew,
+            @Nullable Map<String, List<GroupOffset>> gone)
+            implements Call<Untaken> {}
 
     /** @param live the groups that were left alone, since they have members here */
     record Untaken(Set<String> live) {}
@@ -82,7 +84,12 @@ final class LocalOffsets {
     }
 
     /** On the driver. Blocks, and returns the groups that have members here. */
-    Set<String> spread(Migration migration, Map<String, List<GroupOffset>> groups, Map<String, List<GroupOffset>> gone, boolean renew) { long offset = broker.view().image().offset();
+    Set<String> spread(
+            Migration migration,
+            Map<String, List<GroupOffset>> groups,
+            Map<String, List<GroupOffset>> gone,
+            boolean renew) {
+        long offset = broker.view().image().offset();
         return onCoordinators(logs -> {
                     Map<String, List<GroupOffset>> its = new TreeMap<>(groups);
                     its.keySet().removeIf(group -> !logs.contains(coordinator().partitionFor(group)));
@@ -191,16 +198,20 @@ final class LocalOffsets {
                         Set.copyOf(group.getValue().join())))
                 .toList()));
         live.retainAll(call.groups().keySet());
- if (call.gone() == null) {
- live.removeIf(group -> call.groups().getOrDefault(group, List.of()).isEmpty());
-}
+        if (call.gone() == null) {
+            live.removeIf(group -> call.groups().getOrDefault(group, List.of()).isEmpty());
+        }
         return new Untaken(live);
     }
 
     private CompletableFuture<Void> match(
             Migration migration, TakeOffsets call, String group, Set<GroupOffset> present) {
         List<GroupOffset> wanted = call.groups().getOrDefault(group, List.of());
-        Set<TopicPartition> removed = Objects.requireNonNullElse(call.gone(), Map.<String, List<GroupOffset>>of()).getOrDefault(group, List.of()).stream().map(GroupOffset::name).collect(Collectors.toSet());
+        Set<TopicPartition> removed = Objects.requireNonNullElse(call.gone(), Map.<String, List<GroupOffset>>of())
+                .getOrDefault(group, List.of())
+                .stream()
+                .map(GroupOffset::name)
+                .collect(Collectors.toSet());
         List<GroupOffset> changed = wanted.stream()
                 .filter(offset -> call.renew() || !present.contains(offset))
                 .toList();

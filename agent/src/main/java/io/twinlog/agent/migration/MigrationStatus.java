@@ -79,7 +79,11 @@ final class MigrationStatus {
                 step.hasEnded() ? null : driver.obstacle(step),
                 migration.failure(),
                 problems,
-                Stream.of(migration.spec().notices().stream(), driver.destination.acls().notices().stream(), driver.destination.offsets().notices()).flatMap(some -> some)
+                Stream.of(
+                                migration.spec().notices().stream(),
+                                driver.destination.acls().notices().stream(),
+                                driver.destination.offsets().notices())
+                        .flatMap(some -> some)
                         .distinct()
                         .toList(),
                 outcome == null ? List.of() : cuts(migration.names(), outcome),

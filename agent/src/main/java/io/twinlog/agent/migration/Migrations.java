@@ -96,7 +96,13 @@ public final class Migrations implements Component {
             SourceCluster source = connect(spec.choice().source(), spec.sourceClusterId());
             CopiedAcls acls = new CopiedAcls(broker, intake, source, offsets);
             var destination = new OwnDestination(
-                    broker, intake, state, source, new CopiedMetadata(broker, intake, source, acls), acls, new CopiedOffsets(offsets));
+                    broker,
+                    intake,
+                    state,
+                    source,
+                    new CopiedMetadata(broker, intake, source, acls),
+                    acls,
+                    new CopiedOffsets(offsets));
             parts = new Parts(
                     spec.id(),
                     source,

@@ -16,7 +16,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
@@ -119,8 +118,6 @@ record OwnDestination(
     void followOffsets(Migration migration) {
         spread(migration, read(migration, offsets.groups(migration), false), false);
     }
-
-    
 
     private Map<String, List<GroupOffset>> read(Migration migration, Set<String> copied, boolean stable) {
         Map<String, List<GroupOffset>> groups =

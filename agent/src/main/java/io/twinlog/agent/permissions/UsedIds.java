@@ -1,12 +1,12 @@
 package io.twinlog.agent.permissions;
 
-import io.twinlog.core.migration.MigratedNames;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.call.Access;
 import io.twinlog.core.Call;
 import io.twinlog.core.Futures;
 import io.twinlog.core.call.Address;
 import io.twinlog.core.link.Link;
+import io.twinlog.core.migration.MigratedNames;
 import io.twinlog.core.sync.AccessEntry;
 import java.time.Duration;
 import java.util.List;
@@ -32,8 +32,7 @@ public final class UsedIds {
 
     static void serve(Broker broker) {
         broker.calls()
-                .serveOnDriver(
-                        GatherIds.class, Access.NODE, (call, caller) -> new Ids(here(broker, call.acls())));
+                .serveOnDriver(GatherIds.class, Access.NODE, (call, caller) -> new Ids(here(broker, call.acls())));
         broker.calls().serve(ListIds.class, Access.NODE, (call, caller) -> list(broker, call.acls()));
     }
 
@@ -42,8 +41,8 @@ public final class UsedIds {
     }
 
     /** Blocks. */
- public static Set<String> here(Broker broker, List<AccessEntry> acls) {
- ListIds call = new ListIds(acls);
+    public static Set<String> here(Broker broker, List<AccessEntry> acls) {
+        ListIds call = new ListIds(acls);
         List<Ids> all = Futures.await(Futures.all(broker.liveBrokers().stream()
                 .map(id -> broker.network().call(new Address.Broker(id), call, TIMEOUT))
                 .toList()));

@@ -43,7 +43,9 @@ public final class MigratedAccess {
      */
     public record Here(
             Split topics,
-            Split groups, Set<String> transactionalIds, List<Link> links,
+            Split groups,
+            Set<String> transactionalIds,
+            List<Link> links,
             Set<AccessEntry> acls,
             Set<AccessEntry> narrowed,
             Set<AccessEntry> added,
@@ -82,7 +84,12 @@ public final class MigratedAccess {
         topics = new MigratedNames(
                 "TOPIC", choice.topics(), here.topics().migrated(), this::takesTopic, this::takesTopics);
         Predicate<String> movedEarly = MigratedNames.guardedBy("TRANSACTIONAL_ID", here.added());
-        transactionalIds = new MigratedNames("TRANSACTIONAL_ID", NameFilter.ALL, Set.of(), movedEarly.or(id -> !here.transactionalIds().contains(id)), prefix -> !here.isInUse());
+        transactionalIds = new MigratedNames(
+                "TRANSACTIONAL_ID",
+                NameFilter.ALL,
+                Set.of(),
+                movedEarly.or(id -> !here.transactionalIds().contains(id)),
+                prefix -> !here.isInUse());
         Set<String> own = ownGroups();
         // As the name of an ACL's resource, one would mean every group, and Kafka refuses the other.
         Predicate<String> takesGroup = group -> choice.groups().matches(group)
@@ -168,7 +175,8 @@ public final class MigratedAccess {
                 "The source's %s do not cross, since this cluster's own producers have those IDs; give any that move other IDs, and ACLs here.",
                 chosen.stream()
                         .filter(acl -> transactionalIds.has(acl) && acl.prefix() == null)
-                        .filter(acl -> !plan.acls().contains(acl) && !here.acls().contains(acl))
+                        .filter(acl ->
+                                !plan.acls().contains(acl) && !here.acls().contains(acl))
                         .map(AccessEntry::toString)
                         .toList());
         if (here.opensUnguarded() != null) {

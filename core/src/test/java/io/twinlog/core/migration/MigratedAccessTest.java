@@ -40,7 +40,8 @@ class MigratedAccessTest {
                     Stream.generate(() -> acl(random)).limit(random.nextInt(8)).collect(Collectors.toSet());
             boolean openThere = random.nextBoolean();
             boolean openHere = random.nextBoolean();
-            var here = new MigratedAccess.Here(split, split, Set.of(), List.of(), Set.of(), Set.of(), Set.of(), openHere);
+            var here =
+                    new MigratedAccess.Here(split, split, Set.of(), List.of(), Set.of(), Set.of(), Set.of(), openHere);
 
             Set<AccessEntry> copied = new MigratedAccess(choice, here)
                     .plan(source, () -> Optional.of(openThere))
