@@ -19,6 +19,7 @@ import io.twinlog.core.NoAnswer;
 import io.twinlog.core.call.Done;
 import io.twinlog.core.call.Loop;
 import io.twinlog.core.link.FailoverPolicy;
+import io.twinlog.core.link.Internal;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Shadow;
@@ -26,6 +27,7 @@ import io.twinlog.core.receipts.Progress;
 import io.twinlog.core.receipts.Receipt;
 import io.twinlog.core.receipts.SendReceipts;
 import io.twinlog.core.report.Problem;
+import io.twinlog.core.status.Metric;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -87,6 +89,7 @@ public final class ReceiptKeeper implements Component, Receipts {
         paced = new PacedWrites(broker, protections, leases, ledgers, ticker::wake);
         shortLogs = new ShortLogs(broker, doubts);
         broker.health().register(this::report);
+        broker.health().register(this::countHeldCommits);
         metadata = new SlowMetadata(loop::nanos);
         broker.provide(SlowMetadata.class, metadata);
     }
@@ -166,6 +169,13 @@ public final class ReceiptKeeper implements Component, Receipts {
     @Override
     public Optional<String> mayBeShort(Link link) {
         return shortLogs.find(link);
+    }
+
+    /** A coordinator's answers wait for the receipt itself, so its log's watermark does not show them. */
+    private void countHeldCommits(Link link, Health.Report report) {
+        ledgers.all().stream()
+                .filter(ledger -> ledger.serves(link) && Internal.isInternal(ledger.partition.topic()))
+                .forEach(ledger -> report.figures().merge(Metric.HELD_RECORDS_FIGURE, ledger.waiting(), Long::sum));
     }
 
     private void report(Link link, Health.Report report) {
@@ -252,6 +262,7 @@ public final class ReceiptKeeper implements Component, Receipts {
         reviewedNanos = now;
         if (leadersChanged.getAndSet(false)) {
             LocalMarks.tidy();
+            shortLogs.noteOutages();
             broker.links().stream().filter(this::keepsLedgers).forEach(ledgers::openAll);
         }
         LinkView view = broker.view();

@@ -1,6 +1,7 @@
 package io.twinlog.agent.groups.share;
 
 import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.broker.Leases;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.call.Access;
 import io.twinlog.agent.groups.coordinator.Coordinator;
@@ -47,6 +48,7 @@ final class ShareAcknowledgements {
     private static final Duration LIMIT = Duration.ofSeconds(20);
 
     private static final int PAUSE_MS = 20;
+    private static final int LEASE_LOOK_MS = 500;
 
     /** To the group's coordinator. */
     record NoteAcknowledged(int generation, String group, Set<PartitionId> partitions) implements Call<Done> {}
@@ -101,7 +103,7 @@ final class ShareAcknowledgements {
             @Nullable String group, Map<PartitionId, Consumer<Short>> taken, AbstractResponse response) {
         LinkView view = broker.view();
         Link link = group == null ? null : view.linkOfGroup(group);
-        taken.keySet().removeIf(id -> link == null || view.topic(link, id.topic()) == null);
+        taken.keySet().removeIf(id -> view.links().stream().allMatch(any -> view.topic(any, id.topic()) == null));
         if (group == null
                 || link == null
                 || taken.isEmpty()
@@ -120,15 +122,36 @@ final class ShareAcknowledgements {
     }
 
     private CompletableFuture<Done> ask(NoteAcknowledged call, long deadline) {
-        return ShareFetches.askCoordinator(broker, call.group(), call).exceptionallyCompose(failure -> {
-            Link link = broker.view().linkOfGroup(call.group());
-            if (link == null || !link.phase().takesWrites() || System.nanoTime() - deadline > 0) {
-                return CompletableFuture.failedFuture(failure);
+        CompletableFuture<Done> answer =
+                ShareFetches.askCoordinator(broker, call.group(), call).copy();
+        failWithoutLease(call.group(), answer);
+        return answer.exceptionallyCompose(failure -> !mayCross(call.group()) || System.nanoTime() - deadline > 0
+                ? CompletableFuture.failedFuture(failure)
+                : CompletableFuture.completedFuture(call)
+                        .thenComposeAsync(again -> ask(again, deadline), after(PAUSE_MS)));
+    }
+
+    /** The consumer looks for the new writer only once it has an answer. */
+    private void failWithoutLease(String group, CompletableFuture<Done> answer) {
+        after(LEASE_LOOK_MS).execute(() -> {
+            if (!mayCross(group)) {
+                answer.completeExceptionally(new NoAnswer("this cluster may no longer be the writer"));
+            } else if (!answer.isDone()) {
+                failWithoutLease(group, answer);
             }
-            Executor later = CompletableFuture.delayedExecutor(
-                    PAUSE_MS, TimeUnit.MILLISECONDS, broker.threads().workers());
-            return CompletableFuture.completedFuture(call).thenComposeAsync(again -> ask(again, deadline), later);
         });
+    }
+
+    private boolean mayCross(String group) {
+        Link link = broker.view().linkOfGroup(group);
+        return link != null
+                && link.phase().takesWrites()
+                && broker.service(Leases.class).holds(link);
+    }
+
+    private Executor after(int millis) {
+        return CompletableFuture.delayedExecutor(
+                millis, TimeUnit.MILLISECONDS, broker.threads().workers());
     }
 
     private CompletableFuture<Done> cross(NoteAcknowledged call) {
@@ -162,7 +185,7 @@ final class ShareAcknowledgements {
         Set<PartitionId> left = new HashSet<>();
         shard.sharePartitions(group).forEach((id, slot) -> {
             ShareState state = states.get(id);
-            if (state == null || ShareNotes.has(shard, group, slot, state)) {
+            if (state == null || !shard.carries(slot) || ShareNotes.has(shard, group, slot, state)) {
                 return;
             }
             if (Objects.equals(before.get(slot), shard.offset(ShareOffsets.holder(group), slot))) {
