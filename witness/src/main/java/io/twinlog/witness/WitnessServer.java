@@ -7,6 +7,7 @@ import io.twinlog.core.call.LeaseCalls.TellWitness;
 import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.core.call.Reply;
 import io.twinlog.core.call.Unsupported;
+import io.twinlog.core.lease.LinkedTopics;
 import io.twinlog.core.lease.Pulse;
 import io.twinlog.core.lease.WitnessLedger;
 import io.twinlog.core.store.Packet;
@@ -165,6 +166,9 @@ public final class WitnessServer implements AutoCloseable {
             }
             if (Pulse.class.getSimpleName().equals(envelope.type())) {
                 return Reply.of(ledger.pulse(Packet.read(envelope.body(), Pulse.class)));
+            }
+            if (LinkedTopics.class.getSimpleName().equals(envelope.type())) {
+                return Reply.of(ledger.trade(Packet.read(envelope.body(), LinkedTopics.class)));
             }
             if (ProtocolVersion.AskVersion.class.getSimpleName().equals(envelope.type())) {
                 return Reply.of(new ProtocolVersion(
