@@ -2,8 +2,9 @@
 and the other not. The same goes for a lossless failover, so behind a cut line no acknowledgement may be confirmed."""
 
 import time
+from contextlib import suppress
 
-from lib import main, need, pair, until, write
+from lib import Short, expect, main, need, pair, until, write
 from queues import SETTINGS, acknowledge_next, need_only, take
 from synchronous import await_zero_loss, make_synchronous
 
@@ -30,7 +31,9 @@ def check():
         member.tell("next")
         time.sleep(SILENCE_S)
         p.act("isolate", "west")
-        until(lambda: "answered third" in member.lines, "a writer without a lease lets the member go", 30)
+        with suppress(Short):
+            until(lambda: "answered third" in member.lines, "an answer", 30)
+        expect("answered third" in member.lines, "a writer without a lease keeps the member")
         p.act("kill", "west")
         need(p.command("failover", p.east)["lossless"], "inconclusive: the failover was not lossless")
         need_only(take(p, "east")[1], ["held"] if "confirmed third" in member.lines else ["held", "third"])
