@@ -11,6 +11,7 @@ from linking import await_ready
 from nodes import checked
 from pipelines import Librdkafka, Pipeline, libraries, link_some_topics
 
+
 @contextmanager
 def noting_failure():
     try:

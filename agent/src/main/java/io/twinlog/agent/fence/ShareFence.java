@@ -1,8 +1,7 @@
 package io.twinlog.agent.fence;
 
-import org.apache.kafka.network.Request;
-import io.twinlog.agent.broker.TransactionOwners;
 import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.broker.TransactionOwners;
 import io.twinlog.agent.broker.Withdrawals;
 import io.twinlog.core.link.Link;
 import java.util.Set;
@@ -17,6 +16,7 @@ import org.apache.kafka.common.requests.ShareAcknowledgeRequest;
 import org.apache.kafka.common.requests.ShareFetchRequest;
 import org.apache.kafka.common.requests.ShareFetchResponse;
 import org.apache.kafka.common.requests.ShareGroupHeartbeatRequest;
+import org.apache.kafka.network.Request;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps a writer that may have been replaced from handing out, or acknowledging, a linked share group's records. */
@@ -74,9 +74,10 @@ final class ShareFence {
         broker.requests()
                 .after(
                         api,
-                        (request, response) -> isClosed(group.apply(request.body())) && !sendsOn(response) && !isUnlinked(request)
-                                ? Withdrawals.answer(request)
-                                : response);
+                        (request, response) ->
+                                isClosed(group.apply(request.body())) && !sendsOn(response) && !isUnlinked(request)
+                                        ? Withdrawals.answer(request)
+                                        : response);
     }
 
     private boolean mayBeUnlinked(Request request) {
@@ -87,7 +88,8 @@ final class ShareFence {
     private boolean isUnlinked(Request request) {
         return mayBeUnlinked(request)
                 && (request.body() instanceof ShareGroupHeartbeatRequest beat
-                        ? broker.service(UnlinkedGroups.class).include(beat.apiKey(), beat.data().groupId())
+                        ? broker.service(UnlinkedGroups.class)
+                                .include(beat.apiKey(), beat.data().groupId())
                         : sessions.include(request));
     }
 

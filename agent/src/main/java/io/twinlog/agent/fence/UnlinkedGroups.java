@@ -13,7 +13,8 @@ public final class UnlinkedGroups {
             ApiKeys.HEARTBEAT,
             ApiKeys.LEAVE_GROUP,
             ApiKeys.CONSUMER_GROUP_HEARTBEAT,
-            ApiKeys.STREAMS_GROUP_HEARTBEAT, ApiKeys.SHARE_GROUP_HEARTBEAT);
+            ApiKeys.STREAMS_GROUP_HEARTBEAT,
+            ApiKeys.SHARE_GROUP_HEARTBEAT);
 
     private final Recent<String, Boolean> names = new Recent<>(MAX_REMEMBERED);
 

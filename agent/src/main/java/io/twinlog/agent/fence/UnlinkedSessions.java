@@ -1,10 +1,10 @@
 package io.twinlog.agent.fence;
 
-import java.util.stream.Collectors;
-import java.util.Set;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.core.producers.Recent;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.ShareAcknowledgeRequestData;
@@ -30,7 +30,8 @@ public final class UnlinkedSessions {
 
     /** Must see each fetch. */
     void note(Request request) {
-        if (request.body().data() instanceof ShareFetchRequestData fetch && !fetch.topics().isEmpty()) {
+        if (request.body().data() instanceof ShareFetchRequestData fetch
+                && !fetch.topics().isEmpty()) {
             Session session = new Session(fetch.groupId(), fetch.memberId());
             Set<Uuid> before =
                     fetch.shareSessionEpoch() == ShareRequestMetadata.INITIAL_EPOCH ? Set.of() : topics.get(session);

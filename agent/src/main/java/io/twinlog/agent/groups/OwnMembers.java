@@ -1,6 +1,5 @@
 package io.twinlog.agent.groups;
 
-import org.apache.kafka.common.message.ShareGroupHeartbeatRequestData;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.fence.UnlinkedGroups;
 import io.twinlog.agent.groups.coordinator.Coordinator;
@@ -11,6 +10,7 @@ import io.twinlog.core.groups.GroupAccess;
 import io.twinlog.core.groups.Note;
 import java.util.ArrayList;
 import java.util.List;
+import org.apache.kafka.common.message.ShareGroupHeartbeatRequestData;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 import org.apache.kafka.server.authorizer.AuthorizableRequestContext;
 
@@ -30,8 +30,11 @@ final class OwnMembers {
         boolean unlinked = !follows && shard.isUnlinked(group, Subscriptions.askedFor(request));
         broker.service(UnlinkedGroups.class).note(group, unlinked);
         // A standby never touches a share group, so that needs no mark.
-        Coordinator coordinator =
-                unlinked || request instanceof ShareGroupHeartbeatRequestData || marks(shard, group, follows).isEmpty() ? null : coordinators.of(shard.link(), group);
+        Coordinator coordinator = unlinked
+                        || request instanceof ShareGroupHeartbeatRequestData
+                        || marks(shard, group, follows).isEmpty()
+                ? null
+                : coordinators.of(shard.link(), group);
         if (coordinator != null) {
             // The present operation is Kafka's, and may refuse the member. This one follows it.
             coordinator.submitIfNeeded((later, records) -> {

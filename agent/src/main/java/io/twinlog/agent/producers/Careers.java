@@ -1,11 +1,11 @@
 package io.twinlog.agent.producers;
 
-import io.twinlog.core.producers.OpenPart;
-import io.twinlog.core.producers.Marking;
 import io.twinlog.agent.log.Batches;
 import io.twinlog.agent.log.Logs;
 import io.twinlog.core.producers.Career;
 import io.twinlog.core.producers.Fate;
+import io.twinlog.core.producers.Marking;
+import io.twinlog.core.producers.OpenPart;
 import io.twinlog.core.producers.Outcomes.Epoch;
 import io.twinlog.core.producers.TransactionalId;
 import io.twinlog.core.producers.TransactionalId.State;

@@ -136,7 +136,8 @@ final class FateQuestions {
                 !Shard.verifiesWrites(broker) || broker.service(Doubts.class).lossEpoch(name) >= 0;
         List<Known> known = new ArrayList<>();
         parts.forEach((part, entry) -> {
-            Set<Fate> fates = careers.of(part, broker.links().size() == 1, mayLackLast).fatesOf(part, skewMs);
+            Set<Fate> fates =
+                    careers.of(part, broker.links().size() == 1, mayLackLast).fatesOf(part, skewMs);
             // Kafka strikes a partition off once its marker has landed, and will not send that one again.
             boolean struckOff = fates.contains(Fate.UNDER_WAY) && !entry.lists(part.transaction());
             known.add(new Known(part.transaction(), struckOff ? Set.of() : fates));

@@ -1,6 +1,5 @@
 package io.twinlog.agent.producers;
 
-import io.twinlog.core.producers.Outcomes;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Doubts;
 import io.twinlog.agent.broker.Health;
@@ -20,6 +19,7 @@ import io.twinlog.core.link.Link;
 import io.twinlog.core.link.Shadow;
 import io.twinlog.core.producers.Fate;
 import io.twinlog.core.producers.OpenPart;
+import io.twinlog.core.producers.Outcomes;
 import io.twinlog.core.report.AbortedTransaction;
 import io.twinlog.core.report.Problem;
 import io.twinlog.core.sync.Names;

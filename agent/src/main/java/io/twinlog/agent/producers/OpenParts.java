@@ -1,9 +1,9 @@
 package io.twinlog.agent.producers;
 
-import io.twinlog.core.link.Link;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.log.Batches;
 import io.twinlog.agent.log.Logs;
+import io.twinlog.core.link.Link;
 import io.twinlog.core.producers.Career;
 import io.twinlog.core.producers.OpenPart;
 import io.twinlog.core.report.AbortedTransaction;
@@ -47,9 +47,15 @@ final class OpenParts {
         Batches.scan(log, firsts.getMin() - MAX_OFFSETS, firsts.getMax() + 1, reader::visit);
         long sinceMs = reader.nextOffset == 0 ? Career.NOT_YET : reader.sinceMs;
         Link link = view.linkOfTopic(log.topicPartition().topic());
-        long flip = link == null || view.cuts(link).isEmpty() ? 0 : Logs.lineage(log).startOfBand(link.generation());
+        long flip = link == null || view.cuts(link).isEmpty()
+                ? 0
+                : Logs.lineage(log).startOfBand(link.generation());
         return reader.byProducer.values().stream()
-                .map(trail -> new OpenPart(trail.open, List.copyOf(trail.markers), Math.max(sinceMs, trail.droppedMs), trail.open.firstOffset() < flip))
+                .map(trail -> new OpenPart(
+                        trail.open,
+                        List.copyOf(trail.markers),
+                        Math.max(sinceMs, trail.droppedMs),
+                        trail.open.firstOffset() < flip))
                 .toList();
     }
 

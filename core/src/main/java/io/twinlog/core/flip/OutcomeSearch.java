@@ -34,7 +34,8 @@ final class OutcomeSearch {
                                 open.stream().map(Outcomes.Epoch::of).collect(Collectors.toSet()),
                                 open.stream()
                                         .filter(history.commits()::contains)
-                                        .collect(Collectors.toSet()), open)))
+                                        .collect(Collectors.toSet()),
+                                open)))
                 .thenApply(outcomes -> {
                     found.outcomes = found.outcomes.and(outcomes);
                     found.hasOutcomes = true;

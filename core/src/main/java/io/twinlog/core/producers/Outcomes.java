@@ -1,6 +1,5 @@
 package io.twinlog.core.producers;
 
-import java.util.Objects;
 import io.twinlog.core.Call;
 import io.twinlog.core.call.LocalCluster;
 import io.twinlog.core.call.Steps;
@@ -8,6 +7,7 @@ import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkVersion;
 import io.twinlog.core.report.AbortedTransaction;
 import java.util.HashSet;
+import java.util.Objects;
 import java.util.Set;
 
 /**
@@ -50,7 +50,8 @@ public record Outcomes(Set<Epoch> committed, Set<AbortedTransaction> unmarked, S
      *
      * @param parts those of the open epochs; absent before 0.5.1
      */
-    public record AskOutcomes(LinkVersion link, Set<Epoch> open, Set<AbortedTransaction> unmarked, Set<AbortedTransaction> parts)
+    public record AskOutcomes(
+            LinkVersion link, Set<Epoch> open, Set<AbortedTransaction> unmarked, Set<AbortedTransaction> parts)
             implements Call<Judged> {
         public AskOutcomes {
             parts = Objects.requireNonNullElse(parts, Set.of());

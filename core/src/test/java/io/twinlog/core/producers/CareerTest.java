@@ -19,7 +19,9 @@ class CareerTest {
     void markersAreCountedWhereClocksCannotTell() {
         Career career = new Career(
                 List.of(new Transaction(Fate.ABORTED, 10, 12), new Transaction(Fate.COMMITTED, 14, 16), LIVE),
-                Career.WHOLE, true, true);
+                Career.WHOLE,
+                true,
+                true);
 
         assertThat(career.fatesOf(after(), SKEW)).containsExactly(Fate.ABORTED);
         assertThat(career.fatesOf(after(new Marker(11, true)), SKEW)).containsExactly(Fate.COMMITTED);
@@ -38,7 +40,9 @@ class CareerTest {
     void aMarkerAfterTheCompactedPartRulesThatPartOut() {
         Career career = new Career(
                 List.of(new Transaction(Fate.ABORTED, 1000, 1002), new Transaction(Fate.COMMITTED, 2000, 2002)),
-                500, true, true);
+                500,
+                true,
+                true);
 
         assertThat(career.fatesOf(after(new Marker(7, true), new Marker(1001, true)), SKEW))
                 .containsExactly(Fate.COMMITTED);
@@ -76,11 +80,13 @@ class CareerTest {
             Career career = new Career(
                     all.subList(compacted, kept),
                     compacted == 0 ? Career.WHOLE : all.get(compacted - 1).completedMs(),
-                    true, kept < count || random.nextBoolean());
+                    true,
+                    kept < count || random.nextBoolean());
             OpenPart part = new OpenPart(
                     OPEN,
                     markers.subList(unread, markers.size()),
-                    unread == 0 ? Career.WHOLE : markers.get(unread - 1).timeMs(), false);
+                    unread == 0 ? Career.WHOLE : markers.get(unread - 1).timeMs(),
+                    false);
             Fate shown = open < kept ? all.get(open).fate() : Fate.UNHEARD;
 
             assertThat(career.fatesOf(part, SKEW))

@@ -1,9 +1,9 @@
 package io.twinlog.agent.groups.share;
 
-import io.twinlog.agent.fence.UnlinkedSessions;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.GroupCoordinators;
 import io.twinlog.agent.broker.LinkView;
+import io.twinlog.agent.fence.UnlinkedSessions;
 import io.twinlog.agent.groups.coordinator.Shard;
 import io.twinlog.core.Call;
 import io.twinlog.core.call.Done;
@@ -45,7 +45,9 @@ public final class ShareFetches {
         String group = request.body(ShareFetchRequest.class).data().groupId();
         LinkView view = broker.view();
         Link link = group == null ? null : view.linkOfGroup(group);
-        if (link == null || Shard.cuts(view, link) == null || broker.service(UnlinkedSessions.class).include(request)) {
+        if (link == null
+                || Shard.cuts(view, link) == null
+                || broker.service(UnlinkedSessions.class).include(request)) {
             return false;
         }
         var question = new AwaitShareGroup(link.spec().id(), link.generation(), group);

@@ -1,6 +1,5 @@
 package io.twinlog.agent.groups.share;
 
-import java.util.ArrayList;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.groups.coordinator.Coordinator;
 import io.twinlog.agent.groups.coordinator.CoordinatorInternals;
@@ -18,6 +17,7 @@ import io.twinlog.core.groups.Slot;
 import io.twinlog.core.link.LinkVersion;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Positions;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
