@@ -1,6 +1,6 @@
 # A Flink sink's checkpointed records were lost with the old writer's disks
 
-IDs: 0.5.0 apps-2
+IDs: 0.5.0 apps-2, conn-5
 State: fixed
 Found by: a model testing applications and frameworks
 
@@ -16,6 +16,7 @@ Only the old writer saved an aborted transaction's records, at its rejoin.
 
 After a lossless failover each leader of the new writer saves the transactions that began before its cut and were aborted after it (`AbortedParts`). It reads them from the log's own index, so a later leader finds the same. Until then no replica of that log compacts or expires; that hold is not staged.
 A replay takes a transaction for whole only if the failover's report lists no other part. Copies carry their originals' names, so the old writer's later replay writes nothing twice.
+`switchover --abort-open-transactions` advised the same replay and saved nothing (conn-5, found by a model testing clients and connectors). It now saves them too.
 A lossy failover saves nothing more than before: the new writer cannot tell whether it has all of a transaction.
 
 ## Test

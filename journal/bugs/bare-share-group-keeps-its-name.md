@@ -1,12 +1,12 @@
 # An unused share group on the old writer kept a consumer group from crossing
 
-IDs: a lead after libs-3
+IDs: conn-6
 State: fixed
-Found by: a model testing applications, by reading
+Found by: a model testing applications, by reading, and one that staged it
 
 ## How it showed
 
-A share group had subscribed to a topic that did not exist. After a switchover a consumer group took its name, and its commit never reached the old writer.
+A share group had subscribed to a topic that did not exist. After a switchover a consumer group took its name, and its commit never reached the old writer. A lossless failover then lost it.
 
 ## Cause
 
@@ -14,7 +14,7 @@ A standby drops a share group only when the writer deletes its start offsets, an
 
 ## Fix
 
-A share group with no member and no partition gives way to a consumer group's offsets. One with partitions may be the standby's own, so it stays, and `check` fails with `group_live_on_standby`.
+A share group with no member gives way to a consumer group's offsets, even if it was the standby's own. One with members, or with state in an unlinked topic, stays, and `check` fails with `group_live_on_standby`.
 
 ## Test
 

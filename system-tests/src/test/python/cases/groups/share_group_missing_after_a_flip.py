@@ -1,9 +1,8 @@
 """A share group must be listed and described at every moment around a switchover. A call may fail, but not deny that
-the group exists. One that never had a partition must not keep a consumer group of its name from crossing back."""
+the group exists. One that never had a start offset must not keep a consumer group of its name from crossing back."""
 
 import struct
 from collections import Counter
-from contextlib import suppress
 
 from lib import Java, Short, main, need, pair, until, write
 from linking import commit
@@ -12,12 +11,12 @@ from synchronous import await_zero_loss
 from wire import Wire, compact
 
 
-def pass_through(servers, group):
-    """A member joins a share group for a topic that does not exist, and leaves."""
+def pass_through(servers, group, topic):
+    """A member joins a share group and leaves, without a fetch."""
     for epoch in (0, -1):
         member = b"\0" + compact(group) + compact("member") + struct.pack(">i", epoch)
         need(
-            Wire(servers).coordinate(76, 1, member + b"\0\x02" + compact("absent") + b"\0", 5) == 0,
+            Wire(servers).coordinate(76, 1, member + b"\0\x02" + compact(topic) + b"\0", 5) == 0,
             "inconclusive: no member",
         )
 
@@ -30,13 +29,17 @@ def check():
         watcher = Java(p, "watcher", "ShareWatcher", p.clients, "queue")
         until(lambda: {"listed", "described"} <= set(watcher.lines), "the first answers")
         await_zero_loss(p)
-        pass_through(p.east, "bare")
+        unused = {"bare": "absent", "unfetched": "jobs"}
+        for group, topic in unused.items():
+            pass_through(p.east, group, topic)
         p.command("switchover", p.west)
-        commit(p.west, "bare", "jobs", 1)
-        await_zero_loss(p)
-        with suppress(Short):
-            until(lambda: stored(p.east, "bare", "jobs") == 1, "the commit crosses")
-        wrong = [] if stored(p.east, "bare", "jobs") == 1 else ["the consumer group does not cross"]
+        wrong = []
+        for group in unused:
+            commit(p.west, group, "jobs", 1)
+            try:
+                until(lambda group=group: stored(p.east, group, "jobs") == 1, "the commit crosses")
+            except Short:
+                wrong.append(f"the consumer group {group} does not cross")
         answers = Counter(watcher.lines)
         if answers["unlisted"] + answers["GroupIdNotFoundException"]:
             wrong.append(f"the group was denied: {dict(answers)}")

@@ -1,20 +1,24 @@
 """A lossless failover aborts a sink's open transaction, in a plain topic and a compacted one. The new writer alone must be able
-to replay it, whole and once, also after its ID has started again. The old writer's later replay must then write nothing."""
+to replay it, whole and once, also after its ID has started again. The old writer's later replay must then write nothing.
+A switchover that aborts a transaction must leave it to be replayed too."""
+
+from contextlib import suppress
 
 from confluent_kafka import Producer
 from confluent_kafka.admin import NewTopic
 
 from books import answer, come_back, lost
 from coordinators import instance
-from lib import QUIET, admin, attempt, create_topic, main, need, pair, read, until
+from lib import QUIET, Short, admin, attempt, create_topic, main, need, pair, read, until
+from settling import Payer
 from synchronous import await_zero_loss
 
 TOPICS = ("payments", "balances")
 
 
-def replay(p, holder, *more):
+def replay(p, holder, *more, writer="west"):
     return answer(
-        *("quarantine", "replay", "--bootstrap-server", holder, "--writer", p.west),
+        *("quarantine", "replay", "--bootstrap-server", holder, "--writer", getattr(p, writer)),
         *("--transactional-id", "sink", "--transactions", "open", *more),
     )
 
@@ -53,6 +57,13 @@ def check():
         logs = [read(p.west, topic) for topic in TOPICS]
         need(logs == [["checkpointed"]] * 2, f"after the rejoin the logs have {logs}")
         need(lost(p, "west")[1]["records"] == 0, "records count as lost")
+        await_zero_loss(p)
+        sink = Payer(p.west, "sink", 1, "payments")
+        sink.begin()
+        p.command("switchover", p.east, "--abort-open-transactions")
+        with suppress(Short):
+            until(lambda: replay(p, p.east, writer="east")[0] == 0 and "r0" in read(p.east, "payments"), "a replay")
+        need(read(p.east, "payments") == ["checkpointed", "r0"], "what the switchover aborted is not back once")
         return "the transaction is there once"
 
 

@@ -26,7 +26,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Puts the records of the transactions that a lossless failover has aborted in the new writer's own quarantine, since the old
+ * Puts the records of the transactions that a lossless flip has aborted in the new writer's own quarantine, since the old
  * writer may never return. Each leader does so once they have ended in its log, which until then is not compacted and does not expire.
  */
 public final class AbortedParts {
@@ -76,7 +76,7 @@ public final class AbortedParts {
     /** An earlier release would take such a range for an old writer's. */
     private static Optional<Cuts> cuts(LinkView view, Link link) {
         return view.protocol() >= ProtocolVersion.SIXTH && link.state().inOffice()
-                ? view.cuts(link).filter(Cuts::keepsAll)
+                ? view.cuts(link).filter(cuts -> !cuts.lossy() && !cuts.carriesOpen())
                 : Optional.empty();
     }
 

@@ -228,6 +228,7 @@ final class LostTransactions {
             return unsavedPart(
                     unit,
                     holder.flip(unit.key.link(), FlipReport.Kind.FAILOVER, unit.key.generation())
+.or(() -> holder.flip(unit.key.link(), FlipReport.Kind.SWITCHOVER, unit.key.generation()))
                             .map(Event::report)
                             .orElse(null));
         }
@@ -256,7 +257,7 @@ final class LostTransactions {
         if (failover == null || written.isEmpty() || !failover.pending().isEmpty()) {
             return Optional.of("the failover's report does not list all of its partitions yet");
         }
-        if (!failover.lossless()) {
+        if (failover.kind() == FlipReport.Kind.FAILOVER && !failover.lossless()) {
             return Optional.of("the failover was not lossless after all, so only the old writer has all of it");
         }
         List<String> saved = unit.ranges.stream()

@@ -78,6 +78,7 @@ public final class Copies {
             if (!group.offsets().isEmpty() && isBareShareGroup(shard, name)) {
                 shard.remove(name, records);
             } else if (shard.isLive(name)) {
+                noteIfOutlived(shard, name, group, records);
                 return;
             }
             if (shard.isLocal(name)) {
@@ -88,6 +89,19 @@ public final class Copies {
             }
             replaceOffsets(shard, name, group, records);
         });
+    }
+
+    /** An idle share group of the link's topics gives way to a consumer group, as an idle consumer group does. */
+    private static void noteIfOutlived(
+            Shard shard, String name, WriterGroup<CoordinatorRecord> writers, List<CoordinatorRecord> records) {
+        Note outlived = Note.on(Note.Kind.OUTLIVED, name);
+        if (shard.group(name) instanceof ShareGroup group
+                && group.isEmpty()
+                && writers.offsets().keySet().stream().anyMatch(shard::carries)
+                && shard.sharePartitions(name).values().stream().allMatch(shard::carries)
+                && shard.notes().get(outlived) == null) {
+            shard.notes().put(outlived, records);
+        }
     }
 
     /** It holds nothing but the name, which a consumer group has taken on the writer. */
