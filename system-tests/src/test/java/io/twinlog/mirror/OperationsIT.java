@@ -172,9 +172,9 @@ class OperationsIT {
         List<TopicPartition> rolled = create(east, "rolled", 3);
         List<String> written = new ArrayList<>();
         Set<String> lost = Set.copyOf(exported(west));
-        // One record of the first case, and nine of the fourth with the one that its lost commit had written before the
-        // cut.
-        assertThat(lost).hasSize(10);
+        // Two records of the first case, of which its switchover aborted one. Nine of the fourth, with the one that its
+        // lost commit had written before the cut.
+        assertThat(lost).hasSize(11);
 
         for (int index = 0; index < 3; index++) {
             List<String> brokers = List.of("east/" + (101 + index), "west/" + (202 + index));
