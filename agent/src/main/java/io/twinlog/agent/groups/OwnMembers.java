@@ -1,5 +1,6 @@
 package io.twinlog.agent.groups;
 
+import io.twinlog.core.groups.ShareOffsets;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.fence.UnlinkedGroups;
 import io.twinlog.agent.groups.coordinator.Coordinator;
@@ -29,10 +30,7 @@ final class OwnMembers {
         boolean follows = shard.follows(client);
         boolean unlinked = !follows && shard.isUnlinked(group, Subscriptions.askedFor(request));
         broker.service(UnlinkedGroups.class).note(group, unlinked);
-        // A standby never touches a share group, so that needs no mark.
-        Coordinator coordinator = unlinked
-                        || request instanceof ShareGroupHeartbeatRequestData
-                        || marks(shard, group, follows).isEmpty()
+        Coordinator coordinator = unlinked || marks(shard, group, follows).isEmpty()
                 ? null
                 : coordinators.of(shard.link(), group);
         if (coordinator != null) {
@@ -52,7 +50,7 @@ final class OwnMembers {
         List<CoordinatorRecord> records = new ArrayList<>();
         if (follows && shard.takesNotes()) {
             claim(shard, group, true, records);
-        } else if (!follows && shard.access() == GroupAccess.COPIES && !shard.isLocal(group) && !shard.isCopy(group)) {
+        } else if (!follows && shard.access() == GroupAccess.COPIES && !shard.isLocal(group) && !shard.isCopy(group) && !shard.isCopy(ShareOffsets.holder(group))) {
             records.add(shard.markingLocal(group));
         }
         return records;

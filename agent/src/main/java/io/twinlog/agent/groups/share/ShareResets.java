@@ -1,5 +1,8 @@
 package io.twinlog.agent.groups.share;
 
+import io.twinlog.core.link.EpochBands;
+import io.twinlog.core.link.Cuts;
+import java.util.Set;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.call.Access;
 import io.twinlog.agent.groups.coordinator.Coordinator;
@@ -48,8 +51,11 @@ final class ShareResets {
     /** To each broker. */
     record SyncShareState() implements Call<Done> {}
 
-    /** @param uncut the offsets in partitions that are still closed */
-    private record Crossed(Map<Slot, Commit> cut, Map<Slot, Commit> uncut, Map<PartitionId, ShareState> states) {}
+    /**
+     * @param uncut the offsets in partitions that are still closed
+     * @param slots where the group may have gone on as the standby's own
+     */
+    private record Crossed(Map<Slot, Commit> cut, Map<Slot, Commit> uncut, Map<PartitionId, ShareState> states, Map<PartitionId, Slot> slots) {}
 
     ShareResets(Broker broker) {
         this.broker = broker;
@@ -82,6 +88,10 @@ final class ShareResets {
         Map<Slot, Long> offsets = new HashMap<>();
         crossed.cut().forEach((slot, start) -> offsets.put(slot, start.offset()));
         crossed.uncut().keySet().forEach(slot -> offsets.put(slot, ShareGroups.NO_START));
+        Map<Slot, ShareState> own = ownStates(name, crossed.slots(), generation);
+        own.entrySet().removeIf(each -> each.getValue().start() < offsets.getOrDefault(each.getKey(), Long.MAX_VALUE));
+        offsets.keySet().removeAll(own.keySet());
+        crossed.states().keySet().removeIf(id -> own.containsKey(crossed.slots().get(id)));
         alter(name, offsets);
         ShareGroups.await(StoredStarts.writeRuns(broker, name, crossed.states()).thenApply(written -> Done.DONE));
         return () -> ShareGroups.write(coordinator, generation, (shard, records) -> {
@@ -95,9 +105,26 @@ final class ShareResets {
             }
             crossed.cut()
                     .forEach((slot, start) -> ShareNotes.write(
-                            shard, name, slot, start.topicId(), ShareNotes.read(shard, name, slot, start), records));
+                            shard, name, slot, start.topicId(), own.getOrDefault(slot, ShareNotes.read(shard, name, slot, start)), records));
             return Done.DONE;
         });
+    }
+
+    private static Map<PartitionId, Slot> ownSlots(Shard shard, String name) {
+        Cuts cuts = shard.cuts();
+        boolean goesOn = cuts != null && !cuts.lossy() && shard.isLocal(name);
+        Map<PartitionId, Slot> slots = shard.sharePartitions(name);
+        slots.values().removeIf(slot -> !goesOn || !shard.covers(slot));
+        return slots;
+    }
+
+    /** What crosses of such a group is where it stood at an earlier flip. A standby's leaders are in the next band already. */
+    private Map<Slot, ShareState> ownStates(String name, Map<PartitionId, Slot> slots, int generation) {
+        Set<PartitionId> used = ShareGroups.await(StoredStarts.usedSince(
+                CoordinatorInternals.persister(broker), name, slots.keySet(), EpochBands.firstEpoch(generation)));
+        Map<Slot, ShareState> own = new HashMap<>();
+        ShareGroups.await(StoredStarts.readWhole(broker, name, used)).forEach((id, state) -> own.put(slots.get(id), state));
+        return own;
     }
 
     /** A restored topic's offsets come just before the topic, and Kafka would not take them yet. */
@@ -165,7 +192,7 @@ final class ShareResets {
     }
 
     private static Crossed crossed(Shard shard, String holder) {
-        Crossed crossed = new Crossed(new HashMap<>(), new HashMap<>(), new HashMap<>());
+        Crossed crossed = new Crossed(new HashMap<>(), new HashMap<>(), new HashMap<>(), ownSlots(shard, ShareOffsets.owner(holder)));
         shard.offsets(holder).forEach((slot, stored) -> {
             Commit cut = StoredOffsets.served(shard, holder, slot);
             if (cut != null) {

@@ -46,7 +46,16 @@ final class StoredStarts {
                                 Map.Entry::getKey, each -> each.getValue().startOffset())));
     }
 
-    /** The same, with what lies beyond each. */
+    /** Those whose state a leader of this epoch, or a later one, has read or written. */
+    static CompletableFuture<Set<PartitionId>> usedSince(
+            Persister persister, String group, Collection<PartitionId> partitions, int leaderEpoch) {
+        return summarize(persister, group, partitions).thenApply(all -> all.entrySet().stream()
+                .filter(each -> each.getValue().leaderEpoch() >= leaderEpoch)
+                .map(Map.Entry::getKey)
+                .collect(Collectors.toSet()));
+    }
+
+    /** As {@link #read}, with what lies beyond each. */
     static CompletableFuture<Map<PartitionId, ShareState>> readWhole(
             Broker broker, String group, Collection<PartitionId> partitions) {
         Map<PartitionId, ShareState> states = new ConcurrentHashMap<>();

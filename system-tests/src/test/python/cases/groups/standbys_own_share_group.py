@@ -1,0 +1,40 @@
+"""A share group only ever reads west, through a direct listener. Switchovers must not set it back to where it stood when west
+last wrote."""
+
+from coordinators import ONE_LOG
+from lib import Java, main, need, pair, until, write
+from queues import SETTINGS
+from synchronous import await_zero_loss
+
+
+def run_queue(p, cluster, step):
+    program = Java(p, "queue", "Queue", cluster, step)
+    until(lambda: "done" in program.lines, f"the step {step}", 120)
+    return program.lines[:-1]
+
+
+def switch_to(p, cluster):
+    await_zero_loss(p)
+    p.command("switchover", cluster)
+
+
+def consume(p, job):
+    write(p.clients, "t", [job, "end"])
+    got = run_queue(p, p.west, "read")
+    need(got == [job, "end"], f"after {job} was written, the group got {got}")
+
+
+def check():
+    with pair("--combined", *SETTINGS, *ONE_LOG) as p:
+        p.topics(t=1)
+        run_queue(p, p.east, "earliest")
+        consume(p, "first")
+        switch_to(p, p.west)
+        switch_to(p, p.east)
+        consume(p, "second")
+        switch_to(p, p.west)
+        consume(p, "third")
+        return "nothing came again"
+
+
+main(check)
