@@ -1,5 +1,6 @@
 package io.twinlog.agent.groups.share;
 
+import java.util.Set;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.groups.coordinator.CoordinatorInternals;
