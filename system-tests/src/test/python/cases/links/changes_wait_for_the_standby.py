@@ -23,7 +23,7 @@ from confluent_kafka.admin import (
 from lib import Java, admin, main, need, pair, until, write
 from linking import AUTHORIZER
 from logs import extent
-from nodes import nodes
+from nodes import metadata_log, nodes
 from synchronous import make_synchronous, protection
 
 KEPT = "123456789"
@@ -69,8 +69,7 @@ def read_everything(servers):
 def are_made(p):
     """By the broker's files, since it shows no client."""
     disk = Path(nodes(p, "east")[0]["log_dir"])
-    logs = Path(nodes(p, "east")[0]["dir"]).glob("**/__cluster_metadata-0/*.log")
-    metadata = b"".join(file.read_bytes() for file in logs)
+    metadata = metadata_log(p, "east")
     return (
         all(word.encode() in metadata for word in (KEPT, "payer", "User:clerk", "_byte_rate", '"decided":true'))
         and all((disk / name).exists() for name in ("new-0", "grown-1"))

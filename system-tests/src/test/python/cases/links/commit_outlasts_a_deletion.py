@@ -1,29 +1,62 @@
-"""A transaction commits after one of its topics has been deleted. The restored topic must have its part of that commit."""
+"""Transactions end after one of their topics has been deleted. Both clusters' kept copies must have their part of a commit,
+also of one that follows a switchover, and need no flag for it. An abort must not pass for its producer's next commit."""
 
 from confluent_kafka import Producer
+from lib import QUIET, admin, attempt, main, need, pair, read, until, write
+from synchronous import await_zero_loss
 
-from lib import QUIET, admin, main, need, pair, read, until, write
+ENDINGS = ("committed", "moved", "aborted")
+
+
+def begin(producer, *topics):
+    producer.begin_transaction()
+    for topic in topics:
+        for partition in (0, 1):
+            producer.produce(topic, "paid", partition=partition)
+    need(producer.flush(60) == 0, "inconclusive: the transaction has no records")
+
+
+def restored(cluster, topic):
+    """Whether it took the flag, and what it shows."""
+    name = f"saved-{topic}"
+    command = ("link", "restore-topic", "--bootstrap-server", cluster, "--topic", topic, "--as", name)
+    partial = attempt(*command).returncode != 0
+    if partial:
+        done = attempt(*command, "--accept-partial")
+        need(done.returncode == 0, f"inconclusive: {done.stderr}")
+    write(cluster, name, ["last"])
+    until(lambda: "last" in read(cluster, name), "the restored topic")
+    return partial, read(cluster, name)[:-1]
 
 
 def check():
     with pair("--mode", "sync", "--combined", "--set", "auto.create.topics.enable=false") as p:
-        p.topics(pay=1, receipts=1)
-        payer = Producer(
-            {"bootstrap.servers": p.east, "transactional.id": "payer", "transaction.timeout.ms": 600_000, **QUIET}
-        )
-        payer.init_transactions(60)
-        payer.begin_transaction()
-        for topic in ("pay", "receipts"):
-            payer.produce(topic, "paid", partition=0)
-        need(payer.flush(60) == 0, "inconclusive: the transaction has no records")
+        p.topics(receipts=2, **dict.fromkeys(ENDINGS, 2))
+        p.command("link alter", p.east, "--exclude-topics", "saved-.*")
+        await_zero_loss(p)
+        settings = {"bootstrap.servers": p.clients, "transaction.timeout.ms": 600_000, **QUIET}
+        payers = {topic: Producer({"transactional.id": topic, **settings}) for topic in ENDINGS}
+        for topic, payer in payers.items():
+            payer.init_transactions(60)
+            begin(payer, topic, "receipts")
         east = admin(p.east)
-        east.delete_topics(["pay"])["pay"].result(60)
-        payer.commit_transaction(60)
-        p.command("link restore-topic", p.east, "--topic", "pay", "--accept-partial")
-        write(p.east, "pay", ["last"])
-        until(lambda: "last" in read(p.east, "pay"), "the restored topic")
-        need("paid" in read(p.east, "pay"), "the restored topic lacks its part of a confirmed commit")
-        return "the commit is whole"
+        for deleted in east.delete_topics(list(ENDINGS)).values():
+            deleted.result(60)
+        payers["committed"].commit_transaction(60)
+        payers["aborted"].abort_transaction(60)
+        begin(payers["aborted"], "receipts")
+        payers["aborted"].commit_transaction(60)
+        p.command("switchover", p.west)
+        payers["moved"].commit_transaction(60)
+        await_zero_loss(p)
+        found = {(side, topic): restored(getattr(p, side), topic) for side in ("west", "east") for topic in ENDINGS}
+        wrong = {
+            key: result
+            for key, result in found.items()
+            if (result[1] != [] if key[1] == "aborted" else result != (False, ["paid"]))
+        }
+        need(not wrong, f"a restored topic lacks its part of a confirmed commit, or shows an abort: {wrong}")
+        return "the commits are whole"
 
 
-main(check, known="lacks its part")
+main(check)

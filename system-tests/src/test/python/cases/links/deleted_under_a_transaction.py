@@ -5,7 +5,7 @@ import threading
 
 from confluent_kafka import Consumer, Producer, TopicPartition
 
-from lib import QUIET, admin, attempt, committed, main, need, pair, patiently, until, write
+from lib import QUIET, admin, attempt, committed, main, need, pair, patiently, read, until, write
 from linking import commit
 from logs import configure
 
@@ -22,6 +22,7 @@ def keep_rolling(p, stop):
 def check():
     with pair("--set", "log.cleaner.backoff.ms=50", "--set", "auto.create.topics.enable=false") as p:
         p.topics(pay=1, receipts=1)
+        p.command("link alter", p.east, "--exclude-topics", "saved")
         write(p.east, "pay", ["a", "b"])
         patiently(lambda: commit(p.east, "clerks", "pay", 1))
         configure(p.east, "__consumer_offsets", EAGER)
@@ -38,18 +39,19 @@ def check():
         p.settle()
         east = admin(p.east)
         east.delete_topics(["pay"])["pay"].result(60)
-        payer.commit_transaction(60)
 
         def has_offsets(cluster):
             return [kept["groups"] for kept in p.command("link deleted-topics", cluster)["topics"]] == [1]
 
         until(lambda: has_offsets(p.east) and has_offsets(p.west), "both kept copies have the group's offset")
         stop.set()
-        p.command("link alter", p.east, "--exclude-topics", "saved")
-        for cluster in (p.east, p.east, p.west):
-            done = attempt("link", "restore-topic", "--bootstrap-server", cluster, "--topic", "pay", "--as", "saved")
-            need(done.returncode == 1 and "offsets 2 to 2" in done.stderr, f"the commit is not named: {done.stderr}")
-        p.command("link restore-topic", p.east, "--topic", "pay", "--as", "saved", "--accept-partial")
+        for cluster in (p.west, p.east):
+            restore = ("link", "restore-topic", "--bootstrap-server", cluster, "--topic", "pay", "--as", "saved")
+            for done in (attempt(*restore), attempt(*restore)):
+                need(done.returncode == 1 and "offsets 2 to 2" in done.stderr, f"it is not named: {done.stderr}")
+        payer.commit_transaction(60)
+        until(lambda: attempt(*restore).returncode == 0, "the writer's copy learns of the commit")
+        until(lambda: read(p.east, "saved") == ["a", "b", "paid"], "the commit in the restored topic")
         need(committed(p.east, "clerks", "saved") == 1, "the restored topic lacks its offset")
         return "the open transaction was named, and the offset kept"
 

@@ -5,6 +5,7 @@ import json
 import subprocess
 import threading
 import time
+from pathlib import Path
 
 from confluent_kafka import Producer
 
@@ -21,6 +22,12 @@ def configure(node, settings, file="server.properties"):
     """Later lines win. They take effect at the node's next start."""
     with open(f"{node['dir']}/{file}", "a") as out:
         out.writelines(f"{key}={value}\n" for key, value in settings.items())
+
+
+def metadata_log(p, cluster):
+    """As the cluster's first broker has it on disk."""
+    logs = Path(nodes(p, cluster)[0]["dir"]).glob("**/__cluster_metadata-0/*.log")
+    return b"".join(file.read_bytes() for file in logs)
 
 
 def advertise(node, peer):

@@ -42,7 +42,8 @@ final class DirectChanges {
     private final MetadataLog log;
     private final Set<Request> unanswered = Collections.synchronizedSet(Collections.newSetFromMap(new WeakHashMap<>()));
     private final Set<Wait> waits = ConcurrentHashMap.newKeySet();
-    private volatile boolean linked;
+    private final DirectReads reads = new DirectReads();
+private volatile boolean linked;
 
     private record Wait(Link link, long offset, boolean deletion, CompletableFuture<Done> crossed) {
         boolean endsAt(ControllerCalls.TellCrossed word) {
@@ -57,7 +58,7 @@ final class DirectChanges {
         this.log = log;
     }
 
-    void see(MetadataImage image) {
+    void see(MetadataImage image) { reads.see(image);
         linked = image.features().finalizedVersions().getOrDefault(AgentFeature.NAME, (short) 0)
                 >= ProtocolVersion.SIXTH;
     }
@@ -65,13 +66,15 @@ final class DirectChanges {
     void arrived(Request request) {
         if (linked
                 && !request.isForwarded()
-                && CHANGES.contains(request.header().apiKey())
+                && mayWait(request.header().apiKey())
                 && !isOfOneNode(request)) {
             unanswered.add(request);
         }
     }
 
-    /** Such settings do not cross, and any controller may be asked for its loggers. */
+    private static boolean mayWait(ApiKeys api) { return CHANGES.contains(api) || DirectReads.includes(api); }
+
+/** Such settings do not cross, and any controller may be asked for its loggers. */
     private static boolean isOfOneNode(Request request) {
         return request.body() instanceof IncrementalAlterConfigsRequest change
                 && change.data().resources().stream()
@@ -82,18 +85,13 @@ final class DirectChanges {
 
     /** True if the response will be sent later, when it passes here again. */
     boolean defer(RequestChannel channel, Request request, AbstractResponse response) {
-        if (!CHANGES.contains(request.header().apiKey())
+        if (!mayWait(request.header().apiKey())
                 || !unanswered.remove(request)
                 || !response.errorCounts().containsKey(Errors.NONE)) {
             return false;
         }
-        boolean deletion = request.header().apiKey() == ApiKeys.DELETE_TOPICS;
-        log.write("DirectChange", batch -> log.links())
-                .thenCompose(read -> Futures.all(read.answer().stream()
-                        .filter(link ->
-                                link.spec().synchronous() && link.state().inOffice())
-                        .map(link -> await(new Wait(link, read.offset(), deletion, new CompletableFuture<>())))
-                        .toList()))
+        CompletableFuture<?> wait = DirectReads.includes(request.header().apiKey()) ? reads.await(request) : awaitAll(request);
+wait
                 .whenCompleteAsync(
                         (crossed, failure) -> channel.sendResponse(
                                 request,
@@ -103,11 +101,18 @@ final class DirectChanges {
                                                 .getErrorResponse(
                                                         0,
                                                         Errors.REQUEST_TIMED_OUT.exception(
-                                                                "The change is made, but no broker has said that the standby has it."))));
+                                                                "A change is made, but no broker has said that the standby has it."))));
         return true;
     }
 
-    private CompletableFuture<Done> await(Wait wait) {
+    private CompletableFuture<?> awaitAll(Request request) {
+ boolean deletion = request.header().apiKey() == ApiKeys.DELETE_TOPICS;
+ return log.write("DirectChange", batch -> log.links()).thenCompose(read -> Futures.all(read.answer().stream()
+  .filter(link -> link.spec().synchronous() && link.state().inOffice())
+  .map(link -> await(new Wait(link, read.offset(), deletion, new CompletableFuture<>()))).toList()));
+}
+
+private CompletableFuture<Done> await(Wait wait) {
         waits.add(wait);
         return wait.crossed()
                 .orTimeout(LIMIT_SECONDS, TimeUnit.SECONDS)

@@ -1,4 +1,7 @@
 package io.twinlog.agent.fence;
+import java.util.TreeMap;
+import java.util.Map;
+import io.twinlog.core.sync.Outlasting;
 
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.log.Attachments;
@@ -51,4 +54,14 @@ public final class StoredDeletions {
                 .map(Deletion::topic)
                 .collect(Collectors.toSet());
     }
+
+/** By topic, where a decided deletion has left any. */
+public static Map<UUID, Outlasting> outlasting(LinkView view, Link link) {
+ Map<UUID, Outlasting> all = new TreeMap<>();
+ for (Deletion each : of(view, link)) {
+  Outlasting open = each.outlasting();
+  if (open != null && each.countsIn(link)) { all.put(each.topic(), open); }
+ }
+ return all;
+}
 }

@@ -1,4 +1,6 @@
 package io.twinlog.agent.sync;
+import io.twinlog.agent.fence.StoredDeletions;
+import io.twinlog.core.sync.Outlasting;
 
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Coverage;
@@ -63,7 +65,7 @@ final class DeletedCopies {
     }
 
     /** Blocks. A copy that is known to be empty is dropped. One that the controller refuses stays where it is. */
-    void setAside(Link link, List<TopicSpec> copies) {
+    void setAside(Link link, List<TopicSpec> copies, Map<UUID, Outlasting> outlasting) {
         Steps.Reconciled contents = look(link, copies);
         Map<String, List<Suffix>> ranges = contents.suffixes().stream().collect(Collectors.groupingBy(Suffix::topic));
         List<UUID> empty = new ArrayList<>();
@@ -71,7 +73,7 @@ final class DeletedCopies {
         long now = System.currentTimeMillis();
         for (TopicSpec copy : copies) {
             List<Suffix> held = ranges.getOrDefault(copy.name(), List.of());
-            if (held.isEmpty() && contents.done().containsAll(Orphans.partitions(List.of(copy)))) {
+            if (held.isEmpty() && contents.done().containsAll(TopicSpec.partitionsOf(List.of(copy)))) {
                 empty.add(copy.id());
             } else {
                 successor(metadata, copy.id())
@@ -86,7 +88,7 @@ final class DeletedCopies {
                                 null,
                                 marks(link, copy),
                                 false,
-                                false)));
+                                false, outlasting.get(copy.id()))));
             }
         }
         if (!empty.isEmpty()) {
@@ -98,21 +100,21 @@ final class DeletedCopies {
     }
 
     /** Blocks. On the writer, in place of a deletion. Returns the topics that are gone from the link. */
-    List<TopicSpec> keepOwn(Link link, List<TopicSpec> topics, Marks allEnds, Predicate<TopicSpec> whole) {
-        Steps.Reconciled contents = look(link, topics);
+    List<TopicSpec> keepOwn(Link link, List<TopicSpec> topics, Marks allEnds) {
+        Steps.Reconciled contents = look(link, topics); Map<UUID, Outlasting> outlasting = StoredDeletions.outlasting(metadata.seen().view(), link);
         long now = System.currentTimeMillis();
         List<Kept> kept = new ArrayList<>();
         for (TopicSpec topic : topics) {
             List<Suffix> held = contents.suffixes().stream()
                     .filter(range -> range.topic().equals(topic.name()))
                     .toList();
-            if (held.isEmpty() && contents.done().containsAll(Orphans.partitions(List.of(topic)))) {
+            if (held.isEmpty() && contents.done().containsAll(TopicSpec.partitionsOf(List.of(topic)))) {
                 continue;
             }
             Map<Integer, Mark> ends = new HashMap<>();
-            boolean atRest = whole.test(topic);
+            
             allEnds.byPartition().forEach((partition, end) -> {
-                if (atRest && partition.topic().equals(topic.id())) {
+                if ( partition.topic().equals(topic.id())) {
                     ends.put(partition.index(), end);
                 }
             });
@@ -122,7 +124,7 @@ final class DeletedCopies {
                     .reduce((one, later) -> later)
                     .orElseThrow(() -> new Refusal("it has been set aside too often"));
             kept.add(new Kept(
-                    id, link.name(), topic.name(), topic.id(), now, topic.settings(), held, null, ends, true, false));
+                    id, link.name(), topic.name(), topic.id(), now, topic.settings(), held, null, ends, true, false, outlasting.get(topic.id())));
         }
         Map<String, String> refused = kept.isEmpty() ? Map.of() : keep(link, kept, now);
         if (!refused.isEmpty()) {
@@ -152,7 +154,7 @@ final class DeletedCopies {
 
     private Map<Integer, Mark> marks(Link link, TopicSpec copy) {
         Coverage coverage = broker.service(Coverage.class);
-        return Orphans.partitions(List.of(copy)).stream()
+        return TopicSpec.partitionsOf(List.of(copy)).stream()
                 .filter(partition -> coverage.marked(link, partition) != null)
                 .collect(Collectors.toMap(PartitionId::index, partition -> coverage.mark(link, partition)));
     }
@@ -165,7 +167,7 @@ final class DeletedCopies {
 
     /** A broker that is silent holds up nothing: its partitions count as not empty. */
     private Steps.Reconciled look(Link link, List<TopicSpec> copies) {
-        var call = new Orphans.QuarantinePartitions(link.at(), Orphans.partitions(copies), true);
+        var call = new Orphans.QuarantinePartitions(link.at(), TopicSpec.partitionsOf(copies), true);
         Set<PartitionId> seen = new HashSet<>();
         List<Suffix> ranges = new ArrayList<>();
         Futures.await(Futures.all(broker.liveBrokers().stream()

@@ -1,4 +1,9 @@
 package io.twinlog.agent.sync;
+import java.util.Collection;
+import io.twinlog.core.sync.Outlasting;
+import java.util.ArrayList;
+import io.twinlog.agent.producers.OutlastingCommits;
+import io.twinlog.core.sync.DeletionSteps;
 
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
@@ -29,16 +34,11 @@ import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * On the writer's driver: carries out the stored {@link Deletion}s, in batches. The topics are brought to a recovery point,
- * and their deletion is decided. The standby then sets its copies aside, and the writer's go last. Where the standby lacked
- * a part, the writer sets its own copy aside too. Every step may be repeated, by any broker.
- */
+/** On the writer's driver: takes the stored {@link Deletion}s through their {@link DeletionSteps}, in batches. */
 final class DeletionDriver {
     private static final Logger LOG = LoggerFactory.getLogger(DeletionDriver.class);
 
-    /** Within the 30 s for which Kafka's clients wait by default. */
-    static final Duration PATIENCE = Duration.ofSeconds(20);
+    
 
     /** The standby must set all that are decided aside within the time that a change may wait. */
     private static final int BATCH_TOPICS = 50;
@@ -52,6 +52,7 @@ final class DeletionDriver {
     private final Confirmations confirmations;
     private final DeletedCopies copies;
     private final EarlyDeletions early;
+private final OutlastingCommits outlasting;
     private final Set<Work> running = ConcurrentHashMap.newKeySet();
 
     private record Work(String link, Set<String> keys) {}
@@ -62,13 +63,13 @@ final class DeletionDriver {
             LeavingCalls calls,
             Confirmations confirmations,
             DeletedCopies copies,
-            EarlyDeletions early) {
+            EarlyDeletions early, OutlastingCommits outlasting) {
         this.broker = broker;
         this.metadata = metadata;
         this.calls = calls;
         this.confirmations = confirmations;
         this.copies = copies;
-        this.early = early;
+        this.early = early; this.outlasting = outlasting;
     }
 
     /** Begins what is due. Does not block. */
@@ -114,8 +115,8 @@ final class DeletionDriver {
     private void run(Work work) {
         try {
             step(work, (link, each) -> !isLive(link, each), this::forget);
-            step(work, (link, each) -> isLive(link, each) && !each.decided(), this::decide);
-            step(work, (link, each) -> isLive(link, each) && each.decided(), this::finish);
+            step(work, (link, each) -> isLive(link, each) && !each.decided(), (link, ordered) -> DeletionSteps.decide(new LinkWriter(link), byTopic(ordered)));
+            step(work, (link, each) -> isLive(link, each) && each.decided(), (link, decided) -> DeletionSteps.finish(new LinkWriter(link), byTopic(decided)));
         } catch (NoAnswer | Refusal e) {
             LOG.info("A deletion of topics is tried again: link={} cause=\"{}\"", work.link(), e.getMessage());
             LockSupport.parkNanos(RETRY_PAUSE.toNanos());
@@ -143,48 +144,49 @@ final class DeletionDriver {
     }
 
     private void forget(Link link, List<Deletion> deletions) {
-        store(link, deletions.stream().collect(Collectors.toMap(Deletion::key, each -> "")));
+        attach(link, deletions.stream().collect(Collectors.toMap(Deletion::key, each -> "")));
     }
 
-    private void decide(Link link, List<Deletion> ordered) {
-        List<TopicSpec> topics = topics(ordered);
-        Leaving.Outcome outcome = Leaving.run(calls.pair(link, ids(topics)), Orphans.partitions(topics), PATIENCE);
-        List<TopicSpec> restless = topics.stream()
-                .filter(topic -> outcome.ends().offsetsOf(topic) == null)
-                .toList();
-        Map<String, String> decisions = new HashMap<>();
-        // The standby was not asked if one topic did not come to rest, so the others get another turn.
-        List<TopicSpec> leaving = restless.isEmpty() ? topics : restless;
-        for (TopicSpec topic : leaving) {
-            Deletion decided = Deletion.ordered(link, topic.id())
-                    .decide(outcome.covered() ? outcome.ends().offsetsOf(topic) : null);
-            boolean safe = outcome.covered() || ControllerCalls.Rename.fits(topic.partitions());
-            decisions.put(decided.key(), safe ? Json.write(decided) : "");
-        }
-        Link now = latest(link);
-        if (now.phase() == Phase.WRITING) {
-            early.note(now, outcome.covered() ? List.of() : leaving);
-            store(now, decisions);
-        }
-    }
+    private final class LinkWriter implements DeletionSteps.Writer {
+ private final Link link;
 
-    private void finish(Link link, List<Deletion> decided) {
-        if (!confirmations.await(link)) {
-            throw new NoAnswer("the standby has not set its copies aside");
-        }
-        List<TopicSpec> topics = topics(decided);
-        // A hold may have run out before the decision was stored, and let more records in.
-        Leaving.Ends ends = calls.pair(link, ids(topics)).hold(Leaving.Stage.CLOSED);
-        List<TopicSpec> lacking = topics.stream()
-                .filter(topic -> ends.offsetsOf(topic) == null
-                        || !decided.contains(Deletion.ordered(link, topic.id()).decide(ends.offsetsOf(topic))))
-                .toList();
-        if (!lacking.isEmpty()) {
-            early.note(latest(link), lacking);
-            copies.keepOwn(latest(link), lacking, ends.marks(), topic -> ends.offsetsOf(topic) != null);
-        }
-        metadata.change(new ControllerCalls.FinishDeletions(latest(link).at(), List.copyOf(ids(topics))));
-    }
+ LinkWriter(Link link) { this.link = link; }
+
+ @Override public Leaving.Pair pair(Collection<TopicSpec> topics) { return calls.pair(link, ids(topics)); }
+
+ @Override public Map<String, List<Outlasting.Transaction>> unfinished(Collection<TopicSpec> topics) {
+  return outlasting.unfinished(topics.stream().map(TopicSpec::name).collect(Collectors.toSet()));
+ }
+
+ @Override public void store(Map<TopicSpec, Deletion> decided) {
+  Map<String, String> decisions = new HashMap<>();
+  List<TopicSpec> uncovered = new ArrayList<>();
+  decided.forEach((topic, deletion) -> {
+   boolean covered = deletion.coveredOffsets() != null;
+   boolean safe = covered || ControllerCalls.Rename.fits(topic.partitions());
+   decisions.put(deletion.key(), safe ? Json.write(deletion) : "");
+   if (!covered) { uncovered.add(topic); }
+  });
+  Link now = latest(link);
+  if (now.phase() == Phase.WRITING) {
+   early.note(now, uncovered);
+   attach(now, decisions);
+  }
+ }
+
+ @Override public void awaitStandby() {
+  if (!confirmations.await(link)) { throw new NoAnswer("the standby has not set its copies aside"); }
+ }
+
+ @Override public void keepOwn(List<TopicSpec> topics, Leaving.Ends ends) {
+  early.note(latest(link), topics);
+  copies.keepOwn(latest(link), topics, ends.marks());
+ }
+
+ @Override public void delete(Collection<TopicSpec> topics) {
+  metadata.change(new ControllerCalls.FinishDeletions(latest(link).at(), List.copyOf(ids(topics))));
+ }
+}
 
     /** A link may degrade while a step waits. */
     private Link latest(Link link) {
@@ -198,19 +200,18 @@ final class DeletionDriver {
         return now;
     }
 
-    private void store(Link link, Map<String, String> changes) {
+    private void attach(Link link, Map<String, String> changes) {
         Attachments.store(broker, link, changes);
         metadata.current();
     }
 
-    private List<TopicSpec> topics(List<Deletion> deletions) {
-        return deletions.stream()
-                .flatMap(each -> metadata.topic(each.topic()).stream())
-                .map(topic -> LocalMetadata.describe(metadata.seen().image(), topic))
-                .toList();
-    }
+    private Map<TopicSpec, Deletion> byTopic(List<Deletion> deletions) {
+ Map<TopicSpec, Deletion> all = new HashMap<>();
+ deletions.forEach(each -> metadata.topic(each.topic()).ifPresent(topic -> all.put(LocalMetadata.describe(metadata.seen().image(), topic), each)));
+ return all;
+}
 
-    private static Set<UUID> ids(List<TopicSpec> topics) {
+    private static Set<UUID> ids(Collection<TopicSpec> topics) {
         return topics.stream().map(TopicSpec::id).collect(Collectors.toSet());
     }
 }

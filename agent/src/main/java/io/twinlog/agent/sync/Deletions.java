@@ -1,4 +1,5 @@
 package io.twinlog.agent.sync;
+import io.twinlog.core.sync.DeletionSteps;
 
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Leases;
@@ -121,7 +122,7 @@ final class Deletions {
     private void leave(Request request, Map<Link, List<TopicSpec>> byLink) {
         int askedMs = request.body(DeleteTopicsRequest.class).data().timeoutMs();
         long patienceMs = askedMs <= 0 ? Long.MAX_VALUE : Math.max(LEAST_PATIENCE.toMillis(), askedMs * 2L / 3);
-        Duration patience = Duration.ofMillis(Math.min(patienceMs, DeletionDriver.PATIENCE.toMillis()));
+        Duration patience = Duration.ofMillis(Math.min(patienceMs, DeletionSteps.PATIENCE.toMillis()));
         List<Left> left = new ArrayList<>();
         forwarded.put(request, left);
         List<CompletableFuture<Void>> each = new ArrayList<>();
@@ -138,7 +139,7 @@ final class Deletions {
     }
 
     private void leave(String name, List<TopicSpec> topics, Left left, Duration patience) {
-        Leaving.Outcome outcome = Leaving.run(left.pair(), Orphans.partitions(topics), patience);
+        Leaving.Outcome outcome = Leaving.run(left.pair(), TopicSpec.partitionsOf(topics), patience);
         Link link = broker.view().link(name);
         if (outcome.covered() || link == null) {
             return;
@@ -152,7 +153,7 @@ final class Deletions {
                 .toList();
         try {
             early.note(link, present);
-            left.setAside().addAll(copies.keepOwn(link, present, outcome.ends().marks(), topic -> outcome.whole()));
+            left.setAside().addAll(copies.keepOwn(link, present, outcome.ends().marks()));
         } catch (RuntimeException e) {
             String names = Names.some(present.stream().map(TopicSpec::name).toList());
             LOG.warn("Did not delete topics that the standby lacks: link={} topics={}", name, names, e);

@@ -75,7 +75,7 @@ final class Orphans {
         if (dropped.isEmpty()) {
             return List.of();
         }
-        Set<PartitionId> kept = partitions(oversized);
+        Set<PartitionId> kept = TopicSpec.partitionsOf(oversized);
         Set<PartitionId> extra = new HashSet<>();
         for (TopicSpec topic : dropped) {
             TopicImage copy = metadata.seen().image().topics().getTopic(LinkView.kafkaId(topic.id()));
@@ -116,7 +116,7 @@ final class Orphans {
 
     /** On an old writer: what the failover lost of topics that the new one has deleted since goes to quarantine too. */
     List<Suffix> dropSuffixes(Link link, List<TopicSpec> deleted, WriterCatalog.Offer writer, boolean dryRun) {
-        Set<PartitionId> partitions = partitions(deleted.stream()
+        Set<PartitionId> partitions = TopicSpec.partitionsOf(deleted.stream()
                 .filter(topic -> writer.deleted().contains(topic.id()))
                 .toList());
         if (partitions.isEmpty()
@@ -255,10 +255,5 @@ final class Orphans {
                 .toList();
     }
 
-    static Set<PartitionId> partitions(List<TopicSpec> topics) {
-        return topics.stream()
-                .flatMap(topic ->
-                        IntStream.range(0, topic.partitions()).mapToObj(index -> new PartitionId(topic.id(), index)))
-                .collect(Collectors.toSet());
-    }
+    
 }

@@ -1,4 +1,5 @@
 package io.twinlog.agent.sync;
+import io.twinlog.agent.broker.Outline;
 
 import io.twinlog.agent.broker.Clients;
 import io.twinlog.agent.broker.LinkView;
@@ -107,7 +108,7 @@ final class ReadGate {
                 request.body(DescribeConfigsRequest.class).data().resources().stream()
                         .map(asked -> new ConfigResource(
                                 ConfigResource.Type.forId(asked.resourceType()), asked.resourceName()))
-                        .filter(asked -> UncrossedChanges.covers(link, asked))
+                        .filter(asked -> Outline.covers(link, asked))
                         .anyMatch(asked -> UncrossedChanges.settingsDiffer(asked, crossed, now)
                                 || isReshaped(asked.name(), crossed, now));
             default ->

@@ -1,4 +1,6 @@
 package io.twinlog.agent.sync;
+import io.twinlog.core.call.ProtocolVersion;
+import io.twinlog.agent.broker.Outline;
 
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.sync.Confirmations.Outcome;
@@ -25,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * to have. It has every change confirmed that it sees, also one that no client waits for.
  */
 final class UncrossedChanges {
-    private static final ConfigResource DEFAULTS = new ConfigResource(ConfigResource.Type.BROKER, "");
+    static final String DEFAULT_POLICY = "log.cleanup.policy";
 
     private final Confirmations confirmations;
     private final Map<UUID, Uncrossed> byLink = new ConcurrentHashMap<>();
@@ -39,7 +41,17 @@ final class UncrossedChanges {
         this.confirmations = confirmations;
     }
 
-    /** On Kafka's metadata thread. */
+    /** At the broker's start, when it has no earlier metadata. A driver of release 0.5.0 stores no outline. */
+void recall() {
+ LinkView first = applied;
+ for (Link link : first.protocol() >= ProtocolVersion.SIXTH ? first.links() : List.<Link>of()) {
+  if (isWatched(link)) {
+   CrossedOutlines.recall(first.image(), link).ifPresent(crossed -> confirm(link, crossed, first.image()));
+  }
+ }
+}
+
+/** On Kafka's metadata thread. */
     void applied(LinkView view, MetadataDelta delta) {
         List<Link> watched = view.links().stream().filter(this::isWatched).toList();
         byLink.keySet().retainAll(watched.stream().map(link -> link.spec().id()).toList());
@@ -87,12 +99,12 @@ final class UncrossedChanges {
                 .configMapForResource(new ConfigResource(ConfigResource.Type.TOPIC, topic))
                 .getOrDefault(
                         TopicConfig.CLEANUP_POLICY_CONFIG,
-                        image.configs().configMapForResource(DEFAULTS).getOrDefault("log.cleanup.policy", ""));
+                        image.configs().configMapForResource(Outline.DEFAULTS).getOrDefault(DEFAULT_POLICY, ""));
     }
 
-    /** A topic has the cluster's defaults too. */
+    
     static boolean settingsDiffer(ConfigResource resource, MetadataImage one, MetadataImage other) {
-        return Stream.of(resource, resource.type() == ConfigResource.Type.TOPIC ? DEFAULTS : resource)
+        return Outline.sourcesOf(resource)
                 .anyMatch(each -> !one.configs()
                         .configMapForResource(each)
                         .equals(other.configs().configMapForResource(each)));
@@ -138,7 +150,7 @@ final class UncrossedChanges {
                 || (delta.topicsDelta() != null && reshaped(delta.topicsDelta()).anyMatch(link::coversTopic))
                 || (delta.configsDelta() != null
                         && delta.configsDelta().changes().keySet().stream()
-                                .anyMatch(resource -> covers(link, resource)));
+                                .anyMatch(resource -> Outline.covers(link, resource)));
     }
 
     private static Stream<String> reshaped(TopicsDelta topics) {
@@ -155,12 +167,5 @@ final class UncrossedChanges {
                         .map(TopicDelta::name));
     }
 
-    static boolean covers(LinkSpec link, ConfigResource resource) {
-        return switch (resource.type()) {
-            case TOPIC -> link.coversTopic(resource.name());
-            case GROUP -> link.coversGroup(resource.name());
-            case BROKER -> resource.isDefault();
-            default -> false;
-        };
-    }
+    
 }

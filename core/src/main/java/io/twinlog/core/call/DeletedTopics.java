@@ -1,4 +1,5 @@
 package io.twinlog.core.call;
+import io.twinlog.core.sync.Outlasting;
 
 import io.twinlog.core.Call;
 import io.twinlog.core.link.Internal;
@@ -24,6 +25,7 @@ public interface DeletedTopics {
      * @param marks where the recovery point lay, by partition; null before release 0.3.1
      * @param own whether the writer kept it, since its standby lacked a part
      * @param provisional whether the offsets are from a shadow that had yet to reach the deletion
+     * @param outlasting the transactions that were open at the deletion, as far as this cluster was told of them
      */
     record Kept(
             UUID id,
@@ -36,10 +38,11 @@ public interface DeletedTopics {
             @Nullable List<GroupOffset> offsets,
             @Nullable Map<Integer, Mark> marks,
             boolean own,
-            boolean provisional) {
+            boolean provisional, @Nullable Outlasting outlasting) {
         public Kept with(List<GroupOffset> collected, boolean early) {
-            return new Kept(id, link, topic, topicId, deletedMs, settings, ranges, collected, marks, own, early);
-        }
+            return new Kept(id, link, topic, topicId, deletedMs, settings, ranges, collected, marks, own, early, outlasting); }
+
+public Kept with(@Nullable Outlasting known) { return new Kept(id, link, topic, topicId, deletedMs, settings, ranges, offsets, marks, own, provisional, known); }
     }
 
     /** @param coordinator the group's partition of the offsets log */

@@ -12,20 +12,21 @@ import org.jspecify.annotations.Nullable;
  *
  * @param decided whether the topic is closed for good, and is no longer offered to the standby
  * @param coveredOffsets the sum of its partitions' ends, if the standby's recovery point had reached them all
+ * @param outlasting null if no transaction was open in it
  */
 public record Deletion(
         int generation,
         UUID topic,
         boolean decided,
-        @Nullable Long coveredOffsets) {
+        @Nullable Long coveredOffsets, @Nullable Outlasting outlasting) {
     public static final String PREFIX = "deleting.";
 
     public static Deletion ordered(Link link, UUID topic) {
-        return new Deletion(link.generation(), topic, false, null);
+        return new Deletion(link.generation(), topic, false, null, null);
     }
 
-    public Deletion decide(@Nullable Long covered) {
-        return new Deletion(generation, topic, true, covered);
+    public Deletion decide(@Nullable Long covered, @Nullable Outlasting open) {
+        return new Deletion(generation, topic, true, covered, open);
     }
 
     public String key() {

@@ -1,4 +1,8 @@
 package io.twinlog.core.sync;
+import io.twinlog.core.link.PartitionId;
+import java.util.Collection;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 import java.util.Collections;
 import java.util.List;
@@ -48,4 +52,8 @@ public record TopicSpec(
     TopicSpec inheriting(Set<String> keys) {
         return new TopicSpec(name, id, partitions, replicationFactor, settings, leaders, keys);
     }
+
+public static Set<PartitionId> partitionsOf(Collection<TopicSpec> topics) {
+ return topics.stream().flatMap(topic -> IntStream.range(0, topic.partitions()).mapToObj(index -> new PartitionId(topic.id(), index))).collect(Collectors.toSet());
+}
 }
