@@ -73,7 +73,7 @@ def are_made(p):
     return (
         all(word.encode() in metadata for word in (KEPT, "payer", "User:clerk", "_byte_rate", '"decided":true'))
         and all((disk / name).exists() for name in ("new-0", "grown-1"))
-        and extent(p.east, "trimmed")[0] == 2
+        
     )
 
 
@@ -118,6 +118,7 @@ def check():
         early += [line for line in quota.lines + quota_reader.lines if line.startswith("answered")]
         need(not early, f"answered behind a cut line: {early}")
         need(Path(nodes(p, "east")[0]["log_dir"], "deleted-0").exists(), "the writer deleted a topic first")
+        need(extent(p.east, "trimmed")[0] == 0, "the writer deleted records first")
 
         p.act("heal", "east")
         for answer in answers.values():

@@ -1,4 +1,5 @@
 package io.twinlog.agent.controller;
+import io.twinlog.core.link.StateCodec;
 
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.core.Futures;
@@ -72,7 +73,7 @@ final class RenamedTopics {
             List<ApiMessageAndVersion> records = plan(rename);
             checkLinks(rename.name(), records);
             if (!call.dryRun()) {
-                batch.addAll(records);
+                batch.addAll(records); LinkStore.write(StateCodec.changes(Map.of(), StateCodec.CLUSTER, Map.of(Successors.noteOfRestore(rename.to()), "{}")), batch);
             }
         } catch (ApiException e) {
             throw new Refusal("It cannot be restored as " + rename.name() + " (" + e.getMessage()
@@ -140,7 +141,7 @@ final class RenamedTopics {
             partition.setTopicId(to).setLeaderEpoch(Math.max(floor, partition.leaderEpoch() + 1));
             records.add(record);
         }
-        if (records.size() > Batch.MAX_RECORDS) {
+        if (records.size() >= Batch.MAX_RECORDS) {
             throw new Refusal("It has too many partitions for one change of the metadata.");
         }
         return records;

@@ -1,4 +1,5 @@
 package io.twinlog.agent.producers;
+import org.apache.kafka.coordinator.transaction.TransactionMetadata;
 import java.util.function.IntFunction;
 import io.twinlog.core.call.Address;
 import io.twinlog.agent.broker.Broker;
@@ -106,27 +107,22 @@ public final class OutlastingCommits {
             .orElseThrow(() -> new NoAnswer("this broker has no such log")).localLogOrException();
         long sinceMs = call.open().stream().mapToLong(Transaction::startMs).min().orElse(0) - SLACK_MS;
         Set<Long> producers = new HashSet<>();
-        Batches.scan(log, offsetAt(log, sinceMs), log.highWatermark(), batch -> batch.forEach(record -> {
-            if (TransactionLog.read(record.key(), record.value()) instanceof TransactionLog.TxnRecord found
-                    && found.metadata().state() == TransactionState.COMPLETE_COMMIT) {
-                call.open().stream()
-                    .filter(each -> each.id().equals(found.metadata().transactionalId()) && each.startMs() == found.metadata().txnStartTimestamp())
-                    .forEach(each -> producers.add(each.producerId()));
-            }
-        }));
-        return new Committed(producers);
-    }
+Set<Transaction> decided = new HashSet<>();
+Batches.scan(log, Logs.offsetBefore(log, sinceMs), log.highWatermark(), batch -> batch.forEach(record -> {
+ if (TransactionLog.read(record.key(), record.value()) instanceof TransactionLog.TxnRecord found) {
+  call.open().stream().filter(each -> completes(found.metadata(), each, decided)).forEach(each -> producers.add(each.producerId()));
+ }
+}));
+return new Committed(producers); }
 
-    private static long offsetAt(UnifiedLog log, long timeMs) {
-        try {
-            for (LogSegment segment : log.logSegments()) {
-                if (segment.largestTimestamp() >= timeMs) {
-                    return segment.timeIndex().lookup(timeMs).offset();
-                }
-            }
-            return log.logEndOffset();
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-    }
+/** A decision alone may never cross. Its completion follows it, and may have an {@linkplain Owners owner} for its start. */
+private static boolean completes(TransactionMetadata logged, Transaction open, Set<Transaction> decided) {
+ if (!logged.transactionalId().equals(open.id())) { return false; }
+ boolean same = logged.txnStartTimestamp() == open.startMs();
+ boolean follows = decided.remove(open);
+ if (same && logged.state() == TransactionState.PREPARE_COMMIT) { decided.add(open); }
+ return (same || follows) && logged.state() == TransactionState.COMPLETE_COMMIT;
+}
+
+    
 }

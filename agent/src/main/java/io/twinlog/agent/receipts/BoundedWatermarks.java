@@ -1,4 +1,5 @@
 package io.twinlog.agent.receipts;
+import io.twinlog.agent.mirror.replicas.Cleaning;
 
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Leases;
@@ -40,7 +41,7 @@ final class BoundedWatermarks {
         this.protections = protections;
         this.leases = leases;
         this.mirror = mirror;
-        this.ledgers = ledgers;
+        this.ledgers = ledgers; broker.service(Cleaning.class).retainFrom(ledgers::retainedFrom);
         this.onWait = onWait;
     }
 

@@ -1,4 +1,5 @@
 package io.twinlog.agent.receipts;
+import io.twinlog.core.groups.Verdict.Sender;
 
 import io.twinlog.agent.broker.Protections.Holding;
 import io.twinlog.agent.log.LocalMarks;
@@ -20,7 +21,10 @@ import org.jspecify.annotations.Nullable;
 final class Ledger {
     private static final long MOVING_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-    final Partition partition;
+    /** Outlasts the pauses of a full line, and an election on the standby. */
+private static final long RETAINING_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+final Partition partition;
     final LogBytes bytes;
 
     private final Link first;
@@ -31,7 +35,7 @@ final class Ledger {
     private volatile long receipt = Lateness.NO_RECEIPT;
     private volatile Progress.@Nullable Sender sender;
     private volatile long passable = Long.MAX_VALUE;
-    private volatile boolean lagsBehind;
+    private volatile boolean lagsBehind; private volatile long pacedNanos = System.nanoTime() - RETAINING_NANOS;
     private final AtomicBoolean handedOver = new AtomicBoolean();
     private final AtomicBoolean queued = new AtomicBoolean();
     private Progress.@Nullable Sender observedSender;
@@ -195,8 +199,10 @@ final class Ledger {
 
     /** Likewise. */
     void measured(boolean close) {
-        lateness.measured(close);
-    }
+        lateness.measured(close); pacedNanos = System.nanoTime(); }
+
+/** What must not expire yet. While writes are paced by a copy that moves, its backlog only shrinks, and so fills no disk. */
+long retainedFrom() { return receipt != Lateness.NO_RECEIPT && System.nanoTime() - pacedNanos < RETAINING_NANOS ? receipt : Long.MAX_VALUE; }
 
     /** For the same thread. */
     boolean isBeingCopied(long nowNanos) {

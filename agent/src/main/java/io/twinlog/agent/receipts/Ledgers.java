@@ -1,4 +1,6 @@
 package io.twinlog.agent.receipts;
+import org.apache.kafka.storage.internals.log.UnifiedLog;
+import io.twinlog.agent.log.Logs;
 
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
@@ -47,7 +49,13 @@ final class Ledgers {
         return known != null && known.partition == partition && known.serves(link) ? known : null;
     }
 
-    /** Null unless this broker leads the partition as the writer of that generation. */
+    /** See {@link Ledger#retainedFrom}. */
+long retainedFrom(UnifiedLog log) {
+ Link link = broker.view().linkOfTopic(log.topicPartition().topic());
+ return Logs.partition(broker, log.topicPartition()).map(partition -> link == null ? null : find(link, partition)).map(Ledger::retainedFrom).orElse(Long.MAX_VALUE);
+}
+
+/** Null unless this broker leads the partition as the writer of that generation. */
     @Nullable
     Ledger open(Link link, Partition partition) {
         Ledger known = find(link, partition);

@@ -165,7 +165,7 @@ final class QuarantineStore implements Quarantine {
                     attempts.remove(attemptKey);
                     throw new NoAnswer(source + " was truncated while it was saved");
                 }
-                index.put(INDEX + id, copied);
+                enter(copied);
             }
         }
         earlier.filter(saved -> !saved.equals(saved.droppedIn(link)))
@@ -174,7 +174,14 @@ final class QuarantineStore implements Quarantine {
         return range;
     }
 
-    /** Blocks. Returns the range's ID. */
+    /** Another broker may have saved the range meanwhile, and it may have been replayed or purged. */
+private void enter(Saved own) {
+ if (ranges.putFirst(own.id(), own).filter(stands -> stands.pieces().stream().findFirst().equals(own.pieces().stream().findFirst())).isEmpty()) {
+  removePieces(own);
+ }
+}
+
+/** Blocks. Returns the range's ID. */
     String save(Link link, DroppedTails.Tail tail) {
         byte[] batches = tail.batches();
         String id = id(tail.topicId(), tail.range(), "tail/" + Arrays.hashCode(batches));
@@ -189,9 +196,7 @@ final class QuarantineStore implements Quarantine {
             byte[] value = Packet.write(new Piece(id, tail.range().topic(), part));
             offsets.add(pieces.append(storePartition, new LogCalls.Entry(key + "/" + offsets.size(), value)));
         }
-        index.put(
-                INDEX + id,
-                new Saved(
+        enter(new Saved(
                         id,
                         link.name(),
                         link.generation(),
@@ -215,12 +220,8 @@ final class QuarantineStore implements Quarantine {
         }
         int storePartition = Math.floorMod(id.hashCode(), pieces.partitions());
         Quarantined.Transactions saved = parts.save(id, cut.suffixEnd(), pieces, storePartition);
-        // Another leader may have saved it meanwhile, and a replay have begun.
-        if (ranges.get(id).isEmpty()) {
-            long now = System.currentTimeMillis();
-            index.put(
-                    INDEX + id,
-                    new Saved(
+        long now = System.currentTimeMillis();
+            enter(new Saved(
                             id,
                             link.name(),
                             link.generation(),
@@ -231,9 +232,7 @@ final class QuarantineStore implements Quarantine {
                             0,
                             storePartition,
                             List.of(),
-                            null,
-                            saved));
-        }
+                            null, saved));
     }
 
     private void store(HeldRanges.Held range, HeldFiles.Contents contents) {
@@ -243,11 +242,8 @@ final class QuarantineStore implements Quarantine {
                 range.key().toString(),
                 absent -> new Attempt(range.id(), pieces, memory, storePartition, suffix.suffixStart()));
         attempt.copy(suffix.topic(), contents);
-        // Another holder may have been asked meanwhile.
-        if (ranges.get(range.id()).isEmpty()) {
-            index.put(
-                    INDEX + range.id(),
-                    new Saved(
+        
+            enter(new Saved(
                             range.id(),
                             range.link(),
                             range.generation(),
@@ -258,9 +254,7 @@ final class QuarantineStore implements Quarantine {
                             attempt.bytes,
                             storePartition,
                             attempt.offsets,
-                            null,
-                            null));
-        }
+                            null, null));
         attempts.remove(range.key().toString());
     }
 
@@ -407,12 +401,7 @@ final class QuarantineStore implements Quarantine {
         }
         events.purged(doomed, caller);
         for (Saved saved : doomed) {
-            Optional<String> attempt = saved.pieces().stream()
-                    .findFirst()
-                    .flatMap(first -> stored(saved.storePartition(), first))
-                    // A power failure under an earlier release may have given the offset to another range.
-                    .filter(record -> piece(record).savedId().equals(saved.id()))
-                    .map(record -> Utils.utf8(record.key()).split("/", 2)[0]);
+            
             Quarantined.Transactions parts = saved.transactions();
             if (parts != null && !parts.committers().isEmpty()) {
                 index.put(
@@ -421,13 +410,17 @@ final class QuarantineStore implements Quarantine {
             }
             index.remove(INDEX + saved.id());
             leftovers.purged(saved);
-            attempt.ifPresent(key -> removePieces(saved, key, saved.pieces().size()));
-            if (parts != null) {
-                removePieces(saved, parts.key(), parts.pieces().size());
-            }
-        }
-        return new Listing(doomed);
-    }
+            removePieces(saved); } return new Listing(doomed); }
+
+private void removePieces(Saved saved) {
+ saved.pieces().stream().findFirst().flatMap(first -> stored(saved.storePartition(), first))
+ // A power failure under an earlier release may have given the offset to another range.
+ .filter(record -> piece(record).savedId().equals(saved.id()))
+ .map(record -> Utils.utf8(record.key()).split("/", 2)[0])
+ .ifPresent(key -> removePieces(saved, key, saved.pieces().size()));
+ Quarantined.Transactions parts = saved.transactions();
+ if (parts != null) { removePieces(saved, parts.key(), parts.pieces().size()); }
+}
 
     private void removePieces(Saved saved, String key, int count) {
         for (int from = 0; from < count; from += TOMBSTONES_PER_BATCH) {

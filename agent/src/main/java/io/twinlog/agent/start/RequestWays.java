@@ -39,7 +39,7 @@ final class RequestWays {
                     .after("LateAnswers", "ClosedReads", "Resets", "FirstFetches"),
             Way.of(ApiKeys.FIND_COORDINATOR).before("ConnectTasks").after("Following"),
             Way.of(ApiKeys.DELETE_RECORDS)
-                    .before("FinalRefusals", "StaleDeletions")
+                    .before("FinalRefusals", "StaleDeletions", "EarlyStarts")
                     .gate("ChangeGate")
                     .after("Acknowledgements"),
             Way.of(ApiKeys.OFFSET_FOR_LEADER_EPOCH)

@@ -66,10 +66,11 @@ final class Confirmations {
         final Map<PartitionId, Long> starts;
 
         final CompletableFuture<Outcome> outcome = new CompletableFuture<>();
-        final long beganNanos;
+        final Duration startPatience;
+final long beganNanos;
         long heardNanos;
 
-        Wait(Link link, Map<PartitionId, Long> starts, long nowNanos) {
+        Wait(Link link, Map<PartitionId, Long> starts, Duration startPatience, long nowNanos) { this.startPatience = startPatience;
             this.link = link;
             this.starts = starts;
             beganNanos = nowNanos;
@@ -115,7 +116,12 @@ final class Confirmations {
     }
 
     CompletableFuture<Outcome> starts(Link link, Map<PartitionId, Long> starts) {
-        Wait wait = new Wait(link, starts, loop.nanos());
+        return begin(new Wait(link, starts, START_PATIENCE, loop.nanos())); }
+
+/** For starts that this cluster has yet to take. */
+CompletableFuture<Outcome> storedStarts(Link link, Map<PartitionId, Long> starts) { return begin(new Wait(link, starts, Duration.ZERO, loop.nanos())); }
+
+private CompletableFuture<Outcome> begin(Wait wait) {
         loop.execute(() -> {
             waits.add(wait);
             review();
@@ -139,7 +145,7 @@ final class Confirmations {
         Link now = links.apply(wait.link.name());
         if (now == null || !now.spec().id().equals(wait.link.spec().id())) {
             wait.outcome.complete(Outcome.STANDS);
-        } else if (now.phase() == Phase.DEPOSED) {
+        } else if (now.phase() == Phase.DEPOSED || (wait.startPatience.isZero() && !now.phase().takesWrites())) {
             wait.outcome.complete(Outcome.DEPOSED);
         } else if (now.state().inOffice() && now.generation() == wait.link.generation()) {
             // A standby copies the metadata afresh before it is level again.
@@ -190,7 +196,7 @@ final class Confirmations {
     private Positions overdueStarts(List<Wait> asked) {
         Map<PartitionId, Position> starts = new HashMap<>();
         asked.stream()
-                .filter(wait -> loop.nanos() - wait.beganNanos > START_PATIENCE.toNanos())
+                .filter(wait -> loop.nanos() - wait.beganNanos >= wait.startPatience.toNanos())
                 .forEach(wait -> wait.starts.forEach((log, start) -> starts.merge(
                         log,
                         new Position(start, -1),

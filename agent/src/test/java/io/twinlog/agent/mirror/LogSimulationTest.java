@@ -107,7 +107,8 @@ class LogSimulationTest {
                 arguments(
                         SimWeakening.COPY_GOES_ON_WITH_ANOTHER_LEADER, "latest-value-kept", "CHANGE_LEADER_IN_A_COPY"),
                 arguments(SimWeakening.LATER_GAP_PASSES_FOR_AN_OLD_ONE, "opened-whole", "ANSWER_A_COPY_LATE"),
-                arguments(SimWeakening.OLD_TIMESTAMPS_EMPTY_A_REPLICA, "replica-keeps-log", "RESTART_IN_A_BACKFILL"),
+                arguments(SimWeakening.PRODUCERS_CLOCK_HIDES_A_MARKER, "latest-value-kept", "CHANGE_LEADER_UNDER_A_FAST_CLOCK"),
+arguments(SimWeakening.OLD_TIMESTAMPS_EMPTY_A_REPLICA, "replica-keeps-log", "RESTART_IN_A_BACKFILL"),
                 arguments(
                         SimWeakening.DELETED_TRANSACTION_STAYS_OPEN,
                         "open-transactions-end",

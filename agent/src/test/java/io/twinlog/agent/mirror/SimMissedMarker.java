@@ -8,14 +8,14 @@ import org.apache.kafka.common.record.internal.ControlRecordType;
 final class SimMissedMarker {
     private SimMissedMarker() {}
 
-    static void stage(SimSchedule steps, SimWorld world, RandomGenerator random) {
+    static void stage(SimSchedule steps, SimWorld world, RandomGenerator random, int hoursAhead) {
         SimCluster writer = world.writer;
         SimBroker cleaned = writer.brokers.get(1);
         SimBroker late = writer.brokers.get(2);
         if (!world.topic.compact) {
             return;
         }
-        world.transact(SimWorld.KEYS + 1, ControlRecordType.ABORT);
+        world.begin(SimWorld.KEYS + 1, SimEdges.currentTimeMillis() + hoursAhead * SimWorld.HOUR_MILLIS); world.end(ControlRecordType.ABORT);
         for (int pass = 0; pass < 4; pass++) {
             world.transact(0, ControlRecordType.COMMIT);
             steps.waitHours();

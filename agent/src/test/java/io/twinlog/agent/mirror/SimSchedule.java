@@ -161,7 +161,8 @@ public final class SimSchedule implements BiFunction<Long, BitSet, List<String>>
             case HAND_A_DOUBT_ON -> world.choices.handADoubtOn(random);
             case ACCEPT_RESTORE_AND_UPGRADE -> acceptRestoreAndUpgrade();
             case ELECT_A_HALF_COPIED_WRITER -> electAHalfCopiedWriter(random);
-            case CHANGE_LEADER_IN_A_COPY -> SimMissedMarker.stage(this, world, random);
+            case CHANGE_LEADER_IN_A_COPY -> SimMissedMarker.stage(this, world, random, 0);
+case CHANGE_LEADER_UNDER_A_FAST_CLOCK -> SimMissedMarker.stage(this, world, random, 1000);
             case RESTART_IN_A_BACKFILL -> SimMissedMarker.stageBackfill(this, world, random);
             case ANSWER_A_COPY_LATE -> SimLateAnswer.stage(this, world, random);
             case FILE_AN_EPOCH_LATE -> new SimKafkasFaults(this, world, random).fileAnEpochLate();

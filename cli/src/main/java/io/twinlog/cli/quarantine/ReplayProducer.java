@@ -52,7 +52,8 @@ final class ReplayProducer implements AutoCloseable {
     private static final long SIGNAL_POLL_MS = 50;
 
     private final KafkaProducer<byte[], byte[]> producer;
-    private final boolean compresses;
+    private final ExactHeaders headers = new ExactHeaders();
+private final boolean compresses;
     private final Thread onSignal = new Thread(this::stop, "abort-replay");
     private volatile boolean stopping;
     private final Metric throttle;
@@ -74,7 +75,7 @@ final class ReplayProducer implements AutoCloseable {
         settings.put(ProducerConfig.BUFFER_MEMORY_CONFIG, Long.MAX_VALUE / 2);
         settings.put(ProducerConfig.METRICS_SAMPLE_WINDOW_MS_CONFIG, 1_000);
         compresses = codec != CompressionType.NONE;
-        producer = new KafkaProducer<>(settings, new ByteArraySerializer(), new ByteArraySerializer());
+        producer = new KafkaProducer<>(settings, new ByteArraySerializer(), headers);
         throttle = producer.metrics().values().stream()
                 .filter(metric -> metric.metricName().name().equals("produce-throttle-time-max"))
                 .findAny()
@@ -160,7 +161,7 @@ final class ReplayProducer implements AutoCloseable {
             long bytes = Math.max(1, Copies.bytes(record));
             count(bytes);
             try {
-                producer.send(record, (place, error) -> {
+                headers.expect(record.headers()); producer.send(record, (place, error) -> {
                     if (error == null) {
                         stored.add(place);
                     } else if (isRefusal(error)) {

@@ -1,4 +1,5 @@
 package io.twinlog.core.mirror;
+import io.twinlog.core.link.Position;
 
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.PartitionId;
@@ -13,14 +14,15 @@ import org.jspecify.annotations.Nullable;
  * @param leaderEpoch the log's, when this became known
  * @param serial orders those of one leader epoch
  * @param lostBelow if SHORT or CHOSEN: the records that the log lacks are of earlier leader epochs than this one
+ * @param chosenWith if CHOSEN: a place that the log had afterwards, so that a further loss shows; null until its leader has noted one
  */
-public record Standing(PartitionId partition, int leaderEpoch, int serial, Kind kind, int lostBelow) {
+public record Standing(PartitionId partition, int leaderEpoch, int serial, Kind kind, int lostBelow, @Nullable Position chosenWith) {
     /** Starts the names of the attachments, each of which is a {@link Note}. */
     public static final String PREFIX = "standing.";
 
     private static final Comparator<Standing> ORDER = Comparator.comparingInt(Standing::leaderEpoch)
             .thenComparingInt(Standing::serial)
-            .thenComparing(Standing::kind);
+            .thenComparing(Standing::kind).thenComparing(standing -> standing.chosenWith != null);
 
     /** Of two that were made without knowing of each other, the later kind counts. */
     public enum Kind {
@@ -47,17 +49,19 @@ public record Standing(PartitionId partition, int leaderEpoch, int serial, Kind 
 
     /** The first of a leader epoch. */
     public static Standing atElection(PartitionId partition, int leaderEpoch, Kind kind) {
-        return new Standing(partition, leaderEpoch, 0, kind, leaderEpoch);
+        return new Standing(partition, leaderEpoch, 0, kind, leaderEpoch, null);
     }
 
     /** One that replaces the last that is known. */
     public static Standing after(
             @Nullable Standing last, PartitionId partition, int leaderEpoch, Kind kind, int lostBelow) {
         int serial = last != null && last.leaderEpoch == leaderEpoch ? last.serial + 1 : 1;
-        return new Standing(partition, leaderEpoch, serial, kind, Math.max(leaderEpoch, lostBelow));
+        return new Standing(partition, leaderEpoch, serial, kind, Math.max(leaderEpoch, lostBelow), null);
     }
 
-    public static Standing latest(Standing one, Standing other) {
+    public Standing with(Position place) { return new Standing(partition, leaderEpoch, serial, kind, lostBelow, place); }
+
+public static Standing latest(Standing one, Standing other) {
         return ORDER.compare(one, other) >= 0 ? one : other;
     }
 

@@ -1,4 +1,6 @@
 package io.twinlog.core.point;
+import io.twinlog.core.point.PointKeeper.Freshness;
+import io.twinlog.core.point.PointCalls.LogEnds;
 
 import io.twinlog.core.Futures;
 import io.twinlog.core.NoAnswer;
@@ -139,7 +141,9 @@ public final class PointFollower {
     public CompletableFuture<Done> firstPoint() {
         return firstPoint.thenApply(stored -> {
             Set<PartitionId> unmarked = unmarked();
-            if (!unmarked.isEmpty() && !widened) {
+            // After an accepted restore, a shadow without a mark may still hold the history that was given up.
+unmarked.removeIf(partition -> widened && !Layout.isLog(partition));
+if (!unmarked.isEmpty()) {
                 throw new NoAnswer(describe(unmarked) + " must catch up to join the recovery point");
             }
             return stored;

@@ -1,4 +1,5 @@
 package io.twinlog.core.sync;
+import java.util.Set;
 
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -14,22 +15,26 @@ public final class Successors {
     /** The same topic can be set aside again, once a writer that was restored has brought it back. */
     private static final int CHOICES = 4;
 
-    /** A topic may be deleted and restored three times while a broker is away. */
+    /** Between two restores there are two steps, but release 0.5.0 noted none. */
     private static final int MISSED_STEPS = 6;
 
     private Successors() {}
 
-    /** Those that pass the test, of the first step that has any. */
-    public static List<UUID> nearest(UUID topic, Predicate<UUID> exists) {
-        List<UUID> step = List.of(topic);
-        for (int steps = 0; steps < MISSED_STEPS; steps++) {
-            step = step.stream().flatMap(id -> of(id).stream()).toList();
-            if (step.stream().anyMatch(exists)) {
-                return step.stream().filter(exists).toList();
-            }
-        }
-        return List.of();
-    }
+    /** The name of the cluster's attachment which says that a restore gave a topic this ID. It stays for good. */
+public static String noteOfRestore(UUID topic) { return "restored." + topic; }
+
+/** Those that exist, of the first step that has any. The search begins anew from each restore on the way. */
+public static List<UUID> nearest(UUID topic, Predicate<UUID> exists, Set<String> notes) {
+ List<UUID> step = List.of(topic);
+ for (int steps = 0; steps < MISSED_STEPS; ) {
+  step = step.stream().flatMap(id -> of(id).stream()).toList();
+  if (step.stream().anyMatch(exists)) { return step.stream().filter(exists).toList(); }
+  List<UUID> restored = step.stream().filter(id -> notes.contains(noteOfRestore(id))).toList();
+  step = restored.isEmpty() ? step : restored;
+  steps = restored.isEmpty() ? steps + 1 : 0;
+ }
+ return List.of();
+}
 
     public static List<UUID> of(UUID topic) {
         return IntStream.range(0, CHOICES)

@@ -1,4 +1,8 @@
 package io.twinlog.agent.mirror.align;
+import io.twinlog.agent.mirror.writer.SourceLogs.SourceLog;
+import io.twinlog.core.link.Phase;
+import io.twinlog.agent.log.OwnRecords;
+import io.twinlog.agent.broker.Coverage;
 
 import static io.twinlog.agent.mirror.align.Attempts.orPostpone;
 
@@ -130,7 +134,7 @@ public final class Aligner {
                     link,
                     attempt,
                     route,
-                    link.state().hasRejoinOrder() ? source.forOldWriter(link.generation()) : source,
+                    forCopy(link, copy, route, source),
                     Logs.describe(
                             copy.leader.log(),
                             cleanedBelow,
@@ -146,7 +150,16 @@ public final class Aligner {
         carryOut(link, described, plans, restored.get());
     }
 
-    /** @param restored see {@link Restores#suspects} */
+    /** The source may have deleted records since a topic was admitted to the link. What it cannot vouch for goes to quarantine. */
+private SourceLogs.SourceLog forCopy(Link link, Copy copy, Sources.Route route, SourceLogs.SourceLog source) {
+ if (link.state().hasRejoinOrder()) { return source.forOldWriter(link.generation()); }
+ boolean isNew = AddedTopics.isUncompared(broker.view(), link, copy.leader)
+   || (link.phase() == Phase.REJOINING && !link.state().whole() && broker.service(Coverage.class).marked(link, copy.leader.id()) == null);
+ return copy.shadow == null && isNew && OwnRecords.areUnproven(copy.leader, source.log().lineage(), route.sourceEpoch())
+   ? source.withConflict(copy.leader.log().logStartOffset()) : source;
+}
+
+/** @param restored see {@link Restores#suspects} */
     private void carryOut(Link link, SourceLogs.Described described, List<Plan> plans, boolean restored) {
         Set<Copy> kept = lastReplica.compare(link, described.state(), plans, restored);
         List<Plan> changes = new ArrayList<>();

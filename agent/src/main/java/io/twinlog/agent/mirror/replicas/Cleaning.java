@@ -1,4 +1,5 @@
 package io.twinlog.agent.mirror.replicas;
+import java.util.function.ToLongFunction;
 
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Coverage;
@@ -52,7 +53,7 @@ public final class Cleaning {
     private final Broker broker;
     private final Map<UUID, Holds> holds = new ConcurrentHashMap<>();
 
-    private volatile Predicate<String> hasUncrossedSettings = topic -> false;
+    private volatile Predicate<String> hasUncrossedSettings = topic -> false; private volatile ToLongFunction<UnifiedLog> retainedFrom = log -> Long.MAX_VALUE;
 
     /** To each broker of the writer: the standby keeps these partitions up to here, whatever happens. */
     record AllowCleaning(UUID link, int generation, Positions below) implements Call<Done> {}
@@ -74,7 +75,10 @@ public final class Cleaning {
         this.hasUncrossedSettings = hasUncrossedSettings;
     }
 
-    /** The offset from which a local log must not be compacted. */
+    /** Nothing of a log expires from that offset on. */
+public void retainFrom(ToLongFunction<UnifiedLog> offset) { retainedFrom = offset; }
+
+/** The offset from which a local log must not be compacted. */
     public long limit(UnifiedLog log) {
         String topic = log.topicPartition().topic();
         boolean offsets = broker.links().stream()
@@ -261,13 +265,14 @@ public final class Cleaning {
         return hasUncrossedSettings.test(log.topicPartition().topic()) || AbortedParts.areUnsaved(broker, link, log);
     }
 
-    /** Of the segments that retention would delete, those whose records are deleted already. */
-    public static List<LogSegment> belowStart(UnifiedLog log, List<LogSegment> expired) {
+    /** Of the segments that retention would delete, those that may go. Any may whose records are deleted already. */
+public List<LogSegment> deletable(UnifiedLog log, List<LogSegment> expired) {
+long below = Math.max(log.logStartOffset(), mayExpire(log) ? retainedFrom.applyAsLong(log) : 0);
+if (below == Long.MAX_VALUE) { return expired; }
         List<LogSegment> deletable = new ArrayList<>();
         List<LogSegment> all = expired.isEmpty() ? expired : log.logSegments();
         for (int i = 0; i < expired.size(); i++) {
-            if ((i + 1 < all.size() ? all.get(i + 1).baseOffset() : log.logEndOffset()) <= log.logStartOffset()) {
-                deletable.add(expired.get(i));
+            if ((i + 1 < all.size() ? all.get(i + 1).baseOffset() : log.logEndOffset()) <= below) { deletable.add(expired.get(i));
             }
         }
         return deletable;

@@ -1,4 +1,5 @@
 package io.twinlog.agent.mirror.replicas;
+import io.twinlog.agent.log.Batches;
 
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
@@ -93,7 +94,7 @@ public final class CompactedFollowers {
                 return log.activeProducers().stream()
                                 .anyMatch(producer -> producer.currentTxnStartOffset() >= 0
                                         && producer.currentTxnStartOffset() < source.from()
-                                        && producer.lastTimestamp() < expiredMs
+                                        
                                         && !ended.contains(producer.producerId()))
                         && !isRecent(log, expiredMs);
             }
@@ -105,21 +106,11 @@ public final class CompactedFollowers {
         return false;
     }
 
-    /**
-     * A producer may stamp its records with a time long past, but its marker comes after all that this log holds. Other
-     * producers' clocks may be ahead, so those count only by a margin.
-     */
-    private static boolean isRecent(UnifiedLog log, long expiredMs) {
-        long recentMs = expiredMs + log.config().deleteRetentionMs / 2;
-        try {
-            for (var segment : log.logSegments()) {
-                if (segment.size() > 0 && segment.largestTimestamp() > recentMs) {
-                    return true;
-                }
-            }
-            return false;
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-    }
+    /** A missing marker would come after all that this log holds. Only markers tell the time, since producers stamp the rest. */
+private static boolean isRecent(UnifiedLog log, long expiredMs) {
+ long end = log.logEndOffset();
+ return Batches.find(log, Logs.offsetBefore(log, expiredMs), end, batch -> batch.maxTimestamp() > expiredMs && hasBrokersTime(batch)) < end;
+}
+
+private static boolean hasBrokersTime(RecordBatch batch) { return batch.isControlBatch(); }
 }

@@ -1,4 +1,6 @@
 package io.twinlog.agent.mirror.writer;
+import io.twinlog.agent.log.LocalMarks;
+import io.twinlog.core.mirror.Lineage;
 
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Doubts;
@@ -111,9 +113,7 @@ public final class DoubtedLogs implements Doubts {
         PartitionId id = LinkView.id(log);
         for (Link link : WrittenLogs.linksOf(broker.view(), log.topicPartition().topic())) {
             Standing last = standings.of(link, id);
-            boolean chosen = UncleanSettings.allows(
-                            broker, broker.view(), log.topicPartition().topic())
-                    || (last != null && (!suspect || last.leaderEpoch() >= localEpoch));
+            boolean chosen = last != null && (!suspect || last.leaderEpoch() >= localEpoch);
             if (!chosen || standings.closes(link, id)) {
                 LOG.warn("{} ends below the cut of link {}, and serves it nothing", log.topicPartition(), link.name());
                 standings.add(link, Standing.after(last, id, localEpoch, Kind.SHORT, localEpoch));
@@ -147,13 +147,27 @@ public final class DoubtedLogs implements Doubts {
             standings.add(link, Standing.after(last, id, leader.localEpoch(), Kind.CHOSEN, last.lostBelow()));
             last = standings.of(link, id);
         }
-        // A log that had closed before the setting was turned on awaits a word for its own loss.
-        boolean enabled = UncleanSettings.allows(broker, view, leader.name().topic()) && !standings.closes(link, id);
-        int chosen = enabled ? Integer.MAX_VALUE : last == null ? Integer.MIN_VALUE : last.droppableBelow();
+        if (last != null && last.kind() == Kind.CHOSEN) {
+ standings.add(link, sinceChoice(last, leader));
+ last = standings.of(link, id);
+}
+int chosen = last == null ? Integer.MIN_VALUE : last.droppableBelow();
         return new Claim(last != null && last.closes(), Math.max(chosen, outdatedBelow(view, link, id)));
     }
 
-    /** A promotion writes the link's transactional IDs anew, so their log's earlier bands hold nothing of them. */
+    /** A word is for one loss. In an idle log, epochs would not tell a later one from it. */
+private static Standing sinceChoice(Standing chosen, Leader leader) {
+ Lineage lineage = Logs.lineage(leader.log());
+ Position place = chosen.chosenWith();
+ if (place == null) {
+  return chosen.with(lineage.position(Math.min(LocalMarks.of(leader.log()), lineage.endOf(chosen.lostBelow() - 1))));
+ }
+ return hasLostAgain(lineage, place) ? Standing.after(chosen, chosen.partition(), leader.localEpoch(), Kind.DOUBTED, 0) : chosen;
+}
+
+private static boolean hasLostAgain(Lineage lineage, Position place) { return lineage.end() < place.offset() || (place.leaderEpoch() >= 0 && lineage.endOf(place.leaderEpoch()) < place.offset()); }
+
+/** A promotion writes the link's transactional IDs anew, so their log's earlier bands hold nothing of them. */
     private static int outdatedBelow(LinkView view, Link link, PartitionId id) {
         return id.topic().equals(Shadow.TRANSACTIONS.pointId())
                         && view.cuts(link).isPresent()

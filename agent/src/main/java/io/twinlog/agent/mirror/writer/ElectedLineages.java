@@ -61,7 +61,7 @@ public final class ElectedLineages {
 
     private record Unstored(String topic, Elected elected) {}
 
-    private record Index(Object settings, Map<PartitionId, List<Elected>> byPartition) {}
+    private record Index(Object settings, Map<PartitionId, List<Elected>> byPartition, boolean full) {}
 
     public ElectedLineages(Broker broker) {
         this.broker = broker;
@@ -122,8 +122,12 @@ public final class ElectedLineages {
         return names.subList(0, first);
     }
 
-    /** Where a copy parts from a log, if that lies among its deleted records; NO_CONFLICT otherwise. */
-    long deletedConflict(UnifiedLog log, Lineage copy) {
+    /**
+ * Where a copy parts from a log, if that lies among its deleted records; NO_CONFLICT otherwise.
+ *
+ * @param chosenBelow the last unclean election may have discarded records of earlier epochs than this
+ */
+    long deletedConflict(UnifiedLog log, Lineage copy, int chosenBelow) {
         List<Elected> elections = new ArrayList<>();
         // A later election may have brought the records back, so a copy that the log's own epochs can judge goes by
         // those.
@@ -131,7 +135,11 @@ public final class ElectedLineages {
         if (!copy.eras().isEmpty()
                 && copy.eras().get(0).start() < log.logStartOffset()
                 && Logs.lineage(log).eras().stream().noneMatch(era -> era.leaderEpoch() == lastEpoch)) {
-            elections.addAll(stored().getOrDefault(LinkView.id(log), List.of()));
+            Index notes = stored();
+if (notes.full() && lastEpoch < chosenBelow) {
+// The note that would tell may be gone.
+return copy.eras().get(0).start(); }
+elections.addAll(notes.byPartition().getOrDefault(LinkView.id(log), List.of()));
         }
         Stream.ofNullable(byLog.get(log)).forEach(elections::add);
         return elections.stream()
@@ -142,20 +150,16 @@ public final class ElectedLineages {
                 .orElse(Alignment.Log.NO_CONFLICT);
     }
 
-    private Map<PartitionId, List<Elected>> stored() {
+    private Index stored() {
         LinkView view = broker.view();
         Index known = index;
         if (known == null || known.settings() != view.image().configs()) {
-            known = new Index(
-                    view.image().configs(),
-                    view.links().stream()
-                            .flatMap(link -> names(view, link, prefix(link))
-                                    .flatMap(name -> view.attachment(link.name(), name, Stored.class).stream()))
-                            .flatMap(stored -> stored.logs().stream())
-                            .collect(Collectors.groupingBy(Elected::partition)));
+            List<Stored> notes = view.links().stream().flatMap(link -> names(view, link, prefix(link)).flatMap(name -> view.attachment(link.name(), name, Stored.class).stream())).toList();
+List<Elected> logs = notes.stream().flatMap(stored -> stored.logs().stream()).toList();
+known = new Index(view.image().configs(), logs.stream().collect(Collectors.groupingBy(Elected::partition)), notes.size() >= MOST_NOTES || logs.size() >= MOST_LOGS);
             index = known;
         }
-        return known.byPartition();
+        return known;
     }
 
     private static String prefix(Link link) {

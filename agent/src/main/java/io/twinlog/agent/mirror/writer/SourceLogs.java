@@ -1,4 +1,5 @@
 package io.twinlog.agent.mirror.writer;
+import io.twinlog.agent.mirror.writer.DoubtedLogs.Claim;
 
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
@@ -259,7 +260,7 @@ public final class SourceLogs {
                         wanted.start() > log.lineage().start() ? Retention.expiredBelow(leader.log()) : 0,
                         cut == null || cut.leaderEpoch() < 0 ? null : Integer.valueOf(cut.leaderEpoch()),
                         claim)
-                .withConflict(lineages.deletedConflict(leader.log(), copy));
+                .withConflict(lineages.deletedConflict(leader.log(), copy, claim == null ? Integer.MIN_VALUE : claim.droppableBelow()));
     }
 
     private Identified identify(IdentifyBatches call) {

@@ -1,0 +1,101 @@
+package io.twinlog.agent.sync;
+import org.apache.kafka.network.Request;
+import org.apache.kafka.common.protocol.Errors;
+import io.twinlog.core.Futures;
+import java.util.HashMap;
+import java.util.WeakHashMap;
+import org.apache.kafka.common.requests.DeleteRecordsRequest;
+import io.twinlog.agent.broker.Openings;
+import io.twinlog.core.call.ProtocolVersion;
+import java.util.Set;
+import org.apache.kafka.common.protocol.ApiKeys;
+import io.twinlog.core.link.PartitionId;
+import org.apache.kafka.common.TopicPartition;
+import java.util.Collections;
+import org.apache.kafka.common.resource.ResourceType;
+import kafka.cluster.Partition;
+import org.apache.kafka.common.acl.AclOperation;
+import io.twinlog.agent.broker.LinkView;
+import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.broker.Leases;
+import java.util.Map;
+import io.twinlog.core.link.Link;
+import org.apache.kafka.storage.internals.log.UnifiedLog;
+import io.twinlog.agent.log.Logs;
+
+import org.apache.kafka.common.message.DeleteRecordsRequestData.DeleteRecordsPartition;
+import io.twinlog.agent.sync.Confirmations.Outcome;
+/**
+ * On a synchronous link, has the standby store a deletion of records before Kafka applies it. Readers see the new start at
+ * once, and the commits of those that it resets would cross ahead of it.
+ */
+final class EarlyStarts {
+    private final Broker broker;
+    private final Confirmations confirmations;
+    private final Set<Request> admitted = Collections.synchronizedSet(Collections.newSetFromMap(new WeakHashMap<>()));
+
+    EarlyStarts(Broker broker, Confirmations confirmations) {
+        this.broker = broker;
+        this.confirmations = confirmations;
+    }
+
+    void register() {
+        broker.requests().before(ApiKeys.DELETE_RECORDS, this::intercept);
+    }
+
+    private boolean intercept(Request request) {
+        Map<Link, Map<PartitionId, Long>> starts = admitted.remove(request) ? Map.of() : starts(request);
+        if (starts.isEmpty()) {
+            return false;
+        }
+        Futures.all(starts.entrySet().stream().map(of -> confirmations.storedStarts(of.getKey(), of.getValue())).toList())
+            .thenAcceptAsync(outcomes -> {
+                if (outcomes.contains(Outcome.DEPOSED)) {
+                    broker.requests().fail(request, Errors.NOT_LEADER_OR_FOLLOWER.exception());
+                } else if (outcomes.contains(Outcome.UNKNOWN)) {
+                    broker.requests().fail(request, Errors.REQUEST_TIMED_OUT.exception());
+                } else {
+                    admitted.add(request);
+                    broker.requests().resume(request);
+                }
+            }, broker.threads().workers());
+        return true;
+    }
+
+    /** Only those that Kafka will take, since a lossless failover applies whatever the standby has stored. */
+    private Map<Link, Map<PartitionId, Long>> starts(Request request) {
+        Map<Link, Map<PartitionId, Long>> starts = new HashMap<>();
+        for (var topic : request.body(DeleteRecordsRequest.class).data().topics()) {
+            Link link = broker.view().linkOfTopic(topic.name());
+            if (link == null || !goesFirst(link) || link.spec().isJoining(topic.name()) || !mayDelete(request, topic.name())) {
+                continue;
+            }
+            for (DeleteRecordsPartition asked : topic.partitions()) {
+                Logs.partition(broker, new TopicPartition(topic.name(), asked.partitionIndex()))
+                    .filter(local -> local.isLeader() && broker.service(Openings.class).isOpen(link, local))
+                    .map(Partition::localLogOrException)
+                    .ifPresent(log -> note(asked, log, starts.computeIfAbsent(link, first -> new HashMap<>())));
+            }
+        }
+        starts.values().removeIf(Map::isEmpty);
+        return starts;
+    }
+
+    /** Of a partition that is named twice, Kafka takes the last. */
+    private static void note(DeleteRecordsPartition asked, UnifiedLog log, Map<PartitionId, Long> starts) {
+        if (asked.offset() == DeleteRecordsRequest.HIGH_WATERMARK) {
+            asked.setOffset(log.highWatermark());
+        }
+        boolean moves = log.config().delete && log.logStartOffset() < asked.offset() && asked.offset() <= log.highWatermark();
+        starts.compute(LinkView.id(log), (id, earlier) -> moves ? asked.offset() : null);
+    }
+
+    private boolean goesFirst(Link link) {
+        return link.phase().takesWrites() && confirmations.areNeeded(link) && broker.service(Leases.class).holds(link)
+            && broker.protocolWith(link) >= ProtocolVersion.SIXTH;
+    }
+
+    private boolean mayDelete(Request request, String topic) {
+        return broker.requests().apis().authHelper().authorize(request.context(), AclOperation.DELETE, ResourceType.TOPIC, topic);
+    }
+}
