@@ -50,10 +50,11 @@ def own_records_vanish(p):
 
 def retention_overtakes(p):
     """The standby works off a backlog, all of which is due to expire."""
-    p.lag()
+    p.act("kill", "west")
     send(p.east, "brief", [{"value": os.urandom(500_000)} for _ in range(40)])
     need(protection(p, p.east) == "degraded", "inconclusive: the link has not degraded")
-    p.act("slow", "east", "--to", "west", "--rate", "1MB")
+    p.act("slow", "east", "--to", "west", "--rate", "500KB")
+    p.act("start", "west")
     until(lambda: extent(p.west, "brief")[1] > 1, "the copy moves")
     configure(p.east, "brief", {"retention.ms": "1"})
     time.sleep(2)

@@ -72,7 +72,9 @@ final class SimStandby {
         clock.within(1500, () -> old.retired = true);
     }
 
-    Duration pointAge() {
+    CompletableFuture<?> firstPoint() { return driver.follower.firstPoint(); }
+
+Duration pointAge() {
         return Objects.requireNonNull(progress().age());
     }
 

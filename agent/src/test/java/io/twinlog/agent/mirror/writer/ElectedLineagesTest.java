@@ -28,7 +28,7 @@ class ElectedLineagesTest {
 
             var other = new ElectedLineages.Elected(new PartitionId(new UUID(1, 1), 0), 1, copy);
             var notes = new ElectedLineages.Stored(Collections.nCopies(ElectedLineages.MOST_LOGS, other));
-            node.see(TestBroker.mirrored("main"), Map.of("elected.1.0", Json.write(notes)));
+            node.see(TestBroker.mirrored("main"), Map.of("elected.0.0", Json.write(notes)));
 
             assertThat(lineages.deletedConflict(log, copy, 5)).isEqualTo(20);
             assertThat(lineages.deletedConflict(log, copy, 3)).isEqualTo(Alignment.Log.NO_CONFLICT);
