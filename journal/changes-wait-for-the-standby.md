@@ -43,8 +43,7 @@ Twinlog's own connections are exempt, since the confirmation may queue behind th
 
 ## What is not held
 
-- Reads that are sent to a controller directly. Changes, and brokers' default settings, [wait since 0.5.1](bugs/changes-that-did-not-wait.md).
-- A broker that starts takes its first metadata for crossed. Otherwise it could name no topic behind a cut line. So an old writer that was restarted shows the lost change on its direct listeners, until the rejoin has replaced it. One that was only deposed goes on hiding it.
+- In 0.5.0: [requests to a controller, brokers' default settings](bugs/changes-that-did-not-wait.md), and [what a broker found at its start](bugs/restarted-writer-shows-a-change.md).
 - Signs of a change in other answers: a login with the new password, a refusal under the new ACL, or the offsets of a new, empty partition.
 
 Each broker now calls the standby for each batch of changes. Calls that queue there share a round, but 48 brokers have not been run.

@@ -29,7 +29,7 @@ A deletion counts only in its generation. After a failover the topic is whole if
 A switchover finishes what is decided before it takes its final point, and gives the rest a retriable error.
 
 The first build cleared Kafka's record through a `subList`, which Kafka's bounded list makes read-only. The exception left the record in place, so the topic was deleted at once. All that can fail now runs before Kafka plans anything.
-The protocol's simulation has no topics, so this order did not go through it.
+The protocol's simulation has no topics. `DeletionSimulationTest` drives the real `DeletionSteps` through 300 seeds instead, with drivers that die or sleep and a line that is cut. Each of three weakened forms breaks its own promise.
 
 ## Cost
 

@@ -85,7 +85,7 @@ One seed in 16 now starts a first copy that outlasts the storm, which gave 16. I
 ## A transaction that outlasts a deletion
 
 It can commit after the topic is gone, as on stock Kafka, and no marker then reaches a kept copy. Aborting it would fence a producer in production for the sake of a copy that is seldom restored.
-So `restore-topic` names each transaction that is open in the copy, and needs `--accept-partial`. It used to abort them before it looked, which would have hidden them from a second attempt.
+So `restore-topic` names each transaction that is open in the copy, and needs `--accept-partial`. It used to abort them before it looked, which would have hidden them from a second attempt. A kept copy [later learnt of such commits](bugs/commit-outlasts-a-deletion.md).
 
 ## Runs on processes
 

@@ -36,6 +36,6 @@ Adding the shadows to the step `partitions` would have changed a call, and would
 
 A wait for `check` now uses `Checks.assertPasses`, and so names the problems when it runs out.
 
-## What is left
+## A new driver
 
-A driver that takes over after the first piece of the new point does not wait for the partitions that have no mark. A shadow among them would need the word again.
+One that took over after the first piece of the new point waited for no partition without a mark, since it took them for added topics (0.5.0 K140). It now waits for the shadows. `PointFollowerTest` has that; it was not staged on processes.

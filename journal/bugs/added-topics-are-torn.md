@@ -26,8 +26,7 @@ Such a partition could at first still be read, so a new reader saw the debits wi
 
 A topic that left the link and came back still had its old marks, and so counted as joined at once (hist5-4). A change of the link's topics now drops the marks of those that were outside it (`Release`).
 
-The standby is still not ready until such a topic has caught up, if its records are of the present generation: they pass for results that groups' offsets must wait for (`Causes.isPastOlderRecords`).
-That loses nothing, and `failover` works meanwhile. `by-hand/relinked_topic_holds_up.py` is expected to fail.
+The standby was then not ready until such a topic had caught up, if its records were of the present generation (0.5.0 K81). The staged join ended that too: `by-hand/relinked_topic_holds_up.py` passes.
 
 Left over: a partition that has yet to receive any transaction opens with what it has, and the offsets of the group that wrote it do not wait for its first copy. Nothing tells the standby which
 topics a group writes. Holding every group's offsets for a first copy, or setting them back, would make all the others read hours again.

@@ -24,7 +24,7 @@ That left the loss itself, as Kafka's own rule. From release 0.5.1 [the cuts are
 
 A second reader then staged it with transactions. Where only a commit's marker was lost, the new writer aborted that part as hanging, and the rejoin took that abort for the marker which had crossed.
 `lost` called itself complete with one record of three. It now tells the two by the marker's epoch (`SurvivingCommits`). A replay then wrote the part of version 1. It refused both of version 2 as not whole, so those must be exported.
-Left, by reading: if a commit marker beyond the cut takes such a part in, it counts as lost although it is visible.
+It was feared that such a part counts as lost if a commit marker beyond the cut takes it in (0.5.0 K139). It does not: the producer's next marker in the writer's log decides, wherever it lies. `RangeReplayTest` shows that.
 
 ## Test
 

@@ -27,7 +27,4 @@ Where a log was closed already, the operator must also run `link accept-restore`
 
 `logs/preferred_election.py`, which fails on 0.5.0 with 0 of 200 records. It also turns the setting on afterwards.
 
-## Left
-
-By reading: `CHOSEN` lasts for the generation. If a partition stays idle after an ordered election, a later loss that leaves no sign on the disks is followed too.
-So is any such loss while the topic allows unclean elections. The records then go to the standby's quarantine.
+Two more such ways were [mended later](one-word-for-two-losses.md).

@@ -25,7 +25,8 @@ two partitions that no link has covered.
 Such records refuse the link even with `--discard-differences`, since the alignment would follow the source's start and save nothing. The way on is to link from the other cluster, or to delete them.
 Saving them in the alignment was not built: it cannot tell a topic that has just joined from one whose writer has expired records in an outage.
 
-The check is made once. Records that the source deletes between it and the first alignment are followed as any deletion is.
+In 0.5.0 the check was made once, so records that the source deleted between it and the first alignment went into no quarantine (0.5.0 K194). A topic that has yet to be compared is now known, so the alignment repeats the check, and quarantines the whole copy if it fails.
+`logs/standby_keeps_what_nobody_gave_up.py` holds that moment open with a pause.
 
 ## Test
 

@@ -25,4 +25,4 @@ The scene `RESTART_IN_A_BACKFILL` of `LogSimulationTest`, which fails without th
 
 ## Cost
 
-A producer whose clock is ahead by half of `delete.retention.ms` can hide a missing marker, which leaves the replica as in any Kafka.
+In 0.5.0 a producer whose clock was ahead could hide a missing marker (0.5.0 K196). Now only markers tell the time, so a replica with no recent marker is emptied even if its records are new. The scene `CHANGE_LEADER_UNDER_A_FAST_CLOCK` fails if producers' times count.

@@ -19,3 +19,8 @@ It follows the IDs for up to six steps, which is three deletions and restores of
 ## Test
 
 `cases/links/replica_misses_two_renames.py`.
+
+## More than six steps
+
+The search for a replica's topic grows fourfold with each step, and so stopped after three deletions and restores. A restore now leaves a small note of the ID that it gave, and the search begins anew from each. The notes stay for good.
+`SuccessorsTest` follows twenty, and shows that the fourth is not found without the notes. It was not staged on processes.

@@ -1,21 +1,36 @@
-# A restarted broker shows a change that has not crossed
+# A restarted broker showed a change that had not crossed
 
 IDs: 0.5.0 K7
-State: open
+State: fixed
 Found by: the model that made [changes wait for the standby](../changes-wait-for-the-standby.md)
 
-## How it shows
+## How it showed
 
-A topic is created behind a cut line, and its answer waits. After a restart the broker lists it, and a lossless failover would take it back. A read that is sent straight to a controller shows such a change too.
+Behind a cut line a topic, a partition, a setting and a grant were made, and their answers waited. After a restart the broker showed them all, and a lossless failover would have taken them back. A controller showed them to whoever asked it directly.
 
 ## Cause
 
-A broker hides what differs from the last metadata that it knows to have crossed. One that starts has no earlier metadata, and trusts its first.
+A broker hides what differs from the last metadata that it knows to have crossed. One that starts had no earlier metadata, and trusted its first.
 
 ## Fix
 
-None was tried. Hiding everything until the first confirmation would leave a broker that starts behind a cut line with no topic to name. The driver could store digests of what has crossed, so that a starting broker hides only what differs.
+The driver stores an `Outline` of what has crossed: each topic's ID and width, and digests of the settings and permissions. A broker that starts hides what differs from it, and has that confirmed. A controller holds a read of what differs.
+
+| Option, by reasoning | Verdict |
+|---|---|
+| Hide everything until the first confirmation | A broker that starts behind a cut line could name no topic, and an idle restart would degrade the link |
+| A file on each broker's disk | It is stale after any absence, and a new disk has none |
+| Store only the offset that has crossed | A snapshot may have passed it |
+
+## Cost
+
+One more write to the metadata log for each change, of a sixteenth of the outline. The outline follows a confirmation by up to 250 ms. If the driver dies and the line is cut in that time, a broker that starts hides a change that had crossed, until the standby answers or the link degrades.
+Until then a topic whose settings differ takes no writes there, since a digest does not say whether it was compacted.
 
 ## Test
 
-`cases/links/restarted_writer_shows_a_change.py`, an expected failure.
+`links/restarted_writer_shows_a_change.py`. Without the fix, all four of its reads show the change.
+
+## Left
+
+A login with a new password, or a refusal under a new ACL, still shows a change. A revocation must act at once, and a refusal cannot be hidden.

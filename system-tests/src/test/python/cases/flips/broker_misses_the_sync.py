@@ -4,7 +4,7 @@ records all the same and Kafka elects it, the whole replica must keep them, and 
 from confluent_kafka import ElectionType, TopicPartition
 
 from files import batches, lose_tail, synced
-from lib import admin, main, named, need, pair, read, until, write
+from lib import admin, comes_true, main, named, need, pair, read, until, write
 from logs import state
 from nodes import acknowledged, nodes
 from restores import await_problem
@@ -22,7 +22,7 @@ def check():
         p.act("pause", "west/202")
         need(p.command("failover", first)["lossless"], "inconclusive: the failover was not lossless")
         p.act("resume", "west/202")
-        until(lambda: synced(late, "pay") == [20], "the woken broker syncs")
+        need(comes_true(lambda: synced(late, "pay") == [20]), "the woken broker has not synced its replica in a minute")
 
         until(lambda: len(state(first, "pay").isrs) == 2, "both replicas in sync")
         p.act("power-loss", "west/201")

@@ -27,9 +27,11 @@ def begin_first_copy(p, name):
 def check():
     with pair("--no-link", "--combined") as p:
         begin_first_copy(p, "early")
-        need(is_refused(p.east, "no whole copy"), "the writer deletes a link whose standby has half of each transfer")
-        need(is_refused(p.west, "no whole copy"), "the standby deletes it")
-        p.command("link delete", p.east, "--accept-loss")
+        wrong = []
+        if is_refused(p.east, "no whole copy") and is_refused(p.west, "no whole copy"):
+            p.command("link delete", p.east, "--accept-loss")
+        else:
+            wrong.append("a link is deleted whose standby has half of each transfer")
 
         begin_first_copy(p, "whole")
         p.command("link alter", p.east, "--throttle", "0")
@@ -37,10 +39,9 @@ def check():
         transact(p.east, ["whole-debits"], ["last"])
         await_zero_loss(p)
         p.act("kill", "east")
-        need(
-            is_refused(p.west, "twinlog failover", "--vouch-peer-dead"),
-            "a level standby's only copy is cut as by a lossy failover",
-        )
+        if not is_refused(p.west, "twinlog failover", "--vouch-peer-dead"):
+            wrong.append("a level standby's only copy is cut as by a lossy failover")
+        need(not wrong, "; ".join(wrong))
         p.command("failover", p.west)
         p.command("link delete", p.west, "--vouch-peer-dead")
         need(values(p.west, "whole-debits")[-1] == "last", "a confirmed commit is gone")

@@ -57,11 +57,14 @@ def before_the_standby_has_deleted(p):
     need(plain_failover(p.west), "inconclusive: the failover is not lossless")
     need("credits" in topic_names(p.west), "inconclusive: the deletion crossed")
     offset = committed(p.west, "billing", "credits")
-    need(offset == 1, f"the topic stays, and its group's confirmed offset is {offset}")
     until(lambda: len(read(p.west, "debits")) == 2, "the commit's markers")
     end = time.monotonic() + 20
-    while (credits := read(p.west, "credits")) != ["first", "second"]:
-        need(time.monotonic() < end, f"a confirmed commit is torn: credits has {credits}")
+    while (credits := read(p.west, "credits")) != ["first", "second"] and time.monotonic() < end:
+        time.sleep(0.3)
+    need(
+        (offset, credits) == (1, ["first", "second"]),
+        f"the topic stays, with {offset} for its group's confirmed offset 1, and {credits} of two confirmed commits",
+    )
     rejoin(p, "east")
     need(read(p.east, "credits") == credits, "the old writer went on with the deletion")
 

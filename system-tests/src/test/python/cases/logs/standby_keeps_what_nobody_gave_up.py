@@ -1,11 +1,11 @@
-"""Five ways in which the standby could come to lack records without anybody's word for that very loss."""
+"""Ways in which the standby could come to lack records without anybody's word for that very loss."""
 
 import os
 import time
 from pathlib import Path
 
 from books import send
-from lib import admin, attempt, main, named, need, pair, read, say, until, write
+from lib import admin, attempt, comes_true, main, named, need, pair, read, say, until, write
 from logs import configure, create, exported, extent, named_in, trim
 from nodes import checked, nodes
 from synchronous import await_zero_loss, protection
@@ -30,6 +30,22 @@ def namesake_is_dropped(p):
     return kept() != [first]
 
 
+def first_copy_is_stranded(p):
+    """The writer has deleted past the end of a copy that joins the link."""
+    write(p.east, "behind", ["shared"])
+    p.command("link alter", p.east, "--exclude-topics", "behind", "--drop-in-use")
+    await_zero_loss(p)
+    write(p.east, "behind", named("later", 0, 5))
+    trim(p.east, "behind", 4)
+    p.command("link alter", p.east, "--exclude-topics", "none")
+    stranded = not comes_true(lambda: extent(p.west, "behind") == (4, 6))
+    tool = admin(p.east)
+    tool.delete_topics(["behind"])["behind"].result(60)
+    until(lambda: "topics-joined" in str(p.command("history", p.east)), "the end of the addition")
+    await_zero_loss(p)
+    return stranded
+
+
 def own_records_vanish(p):
     """The writer deletes records between a topic's admission and its first comparison."""
     write(p.east, "back", ["shared"])
@@ -43,9 +59,9 @@ def own_records_vanish(p):
     p.command("link alter", p.west, "--exclude-topics", "none", "--discard-differences")
     trim(p.west, "back", 4)
     p.command("link resume", p.west)
-    until(lambda: extent(p.east, "back") == (4, 6), "the copy")
+    copied = comes_true(lambda: extent(p.east, "back") == (4, 6))
     await_zero_loss(p)
-    return "own" not in exported(p.east)
+    return not copied or "own" not in exported(p.east)
 
 
 def retention_overtakes(p):
@@ -69,8 +85,8 @@ def retention_overtakes(p):
 def halve(p, topics):
     """By hand, after a clean stop, so that no election and no disk shows it. Returns once the standby has compared."""
     before = {topic: extent(p.east, topic) for topic in topics}
-    p.act("stop", "west")
     for node in nodes(p, "west"):
+        p.act("stop", f"west/{node['id']}")
         for topic in topics:
             (log,) = Path(node["log_dir"]).glob(f"{topic}-0/*.log")
             os.truncate(log, log.stat().st_size // 2)
@@ -85,7 +101,7 @@ def short(p):
 
 def check():
     eager = ("--set", "log.retention.check.interval.ms=200", "--set", "log.initial.task.delay.ms=0")
-    with pair("--combined", "--set", "auto.create.topics.enable=false", *eager) as p:
+    with pair( "--set", "auto.create.topics.enable=false", *eager) as p:
         p.topics(back=1, idle=1)
         create(p, "lax", UNCLEAN)
         create(p, "brief", {"segment.bytes": "1048576"})
@@ -93,7 +109,7 @@ def check():
         for topic in ("lax", "idle"):
             for value in "abcd":
                 write(p.east, topic, [value])
-        lost = {way.__name__: way(p) for way in (namesake_is_dropped, retention_overtakes, own_records_vanish)}
+        lost = {way.__name__: way(p) for way in (namesake_is_dropped, retention_overtakes, first_copy_is_stranded, own_records_vanish)}
         say(lost)
         halve(p, ("lax", "idle"))
         lost["a setting passes for an election"] = read(p.east, "lax") != list("abcd")

@@ -114,8 +114,7 @@ arguments(SimWeakening.OLD_TIMESTAMPS_EMPTY_A_REPLICA, "replica-keeps-log", "RES
                         "open-transactions-end",
                         "DELETE_A_TRANSACTION_AND_CUT_ITS_MARKER"),
                 arguments(
-                        SimWeakening.POINT_OUTLIVES_A_RESTORE,
-                        "point-moves",
+                        SimWeakening.POINT_OUTLIVES_A_RESTORE, "converges",
                         "BURST ROUND ROUND BACK_UP " + "ELECT ".repeat(6) + "BURST ROUND ROUND ROUND ROUND RESTORE"),
                 arguments(
                         SimWeakening.EARLIER_ACCEPTANCE_IS_UNKNOWN,

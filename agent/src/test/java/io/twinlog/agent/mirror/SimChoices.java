@@ -21,6 +21,9 @@ final class SimChoices {
 
     private int chosenGeneration = -1;
 
+/** For a scene whose writer may leave no note of what was chosen, as release 0.3.0 did. */
+boolean answersAlways;
+
     SimChoices(SimWorld world) {
         this.world = world;
     }
@@ -98,7 +101,7 @@ final class SimChoices {
         Optional.ofNullable(world.standby.leader())
                 .flatMap(SimBroker::copy)
                 .map(Copy::trouble)
-                .filter(trouble -> trouble.kind() == Copy.Trouble.Kind.RESTORED && !world.uncleanEnabled)
+                .filter(trouble -> trouble.kind() == Copy.Trouble.Kind.RESTORED && (answersAlways || !world.uncleanEnabled))
                 .ifPresent(trouble -> giveWord());
     }
 

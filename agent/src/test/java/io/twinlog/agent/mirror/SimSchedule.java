@@ -536,7 +536,7 @@ case CHANGE_LEADER_UNDER_A_FAST_CLOCK -> SimMissedMarker.stage(this, world, rand
     }
 
     /** It has a key's gap, and not the later value that caused it. */
-    private void electAHalfCopiedWriter(RandomGenerator random) {
+    private void electAHalfCopiedWriter(RandomGenerator random) { world.choices.answersAlways = true;
         SimBroker late = world.writer.brokers.get(2);
         loseForLong(late);
         for (int i = 0; i < 4; i++) {
@@ -557,7 +557,7 @@ case CHANGE_LEADER_UNDER_A_FAST_CLOCK -> SimMissedMarker.stage(this, world, rand
     }
 
     /** Release 0.3.0 stored no {@link Acceptance}. */
-    private void acceptRestoreAndUpgrade() {
+    private void acceptRestoreAndUpgrade() { world.choices.answersAlways = true;
         world.acceptRestore();
         world.writer.commit(world.writer.link(), Map.of(Acceptance.KEY, ""));
         rounds(8);
