@@ -72,9 +72,9 @@ def retention_overtakes(p):
     p.act("slow", "east", "--to", "west", "--rate", "500KB")
     p.act("start", "west")
     until(lambda: extent(p.west, "brief")[1] > 1, "the copy moves")
+    need(extent(p.west, "brief")[1] < 30, "inconclusive: the backlog has crossed")
     configure(p.east, "brief", {"retention.ms": "1"})
     time.sleep(2)
-    need(extent(p.west, "brief")[1] < 30, "inconclusive: the backlog has crossed")
     overtaken = extent(p.east, "brief")[0] > extent(p.west, "brief")[1]
     p.act("heal", "east")
     until(lambda: extent(p.east, "brief") == extent(p.west, "brief") == (40, 40), "the records expire")
