@@ -22,4 +22,4 @@ def check():
         return "the backlog holds up nothing"
 
 
-main(check,  mode="async")
+main(check, mode="async")

@@ -70,11 +70,9 @@ def are_made(p):
     """By the broker's files, since it shows no client."""
     disk = Path(nodes(p, "east")[0]["log_dir"])
     metadata = metadata_log(p, "east")
-    return (
-        all(word.encode() in metadata for word in (KEPT, "payer", "User:clerk", "_byte_rate", '"decided":true'))
-        and all((disk / name).exists() for name in ("new-0", "grown-1"))
-        
-    )
+    return all(
+        word.encode() in metadata for word in (KEPT, "payer", "User:clerk", "_byte_rate", '"decided":true')
+    ) and all((disk / name).exists() for name in ("new-0", "grown-1"))
 
 
 def partitions(client):

@@ -2,6 +2,7 @@
 also of one that follows a switchover, and need no flag for it. An abort must not pass for its producer's next commit."""
 
 from confluent_kafka import Producer
+
 from lib import QUIET, admin, attempt, main, need, pair, read, until, write
 from synchronous import await_zero_loss
 

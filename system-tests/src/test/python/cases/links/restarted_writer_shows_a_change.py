@@ -6,6 +6,7 @@ from concurrent.futures import wait
 from pathlib import Path
 
 from confluent_kafka.admin import AclBinding, AclBindingFilter, ConfigResource, NewPartitions, NewTopic
+
 from deleting import topic_names
 from lib import admin, main, need, pair, until
 from linking import AUTHORIZER
@@ -29,7 +30,9 @@ def describe_at_controller(p, topic):
 
 def partitions(p):
     client = admin(p.east)
-    return {name: len(topic.partitions) for name, topic in client.list_topics(timeout=30).topics.items() if "_" not in name}
+    return {
+        name: len(topic.partitions) for name, topic in client.list_topics(timeout=30).topics.items() if "_" not in name
+    }
 
 
 def check():
@@ -44,7 +47,9 @@ def check():
         tools[2].create_acls([AclBinding(*GRANT)])
         Attempt(lambda: configure(p.east, "set", {"retention.ms": KEPT}))
         for log in ("new-0", "grown-1"):
-            until(lambda: any(Path(node["log_dir"], log).exists() for node in nodes(p, "east")), f"the writer has {log}")
+            until(
+                lambda: any(Path(node["log_dir"], log).exists() for node in nodes(p, "east")), f"the writer has {log}"
+            )
         until(lambda: all(word.encode() in metadata_log(p, "east") for word in (KEPT, "User:clerk")), "the changes")
         before = {"old": 1, "grown": 1, "set": 1}
         need(partitions(p) == before, "they are shown before the restart")

@@ -101,7 +101,7 @@ def short(p):
 
 def check():
     eager = ("--set", "log.retention.check.interval.ms=200", "--set", "log.initial.task.delay.ms=0")
-    with pair( "--set", "auto.create.topics.enable=false", *eager) as p:
+    with pair("--set", "auto.create.topics.enable=false", *eager) as p:
         p.topics(back=1, idle=1)
         create(p, "lax", UNCLEAN)
         create(p, "brief", {"segment.bytes": "1048576"})
@@ -109,7 +109,10 @@ def check():
         for topic in ("lax", "idle"):
             for value in "abcd":
                 write(p.east, topic, [value])
-        lost = {way.__name__: way(p) for way in (namesake_is_dropped, retention_overtakes, first_copy_is_stranded, own_records_vanish)}
+        lost = {
+            way.__name__: way(p)
+            for way in (namesake_is_dropped, retention_overtakes, first_copy_is_stranded, own_records_vanish)
+        }
         say(lost)
         halve(p, ("lax", "idle"))
         lost["a setting passes for an election"] = read(p.east, "lax") != list("abcd")

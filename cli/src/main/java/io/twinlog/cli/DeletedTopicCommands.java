@@ -113,12 +113,19 @@ final class DeletedTopicCommands {
             description = "Drop now the copies that this cluster keeps of a topic that its writer deleted.",
             footer = "  twinlog link accept-deletion --bootstrap-server west-1:9092 --topic orders")
     static final class Accept extends ClusterCommand {
-        @Option(names = "--topic", required = true, paramLabel = "NAME", description = "The deleted topic, or its ID if several of that name are kept.")
-String topic;
+        @Option(
+                names = "--topic",
+                required = true,
+                paramLabel = "NAME",
+                description = "The deleted topic, or its ID if several of that name are kept.")
+        String topic;
 
-@Mixin Confirmation confirmation;
+        @Mixin
+        Confirmation confirmation;
 
-@Override protected void run(Remote cluster) { confirmation.ask("Destroy the last copy of '" + topic + "'?");
+        @Override
+        protected void run(Remote cluster) {
+            confirmation.ask("Destroy the last copy of '" + topic + "'?");
             cluster.order(new AcceptDeletion(options.link(), topic));
             output.result(Map.of("deleted", topic), () -> "The old copy of '" + topic + "' is deleted.");
         }

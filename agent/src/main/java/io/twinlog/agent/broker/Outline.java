@@ -1,20 +1,21 @@
 package io.twinlog.agent.broker;
-import java.util.Arrays;
-import org.apache.kafka.common.config.ConfigResource;
-import io.twinlog.core.sync.Digest;
-import io.twinlog.core.store.Json;
-import java.util.List;
-import java.util.TreeMap;
-import io.twinlog.core.link.StateCodec;
-import org.apache.kafka.image.MetadataImage;
+
 import io.twinlog.core.link.Link;
-import java.util.HashMap;
-import java.util.stream.Stream;
-import java.util.Map;
 import io.twinlog.core.link.LinkSpec;
-import java.util.stream.Collectors;
+import io.twinlog.core.link.StateCodec;
+import io.twinlog.core.store.Json;
+import io.twinlog.core.sync.Digest;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.image.MetadataImage;
 
 /**
  * A link's topics, settings and permissions in brief. A synchronous writer stores that of the last metadata which has
@@ -48,10 +49,17 @@ public record Outline(Map<String, String> facts) {
             }
         });
         facts.put(ACLS, digest(image.acls().acls().keySet().stream()));
-        facts.put(QUOTAS, digest(image.clientQuotas().entities().entrySet().stream()
-            .map(each -> new TreeMap<>(each.getKey().entries()) + "=" + new TreeMap<>(each.getValue().quotas()))));
-        facts.put(USERS, digest(image.scram().mechanisms().values().stream().flatMap(users -> users.entrySet().stream())
-            .map(user -> user.getKey() + Arrays.toString(user.getValue().storedKey()))));
+        facts.put(
+                QUOTAS,
+                digest(image.clientQuotas().entities().entrySet().stream()
+                        .map(each -> new TreeMap<>(each.getKey().entries()) + "="
+                                + new TreeMap<>(each.getValue().quotas()))));
+        facts.put(
+                USERS,
+                digest(image.scram().mechanisms().values().stream()
+                        .flatMap(users -> users.entrySet().stream())
+                        .map(user ->
+                                user.getKey() + Arrays.toString(user.getValue().storedKey()))));
         return new Outline(facts);
     }
 
@@ -75,7 +83,8 @@ public record Outline(Map<String, String> facts) {
     }
 
     private static String digest(Stream<?> parts) {
-        return Digest.of(parts.map(String::valueOf).sorted().collect(Collectors.joining("\n"))).substring(0, DIGEST_CHARS);
+        return Digest.of(parts.map(String::valueOf).sorted().collect(Collectors.joining("\n")))
+                .substring(0, DIGEST_CHARS);
     }
 
     /** One without facts, until the driver has stored the first. */
@@ -83,7 +92,9 @@ public record Outline(Map<String, String> facts) {
         Map<String, String> state = image.configs().configMapForResource(LinkView.STATE);
         Map<String, String> facts = new HashMap<>();
         for (int part = 0; part < PARTS; part++) {
-            StateCodec.attachment(state, link.name(), PREFIX + part).ifPresent(json -> facts.putAll(Json.read(json, Outline.class).facts()));
+            StateCodec.attachment(state, link.name(), PREFIX + part)
+                    .ifPresent(
+                            json -> facts.putAll(Json.read(json, Outline.class).facts()));
         }
         return new Outline(facts);
     }
@@ -101,8 +112,9 @@ public record Outline(Map<String, String> facts) {
     }
 
     private Outline part(int index) {
-        return new Outline(facts.entrySet().stream().filter(fact -> Math.floorMod(fact.getKey().hashCode(), PARTS) == index)
-            .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)));
+        return new Outline(facts.entrySet().stream()
+                .filter(fact -> Math.floorMod(fact.getKey().hashCode(), PARTS) == index)
+                .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)));
     }
 
     public boolean differs(Outline other, String key) {
@@ -116,8 +128,10 @@ public record Outline(Map<String, String> facts) {
 
     public List<ConfigResource> settingsUnlike(Outline other) {
         return Stream.concat(facts.keySet().stream(), other.facts.keySet().stream())
-            .filter(key -> key.startsWith(SETTINGS) && differs(other, key)).distinct()
-            .map(key -> key.split("/", 3))
-            .map(words -> new ConfigResource(ConfigResource.Type.valueOf(words[1]), words[2])).toList();
+                .filter(key -> key.startsWith(SETTINGS) && differs(other, key))
+                .distinct()
+                .map(key -> key.split("/", 3))
+                .map(words -> new ConfigResource(ConfigResource.Type.valueOf(words[1]), words[2]))
+                .toList();
     }
 }

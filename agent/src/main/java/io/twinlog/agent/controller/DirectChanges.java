@@ -43,7 +43,7 @@ final class DirectChanges {
     private final Set<Request> unanswered = Collections.synchronizedSet(Collections.newSetFromMap(new WeakHashMap<>()));
     private final Set<Wait> waits = ConcurrentHashMap.newKeySet();
     private final DirectReads reads = new DirectReads();
-private volatile boolean linked;
+    private volatile boolean linked;
 
     private record Wait(Link link, long offset, boolean deletion, CompletableFuture<Done> crossed) {
         boolean endsAt(ControllerCalls.TellCrossed word) {
@@ -58,23 +58,23 @@ private volatile boolean linked;
         this.log = log;
     }
 
-    void see(MetadataImage image) { reads.see(image);
+    void see(MetadataImage image) {
+        reads.see(image);
         linked = image.features().finalizedVersions().getOrDefault(AgentFeature.NAME, (short) 0)
                 >= ProtocolVersion.SIXTH;
     }
 
     void arrived(Request request) {
-        if (linked
-                && !request.isForwarded()
-                && mayWait(request.header().apiKey())
-                && !isOfOneNode(request)) {
+        if (linked && !request.isForwarded() && mayWait(request.header().apiKey()) && !isOfOneNode(request)) {
             unanswered.add(request);
         }
     }
 
-    private static boolean mayWait(ApiKeys api) { return CHANGES.contains(api) || DirectReads.includes(api); }
+    private static boolean mayWait(ApiKeys api) {
+        return CHANGES.contains(api) || DirectReads.includes(api);
+    }
 
-/** Such settings do not cross, and any controller may be asked for its loggers. */
+    /** Such settings do not cross, and any controller may be asked for its loggers. */
     private static boolean isOfOneNode(Request request) {
         return request.body() instanceof IncrementalAlterConfigsRequest change
                 && change.data().resources().stream()
@@ -90,29 +90,31 @@ private volatile boolean linked;
                 || !response.errorCounts().containsKey(Errors.NONE)) {
             return false;
         }
-        CompletableFuture<?> wait = DirectReads.includes(request.header().apiKey()) ? reads.await(request) : awaitAll(request);
-wait
-                .whenCompleteAsync(
-                        (crossed, failure) -> channel.sendResponse(
-                                request,
-                                failure == null
-                                        ? response
-                                        : request.body()
-                                                .getErrorResponse(
-                                                        0,
-                                                        Errors.REQUEST_TIMED_OUT.exception(
-                                                                "A change is made, but no broker has said that the standby has it."))));
+        CompletableFuture<?> wait =
+                DirectReads.includes(request.header().apiKey()) ? reads.await(request) : awaitAll(request);
+        wait.whenCompleteAsync((crossed, failure) -> channel.sendResponse(
+                request,
+                failure == null
+                        ? response
+                        : request.body()
+                                .getErrorResponse(
+                                        0,
+                                        Errors.REQUEST_TIMED_OUT.exception(
+                                                "A change is made, but no broker has said that the standby has it."))));
         return true;
     }
 
     private CompletableFuture<?> awaitAll(Request request) {
- boolean deletion = request.header().apiKey() == ApiKeys.DELETE_TOPICS;
- return log.write("DirectChange", batch -> log.links()).thenCompose(read -> Futures.all(read.answer().stream()
-  .filter(link -> link.spec().synchronous() && link.state().inOffice())
-  .map(link -> await(new Wait(link, read.offset(), deletion, new CompletableFuture<>()))).toList()));
-}
+        boolean deletion = request.header().apiKey() == ApiKeys.DELETE_TOPICS;
+        return log.write("DirectChange", batch -> log.links())
+                .thenCompose(read -> Futures.all(read.answer().stream()
+                        .filter(link ->
+                                link.spec().synchronous() && link.state().inOffice())
+                        .map(link -> await(new Wait(link, read.offset(), deletion, new CompletableFuture<>())))
+                        .toList()));
+    }
 
-private CompletableFuture<Done> await(Wait wait) {
+    private CompletableFuture<Done> await(Wait wait) {
         waits.add(wait);
         return wait.crossed()
                 .orTimeout(LIMIT_SECONDS, TimeUnit.SECONDS)

@@ -1,18 +1,19 @@
 package io.twinlog.agent.controller;
-import java.util.concurrent.TimeUnit;
-import org.apache.kafka.image.MetadataImage;
-import java.util.stream.Stream;
+
 import io.twinlog.agent.broker.LinkView;
+import io.twinlog.agent.broker.Outline;
+import io.twinlog.core.call.Done;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.link.StateCodec;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.requests.DescribeConfigsRequest;
+import org.apache.kafka.image.MetadataImage;
 import org.apache.kafka.network.Request;
-import java.util.concurrent.Executor;
-import io.twinlog.core.call.Done;
-import java.util.concurrent.CompletableFuture;
-import io.twinlog.core.link.Link;
-import org.apache.kafka.common.config.ConfigResource;
-import io.twinlog.agent.broker.Outline;
-import io.twinlog.core.link.StateCodec;
 
 /** Holds the answer to a read that was sent straight to a controller, while it shows a change that has not crossed. */
 final class DirectReads {
@@ -51,10 +52,11 @@ final class DirectReads {
         Outline stored = Outline.stored(image, link);
         Outline present = Outline.of(image, link.spec());
         Stream<String> asked = request.body() instanceof DescribeConfigsRequest settings
-            ? settings.data().resources().stream()
-                .flatMap(each -> Outline.sourcesOf(new ConfigResource(ConfigResource.Type.forId(each.resourceType()), each.resourceName())))
-                .map(Outline::key)
-            : Stream.of(Outline.ACLS);
+                ? settings.data().resources().stream()
+                        .flatMap(each -> Outline.sourcesOf(new ConfigResource(
+                                ConfigResource.Type.forId(each.resourceType()), each.resourceName())))
+                        .map(Outline::key)
+                : Stream.of(Outline.ACLS);
         return asked.anyMatch(key -> stored.differs(present, key));
     }
 }

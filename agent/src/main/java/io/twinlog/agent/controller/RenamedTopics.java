@@ -1,5 +1,4 @@
 package io.twinlog.agent.controller;
-import io.twinlog.core.link.StateCodec;
 
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.core.Futures;
@@ -9,6 +8,7 @@ import io.twinlog.core.link.EpochBands;
 import io.twinlog.core.link.Internal;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.Phase;
+import io.twinlog.core.link.StateCodec;
 import io.twinlog.core.sync.Successors;
 import java.util.ArrayList;
 import java.util.List;
@@ -73,7 +73,11 @@ final class RenamedTopics {
             List<ApiMessageAndVersion> records = plan(rename);
             checkLinks(rename.name(), records);
             if (!call.dryRun()) {
-                batch.addAll(records); LinkStore.write(StateCodec.changes(Map.of(), StateCodec.CLUSTER, Map.of(Successors.noteOfRestore(rename.to()), "{}")), batch);
+                batch.addAll(records);
+                LinkStore.write(
+                        StateCodec.changes(
+                                Map.of(), StateCodec.CLUSTER, Map.of(Successors.noteOfRestore(rename.to()), "{}")),
+                        batch);
             }
         } catch (ApiException e) {
             throw new Refusal("It cannot be restored as " + rename.name() + " (" + e.getMessage()

@@ -1,14 +1,14 @@
 package io.twinlog.agent.fence;
-import java.util.TreeMap;
-import java.util.Map;
-import io.twinlog.core.sync.Outlasting;
 
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.log.Attachments;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.sync.Deletion;
+import io.twinlog.core.sync.Outlasting;
 import java.util.Collection;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -55,13 +55,15 @@ public final class StoredDeletions {
                 .collect(Collectors.toSet());
     }
 
-/** By topic, where a decided deletion has left any. */
-public static Map<UUID, Outlasting> outlasting(LinkView view, Link link) {
- Map<UUID, Outlasting> all = new TreeMap<>();
- for (Deletion each : of(view, link)) {
-  Outlasting open = each.outlasting();
-  if (open != null && each.countsIn(link)) { all.put(each.topic(), open); }
- }
- return all;
-}
+    /** By topic, where a decided deletion has left any. */
+    public static Map<UUID, Outlasting> outlasting(LinkView view, Link link) {
+        Map<UUID, Outlasting> all = new TreeMap<>();
+        for (Deletion each : of(view, link)) {
+            Outlasting open = each.outlasting();
+            if (open != null && each.countsIn(link)) {
+                all.put(each.topic(), open);
+            }
+        }
+        return all;
+    }
 }

@@ -1,5 +1,4 @@
 package io.twinlog.agent.receipts;
-import io.twinlog.agent.mirror.replicas.Cleaning;
 
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Leases;
@@ -10,6 +9,7 @@ import io.twinlog.agent.log.Internals;
 import io.twinlog.agent.log.LocalMarks;
 import io.twinlog.agent.log.Logs;
 import io.twinlog.agent.mirror.Mirror;
+import io.twinlog.agent.mirror.replicas.Cleaning;
 import io.twinlog.core.link.Link;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -41,7 +41,8 @@ final class BoundedWatermarks {
         this.protections = protections;
         this.leases = leases;
         this.mirror = mirror;
-        this.ledgers = ledgers; broker.service(Cleaning.class).retainFrom(ledgers::retainedFrom);
+        this.ledgers = ledgers;
+        broker.service(Cleaning.class).retainFrom(ledgers::retainedFrom);
         this.onWait = onWait;
     }
 

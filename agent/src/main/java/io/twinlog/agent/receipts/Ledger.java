@@ -1,5 +1,4 @@
 package io.twinlog.agent.receipts;
-import io.twinlog.core.groups.Verdict.Sender;
 
 import io.twinlog.agent.broker.Protections.Holding;
 import io.twinlog.agent.log.LocalMarks;
@@ -22,9 +21,9 @@ final class Ledger {
     private static final long MOVING_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     /** Outlasts the pauses of a full line, and an election on the standby. */
-private static final long RETAINING_NANOS = TimeUnit.SECONDS.toNanos(30);
+    private static final long RETAINING_NANOS = TimeUnit.SECONDS.toNanos(30);
 
-final Partition partition;
+    final Partition partition;
     final LogBytes bytes;
 
     private final Link first;
@@ -35,7 +34,8 @@ final Partition partition;
     private volatile long receipt = Lateness.NO_RECEIPT;
     private volatile Progress.@Nullable Sender sender;
     private volatile long passable = Long.MAX_VALUE;
-    private volatile boolean lagsBehind; private volatile long pacedNanos = System.nanoTime() - RETAINING_NANOS;
+    private volatile boolean lagsBehind;
+    private volatile long pacedNanos = System.nanoTime() - RETAINING_NANOS;
     private final AtomicBoolean handedOver = new AtomicBoolean();
     private final AtomicBoolean queued = new AtomicBoolean();
     private Progress.@Nullable Sender observedSender;
@@ -199,10 +199,16 @@ final Partition partition;
 
     /** Likewise. */
     void measured(boolean close) {
-        lateness.measured(close); pacedNanos = System.nanoTime(); }
+        lateness.measured(close);
+        pacedNanos = System.nanoTime();
+    }
 
-/** What must not expire yet. While writes are paced by a copy that moves, its backlog only shrinks, and so fills no disk. */
-long retainedFrom() { return receipt != Lateness.NO_RECEIPT && System.nanoTime() - pacedNanos < RETAINING_NANOS ? receipt : Long.MAX_VALUE; }
+    /** What must not expire yet. While writes are paced by a copy that moves, its backlog only shrinks, and so fills no disk. */
+    long retainedFrom() {
+        return receipt != Lateness.NO_RECEIPT && System.nanoTime() - pacedNanos < RETAINING_NANOS
+                ? receipt
+                : Long.MAX_VALUE;
+    }
 
     /** For the same thread. */
     boolean isBeingCopied(long nowNanos) {

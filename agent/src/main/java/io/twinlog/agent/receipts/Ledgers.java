@@ -1,10 +1,9 @@
 package io.twinlog.agent.receipts;
-import org.apache.kafka.storage.internals.log.UnifiedLog;
-import io.twinlog.agent.log.Logs;
 
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.log.Leader;
+import io.twinlog.agent.log.Logs;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.Shadow;
 import io.twinlog.core.receipts.Progress;
@@ -19,6 +18,7 @@ import java.util.function.LongSupplier;
 import kafka.cluster.Partition;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.image.TopicImage;
+import org.apache.kafka.storage.internals.log.UnifiedLog;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link Ledger} of each link and log that this broker leads. */
@@ -50,12 +50,15 @@ final class Ledgers {
     }
 
     /** See {@link Ledger#retainedFrom}. */
-long retainedFrom(UnifiedLog log) {
- Link link = broker.view().linkOfTopic(log.topicPartition().topic());
- return Logs.partition(broker, log.topicPartition()).map(partition -> link == null ? null : find(link, partition)).map(Ledger::retainedFrom).orElse(Long.MAX_VALUE);
-}
+    long retainedFrom(UnifiedLog log) {
+        Link link = broker.view().linkOfTopic(log.topicPartition().topic());
+        return Logs.partition(broker, log.topicPartition())
+                .map(partition -> link == null ? null : find(link, partition))
+                .map(Ledger::retainedFrom)
+                .orElse(Long.MAX_VALUE);
+    }
 
-/** Null unless this broker leads the partition as the writer of that generation. */
+    /** Null unless this broker leads the partition as the writer of that generation. */
     @Nullable
     Ledger open(Link link, Partition partition) {
         Ledger known = find(link, partition);

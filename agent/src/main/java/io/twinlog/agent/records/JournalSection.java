@@ -29,7 +29,8 @@ final class JournalSection<T> {
     private final SharedWork<Runnable> questions = new SharedWork<>(this::answer);
 
     private @Nullable LogTail tail;
-    private long lastReadBeganNanos; private long readBelow;
+    private long lastReadBeganNanos;
+    private long readBelow;
 
     JournalSection(Broker broker, OwnTopic topic, String prefix, Class<T> type) {
         this.broker = broker;
@@ -52,12 +53,13 @@ final class JournalSection<T> {
     }
 
     /** Stores a value unless another comes first, even one that is removed again. Returns what stands. */
-Optional<T> putFirst(String name, T value) {
- ask(() -> Optional.of(readBelow).filter(end -> !values.containsKey(prefix + name))).ifPresent(end -> topic.append(0, new LogCalls.Entry(prefix + name, Packet.write(value), end)));
- return get(name);
-}
+    Optional<T> putFirst(String name, T value) {
+        ask(() -> Optional.of(readBelow).filter(end -> !values.containsKey(prefix + name)))
+                .ifPresent(end -> topic.append(0, new LogCalls.Entry(prefix + name, Packet.write(value), end)));
+        return get(name);
+    }
 
-private <R> R ask(Supplier<R> question) {
+    private <R> R ask(Supplier<R> question) {
         return CompletableFuture.supplyAsync(question, questions::run).join();
     }
 
@@ -90,7 +92,8 @@ private <R> R ask(Supplier<R> question) {
                 values.clear();
             }
             chunk.batches().forEach(batch -> batch.forEach(this::apply));
-            more = !chunk.atEnd(); readBelow = chunk.nextOffset();
+            more = !chunk.atEnd();
+            readBelow = chunk.nextOffset();
         }
         tail = reading;
         lastReadBeganNanos = began;

@@ -1,14 +1,15 @@
 package io.twinlog.agent.records;
-import java.util.List;
-import java.util.stream.Stream;
+
 import io.twinlog.agent.log.Batches;
-import java.util.function.Supplier;
+import io.twinlog.agent.records.LogCalls.Entry;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.apache.kafka.common.utils.Utils;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
 
-import io.twinlog.agent.records.LogCalls.Entry;
 /** Keeps an entry that was held up on its way from replacing what others have written under its key meanwhile. */
 final class LateEntries {
     /** It takes the entry's offset, since senders count on one for each. */
@@ -18,12 +19,19 @@ final class LateEntries {
 
     static List<Entry> voided(List<Entry> entries, Supplier<UnifiedLog> log) {
         Map<String, Long> written = new HashMap<>();
-        entries.stream().flatMap(entry -> Stream.ofNullable(entry.unlessWrittenFrom())).min(Long::compare)
-            .ifPresent(from -> Batches.scan(log.get(), from, log.get().logEndOffset(),
-                batch -> batch.forEach(record -> written.put(Utils.utf8(record.key()), record.offset()))));
-        return entries.stream().map(entry -> {
-            Long from = entry.unlessWrittenFrom();
-            return from != null && written.getOrDefault(entry.key(), -1L) >= from ? VOID : entry;
-        }).toList();
+        entries.stream()
+                .flatMap(entry -> Stream.ofNullable(entry.unlessWrittenFrom()))
+                .min(Long::compare)
+                .ifPresent(from -> Batches.scan(
+                        log.get(),
+                        from,
+                        log.get().logEndOffset(),
+                        batch -> batch.forEach(record -> written.put(Utils.utf8(record.key()), record.offset()))));
+        return entries.stream()
+                .map(entry -> {
+                    Long from = entry.unlessWrittenFrom();
+                    return from != null && written.getOrDefault(entry.key(), -1L) >= from ? VOID : entry;
+                })
+                .toList();
     }
 }

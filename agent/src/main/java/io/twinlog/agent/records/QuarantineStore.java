@@ -175,13 +175,17 @@ final class QuarantineStore implements Quarantine {
     }
 
     /** Another broker may have saved the range meanwhile, and it may have been replayed or purged. */
-private void enter(Saved own) {
- if (ranges.putFirst(own.id(), own).filter(stands -> stands.pieces().stream().findFirst().equals(own.pieces().stream().findFirst())).isEmpty()) {
-  removePieces(own);
- }
-}
+    private void enter(Saved own) {
+        if (ranges.putFirst(own.id(), own)
+                .filter(stands -> stands.pieces().stream()
+                        .findFirst()
+                        .equals(own.pieces().stream().findFirst()))
+                .isEmpty()) {
+            removePieces(own);
+        }
+    }
 
-/** Blocks. Returns the range's ID. */
+    /** Blocks. Returns the range's ID. */
     String save(Link link, DroppedTails.Tail tail) {
         byte[] batches = tail.batches();
         String id = id(tail.topicId(), tail.range(), "tail/" + Arrays.hashCode(batches));
@@ -197,18 +201,18 @@ private void enter(Saved own) {
             offsets.add(pieces.append(storePartition, new LogCalls.Entry(key + "/" + offsets.size(), value)));
         }
         enter(new Saved(
-                        id,
-                        link.name(),
-                        link.generation(),
-                        System.currentTimeMillis(),
-                        tail.topicId(),
-                        tail.range(),
-                        tail.records(),
-                        batches.length,
-                        storePartition,
-                        offsets,
-                        null,
-                        Quarantined.Transactions.OF_A_TAIL));
+                id,
+                link.name(),
+                link.generation(),
+                System.currentTimeMillis(),
+                tail.topicId(),
+                tail.range(),
+                tail.records(),
+                batches.length,
+                storePartition,
+                offsets,
+                null,
+                Quarantined.Transactions.OF_A_TAIL));
         return id;
     }
 
@@ -221,18 +225,8 @@ private void enter(Saved own) {
         int storePartition = Math.floorMod(id.hashCode(), pieces.partitions());
         Quarantined.Transactions saved = parts.save(id, cut.suffixEnd(), pieces, storePartition);
         long now = System.currentTimeMillis();
-            enter(new Saved(
-                            id,
-                            link.name(),
-                            link.generation(),
-                            now,
-                            topicId,
-                            cut,
-                            0,
-                            0,
-                            storePartition,
-                            List.of(),
-                            null, saved));
+        enter(new Saved(
+                id, link.name(), link.generation(), now, topicId, cut, 0, 0, storePartition, List.of(), null, saved));
     }
 
     private void store(HeldRanges.Held range, HeldFiles.Contents contents) {
@@ -242,19 +236,20 @@ private void enter(Saved own) {
                 range.key().toString(),
                 absent -> new Attempt(range.id(), pieces, memory, storePartition, suffix.suffixStart()));
         attempt.copy(suffix.topic(), contents);
-        
-            enter(new Saved(
-                            range.id(),
-                            range.link(),
-                            range.generation(),
-                            System.currentTimeMillis(),
-                            range.topicId(),
-                            suffix,
-                            attempt.records,
-                            attempt.bytes,
-                            storePartition,
-                            attempt.offsets,
-                            null, null));
+
+        enter(new Saved(
+                range.id(),
+                range.link(),
+                range.generation(),
+                System.currentTimeMillis(),
+                range.topicId(),
+                suffix,
+                attempt.records,
+                attempt.bytes,
+                storePartition,
+                attempt.offsets,
+                null,
+                null));
         attempts.remove(range.key().toString());
     }
 
@@ -401,7 +396,7 @@ private void enter(Saved own) {
         }
         events.purged(doomed, caller);
         for (Saved saved : doomed) {
-            
+
             Quarantined.Transactions parts = saved.transactions();
             if (parts != null && !parts.committers().isEmpty()) {
                 index.put(
@@ -410,17 +405,24 @@ private void enter(Saved own) {
             }
             index.remove(INDEX + saved.id());
             leftovers.purged(saved);
-            removePieces(saved); } return new Listing(doomed); }
+            removePieces(saved);
+        }
+        return new Listing(doomed);
+    }
 
-private void removePieces(Saved saved) {
- saved.pieces().stream().findFirst().flatMap(first -> stored(saved.storePartition(), first))
- // A power failure under an earlier release may have given the offset to another range.
- .filter(record -> piece(record).savedId().equals(saved.id()))
- .map(record -> Utils.utf8(record.key()).split("/", 2)[0])
- .ifPresent(key -> removePieces(saved, key, saved.pieces().size()));
- Quarantined.Transactions parts = saved.transactions();
- if (parts != null) { removePieces(saved, parts.key(), parts.pieces().size()); }
-}
+    private void removePieces(Saved saved) {
+        saved.pieces().stream()
+                .findFirst()
+                .flatMap(first -> stored(saved.storePartition(), first))
+                // A power failure under an earlier release may have given the offset to another range.
+                .filter(record -> piece(record).savedId().equals(saved.id()))
+                .map(record -> Utils.utf8(record.key()).split("/", 2)[0])
+                .ifPresent(key -> removePieces(saved, key, saved.pieces().size()));
+        Quarantined.Transactions parts = saved.transactions();
+        if (parts != null) {
+            removePieces(saved, parts.key(), parts.pieces().size());
+        }
+    }
 
     private void removePieces(Saved saved, String key, int count) {
         for (int from = 0; from < count; from += TOMBSTONES_PER_BATCH) {

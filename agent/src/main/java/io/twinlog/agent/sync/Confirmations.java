@@ -67,10 +67,11 @@ final class Confirmations {
 
         final CompletableFuture<Outcome> outcome = new CompletableFuture<>();
         final Duration startPatience;
-final long beganNanos;
+        final long beganNanos;
         long heardNanos;
 
-        Wait(Link link, Map<PartitionId, Long> starts, Duration startPatience, long nowNanos) { this.startPatience = startPatience;
+        Wait(Link link, Map<PartitionId, Long> starts, Duration startPatience, long nowNanos) {
+            this.startPatience = startPatience;
             this.link = link;
             this.starts = starts;
             beganNanos = nowNanos;
@@ -116,12 +117,15 @@ final long beganNanos;
     }
 
     CompletableFuture<Outcome> starts(Link link, Map<PartitionId, Long> starts) {
-        return begin(new Wait(link, starts, START_PATIENCE, loop.nanos())); }
+        return begin(new Wait(link, starts, START_PATIENCE, loop.nanos()));
+    }
 
-/** For starts that this cluster has yet to take. */
-CompletableFuture<Outcome> storedStarts(Link link, Map<PartitionId, Long> starts) { return begin(new Wait(link, starts, Duration.ZERO, loop.nanos())); }
+    /** For starts that this cluster has yet to take. */
+    CompletableFuture<Outcome> storedStarts(Link link, Map<PartitionId, Long> starts) {
+        return begin(new Wait(link, starts, Duration.ZERO, loop.nanos()));
+    }
 
-private CompletableFuture<Outcome> begin(Wait wait) {
+    private CompletableFuture<Outcome> begin(Wait wait) {
         loop.execute(() -> {
             waits.add(wait);
             review();
@@ -145,7 +149,8 @@ private CompletableFuture<Outcome> begin(Wait wait) {
         Link now = links.apply(wait.link.name());
         if (now == null || !now.spec().id().equals(wait.link.spec().id())) {
             wait.outcome.complete(Outcome.STANDS);
-        } else if (now.phase() == Phase.DEPOSED || (wait.startPatience.isZero() && !now.phase().takesWrites())) {
+        } else if (now.phase() == Phase.DEPOSED
+                || (wait.startPatience.isZero() && !now.phase().takesWrites())) {
             wait.outcome.complete(Outcome.DEPOSED);
         } else if (now.state().inOffice() && now.generation() == wait.link.generation()) {
             // A standby copies the metadata afresh before it is level again.

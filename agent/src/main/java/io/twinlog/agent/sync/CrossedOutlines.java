@@ -1,29 +1,30 @@
 package io.twinlog.agent.sync;
-import org.apache.kafka.image.AclsImage;
-import org.apache.kafka.image.ClientQuotasImage;
-import org.apache.kafka.image.ScramImage;
+
 import io.twinlog.agent.broker.Broker;
-import org.apache.kafka.common.config.TopicConfig;
-import java.util.Set;
-import org.apache.kafka.common.metadata.ConfigRecord;
 import io.twinlog.agent.broker.Outline;
-import org.apache.kafka.image.TopicsImage;
-import org.apache.kafka.common.metadata.PartitionRecord;
-import org.apache.kafka.image.TopicsDelta;
-import java.util.List;
 import io.twinlog.agent.log.Attachments;
-import java.util.stream.IntStream;
-import org.apache.kafka.image.MetadataDelta;
-import org.apache.kafka.image.MetadataImage;
-import java.util.Optional;
 import io.twinlog.core.link.Link;
-import java.util.Map;
-import java.util.HashSet;
 import io.twinlog.core.link.LinkSpec;
 import io.twinlog.core.link.Phase;
-import org.apache.kafka.image.MetadataProvenance;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.config.TopicConfig;
+import org.apache.kafka.common.metadata.ConfigRecord;
+import org.apache.kafka.common.metadata.PartitionRecord;
 import org.apache.kafka.common.metadata.TopicRecord;
+import org.apache.kafka.image.AclsImage;
+import org.apache.kafka.image.ClientQuotasImage;
+import org.apache.kafka.image.MetadataDelta;
+import org.apache.kafka.image.MetadataImage;
+import org.apache.kafka.image.MetadataProvenance;
+import org.apache.kafka.image.ScramImage;
+import org.apache.kafka.image.TopicsDelta;
+import org.apache.kafka.image.TopicsImage;
 
 /** On a synchronous writer: keeps the {@link Outline} of what has crossed, and gives it back to a broker that starts. */
 final class CrossedOutlines {
@@ -46,11 +47,13 @@ final class CrossedOutlines {
         LocalMetadata.Seen seen = metadata.seen();
         Set<Source> before = stored;
         stored = new HashSet<>();
-        for (Link link : broker.isDriver() && broker.isCurrent(seen.view()) ? seen.view().links() : List.<Link>of()) {
+        for (Link link :
+                broker.isDriver() && broker.isCurrent(seen.view()) ? seen.view().links() : List.<Link>of()) {
             MetadataImage crossed = Objects.requireNonNullElse(uncrossed.crossed(link), seen.image());
             // An image that was recalled has no offset, and says nothing new.
             if (link.spec().synchronous() && link.phase() == Phase.WRITING && crossed.offset() >= 0) {
-                Source source = new Source(link.spec(), seen.revision(), crossed == seen.image() ? -1 : crossed.offset());
+                Source source =
+                        new Source(link.spec(), seen.revision(), crossed == seen.image() ? -1 : crossed.offset());
                 if (before.contains(source) || isStored(link, Outline.of(crossed, link.spec()))) {
                     stored.add(source);
                 }
@@ -60,7 +63,8 @@ final class CrossedOutlines {
 
     /** Stores it if not. */
     private boolean isStored(Link link, Outline outline) {
-        Map<String, String> changes = outline.replacing(Outline.stored(metadata.seen().image(), link));
+        Map<String, String> changes =
+                outline.replacing(Outline.stored(metadata.seen().image(), link));
         if (!changes.isEmpty()) {
             Attachments.store(broker, link, changes);
             metadata.current();
@@ -77,18 +81,27 @@ final class CrossedOutlines {
         }
         MetadataDelta back = new MetadataDelta.Builder().setImage(now).build();
         // Any setting would tell them apart. With this one, no record without a key is taken meanwhile.
-        crossed.settingsUnlike(present).forEach(resource -> back.replay(new ConfigRecord()
-            .setResourceType(resource.type().id()).setResourceName(resource.name())
-            .setName(resource.equals(Outline.DEFAULTS) ? UncrossedChanges.DEFAULT_POLICY : TopicConfig.CLEANUP_POLICY_CONFIG)
-            .setValue("unknown")));
+        crossed.settingsUnlike(present)
+                .forEach(resource -> back.replay(new ConfigRecord()
+                        .setResourceType(resource.type().id())
+                        .setResourceName(resource.name())
+                        .setName(
+                                resource.equals(Outline.DEFAULTS)
+                                        ? UncrossedChanges.DEFAULT_POLICY
+                                        : TopicConfig.CLEANUP_POLICY_CONFIG)
+                        .setValue("unknown")));
         // Permissions are compared by identity.
-        return Optional.of(new MetadataImage(MetadataProvenance.EMPTY, now.features(), now.cluster(),
-            topics(now.topics(), crossed), back.apply(MetadataProvenance.EMPTY).configs(),
-            crossed.differs(present, Outline.QUOTAS) ? new ClientQuotasImage(Map.of()) : now.clientQuotas(),
-            now.producerIds(),
-            crossed.differs(present, Outline.ACLS) ? new AclsImage(Map.of()) : now.acls(),
-            crossed.differs(present, Outline.USERS) ? new ScramImage(Map.of()) : now.scram(),
-            now.delegationTokens()));
+        return Optional.of(new MetadataImage(
+                MetadataProvenance.EMPTY,
+                now.features(),
+                now.cluster(),
+                topics(now.topics(), crossed),
+                back.apply(MetadataProvenance.EMPTY).configs(),
+                crossed.differs(present, Outline.QUOTAS) ? new ClientQuotasImage(Map.of()) : now.clientQuotas(),
+                now.producerIds(),
+                crossed.differs(present, Outline.ACLS) ? new AclsImage(Map.of()) : now.acls(),
+                crossed.differs(present, Outline.USERS) ? new ScramImage(Map.of()) : now.scram(),
+                now.delegationTokens()));
     }
 
     /** One that has gone since is gone on the standby too, which deletes first. */
@@ -98,7 +111,9 @@ final class CrossedOutlines {
             int partitions = crossed.partitions(id);
             if (partitions > 0) {
                 known.replay(new TopicRecord().setName(topic.name()).setTopicId(id));
-                IntStream.range(0, partitions).forEach(index -> known.replay(new PartitionRecord().setTopicId(id).setPartitionId(index)));
+                IntStream.range(0, partitions)
+                        .forEach(index -> known.replay(
+                                new PartitionRecord().setTopicId(id).setPartitionId(index)));
             }
         });
         return known.apply();

@@ -1,12 +1,11 @@
 package io.twinlog.agent.sync;
-import io.twinlog.agent.fence.StoredDeletions;
-import io.twinlog.core.sync.Outlasting;
 
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Coverage;
 import io.twinlog.agent.broker.History;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.controller.ControllerCalls;
+import io.twinlog.agent.fence.StoredDeletions;
 import io.twinlog.agent.records.KeptTopics;
 import io.twinlog.core.Futures;
 import io.twinlog.core.NoAnswer;
@@ -23,6 +22,7 @@ import io.twinlog.core.report.Event;
 import io.twinlog.core.report.Suffix;
 import io.twinlog.core.sync.Digest;
 import io.twinlog.core.sync.Names;
+import io.twinlog.core.sync.Outlasting;
 import io.twinlog.core.sync.Successors;
 import io.twinlog.core.sync.TopicSpec;
 import java.time.Duration;
@@ -35,7 +35,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.image.TopicImage;
@@ -88,7 +87,8 @@ final class DeletedCopies {
                                 null,
                                 marks(link, copy),
                                 false,
-                                false, outlasting.get(copy.id()))));
+                                false,
+                                outlasting.get(copy.id()))));
             }
         }
         if (!empty.isEmpty()) {
@@ -101,7 +101,9 @@ final class DeletedCopies {
 
     /** Blocks. On the writer, in place of a deletion. Returns the topics that are gone from the link. */
     List<TopicSpec> keepOwn(Link link, List<TopicSpec> topics, Marks allEnds) {
-        Steps.Reconciled contents = look(link, topics); Map<UUID, Outlasting> outlasting = StoredDeletions.outlasting(metadata.seen().view(), link);
+        Steps.Reconciled contents = look(link, topics);
+        Map<UUID, Outlasting> outlasting =
+                StoredDeletions.outlasting(metadata.seen().view(), link);
         long now = System.currentTimeMillis();
         List<Kept> kept = new ArrayList<>();
         for (TopicSpec topic : topics) {
@@ -112,9 +114,9 @@ final class DeletedCopies {
                 continue;
             }
             Map<Integer, Mark> ends = new HashMap<>();
-            
+
             allEnds.byPartition().forEach((partition, end) -> {
-                if ( partition.topic().equals(topic.id())) {
+                if (partition.topic().equals(topic.id())) {
                     ends.put(partition.index(), end);
                 }
             });
@@ -124,7 +126,18 @@ final class DeletedCopies {
                     .reduce((one, later) -> later)
                     .orElseThrow(() -> new Refusal("it has been set aside too often"));
             kept.add(new Kept(
-                    id, link.name(), topic.name(), topic.id(), now, topic.settings(), held, null, ends, true, false, outlasting.get(topic.id())));
+                    id,
+                    link.name(),
+                    topic.name(),
+                    topic.id(),
+                    now,
+                    topic.settings(),
+                    held,
+                    null,
+                    ends,
+                    true,
+                    false,
+                    outlasting.get(topic.id())));
         }
         Map<String, String> refused = kept.isEmpty() ? Map.of() : keep(link, kept, now);
         if (!refused.isEmpty()) {

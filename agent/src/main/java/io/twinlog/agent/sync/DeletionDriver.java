@@ -1,24 +1,24 @@
 package io.twinlog.agent.sync;
-import java.util.Collection;
-import io.twinlog.core.sync.Outlasting;
-import java.util.ArrayList;
-import io.twinlog.agent.producers.OutlastingCommits;
-import io.twinlog.core.sync.DeletionSteps;
 
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.controller.ControllerCalls;
 import io.twinlog.agent.fence.StoredDeletions;
 import io.twinlog.agent.log.Attachments;
+import io.twinlog.agent.producers.OutlastingCommits;
 import io.twinlog.core.NoAnswer;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.Phase;
 import io.twinlog.core.store.Json;
 import io.twinlog.core.sync.Deletion;
+import io.twinlog.core.sync.DeletionSteps;
 import io.twinlog.core.sync.Leaving;
+import io.twinlog.core.sync.Outlasting;
 import io.twinlog.core.sync.TopicSpec;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -38,8 +38,6 @@ import org.slf4j.LoggerFactory;
 final class DeletionDriver {
     private static final Logger LOG = LoggerFactory.getLogger(DeletionDriver.class);
 
-    
-
     /** The standby must set all that are decided aside within the time that a change may wait. */
     private static final int BATCH_TOPICS = 50;
 
@@ -52,7 +50,7 @@ final class DeletionDriver {
     private final Confirmations confirmations;
     private final DeletedCopies copies;
     private final EarlyDeletions early;
-private final OutlastingCommits outlasting;
+    private final OutlastingCommits outlasting;
     private final Set<Work> running = ConcurrentHashMap.newKeySet();
 
     private record Work(String link, Set<String> keys) {}
@@ -63,13 +61,15 @@ private final OutlastingCommits outlasting;
             LeavingCalls calls,
             Confirmations confirmations,
             DeletedCopies copies,
-            EarlyDeletions early, OutlastingCommits outlasting) {
+            EarlyDeletions early,
+            OutlastingCommits outlasting) {
         this.broker = broker;
         this.metadata = metadata;
         this.calls = calls;
         this.confirmations = confirmations;
         this.copies = copies;
-        this.early = early; this.outlasting = outlasting;
+        this.early = early;
+        this.outlasting = outlasting;
     }
 
     /** Begins what is due. Does not block. */
@@ -115,8 +115,14 @@ private final OutlastingCommits outlasting;
     private void run(Work work) {
         try {
             step(work, (link, each) -> !isLive(link, each), this::forget);
-            step(work, (link, each) -> isLive(link, each) && !each.decided(), (link, ordered) -> DeletionSteps.decide(new LinkWriter(link), byTopic(ordered)));
-            step(work, (link, each) -> isLive(link, each) && each.decided(), (link, decided) -> DeletionSteps.finish(new LinkWriter(link), byTopic(decided)));
+            step(
+                    work,
+                    (link, each) -> isLive(link, each) && !each.decided(),
+                    (link, ordered) -> DeletionSteps.decide(new LinkWriter(link), byTopic(ordered)));
+            step(
+                    work,
+                    (link, each) -> isLive(link, each) && each.decided(),
+                    (link, decided) -> DeletionSteps.finish(new LinkWriter(link), byTopic(decided)));
         } catch (NoAnswer | Refusal e) {
             LOG.info("A deletion of topics is tried again: link={} cause=\"{}\"", work.link(), e.getMessage());
             LockSupport.parkNanos(RETRY_PAUSE.toNanos());
@@ -148,45 +154,59 @@ private final OutlastingCommits outlasting;
     }
 
     private final class LinkWriter implements DeletionSteps.Writer {
- private final Link link;
+        private final Link link;
 
- LinkWriter(Link link) { this.link = link; }
+        LinkWriter(Link link) {
+            this.link = link;
+        }
 
- @Override public Leaving.Pair pair(Collection<TopicSpec> topics) { return calls.pair(link, ids(topics)); }
+        @Override
+        public Leaving.Pair pair(Collection<TopicSpec> topics) {
+            return calls.pair(link, ids(topics));
+        }
 
- @Override public Map<String, List<Outlasting.Transaction>> unfinished(Collection<TopicSpec> topics) {
-  return outlasting.unfinished(topics.stream().map(TopicSpec::name).collect(Collectors.toSet()));
- }
+        @Override
+        public Map<String, List<Outlasting.Transaction>> unfinished(Collection<TopicSpec> topics) {
+            return outlasting.unfinished(topics.stream().map(TopicSpec::name).collect(Collectors.toSet()));
+        }
 
- @Override public void store(Map<TopicSpec, Deletion> decided) {
-  Map<String, String> decisions = new HashMap<>();
-  List<TopicSpec> uncovered = new ArrayList<>();
-  decided.forEach((topic, deletion) -> {
-   boolean covered = deletion.coveredOffsets() != null;
-   boolean safe = covered || ControllerCalls.Rename.fits(topic.partitions());
-   decisions.put(deletion.key(), safe ? Json.write(deletion) : "");
-   if (!covered) { uncovered.add(topic); }
-  });
-  Link now = latest(link);
-  if (now.phase() == Phase.WRITING) {
-   early.note(now, uncovered);
-   attach(now, decisions);
-  }
- }
+        @Override
+        public void store(Map<TopicSpec, Deletion> decided) {
+            Map<String, String> decisions = new HashMap<>();
+            List<TopicSpec> uncovered = new ArrayList<>();
+            decided.forEach((topic, deletion) -> {
+                boolean covered = deletion.coveredOffsets() != null;
+                boolean safe = covered || ControllerCalls.Rename.fits(topic.partitions());
+                decisions.put(deletion.key(), safe ? Json.write(deletion) : "");
+                if (!covered) {
+                    uncovered.add(topic);
+                }
+            });
+            Link now = latest(link);
+            if (now.phase() == Phase.WRITING) {
+                early.note(now, uncovered);
+                attach(now, decisions);
+            }
+        }
 
- @Override public void awaitStandby() {
-  if (!confirmations.await(link)) { throw new NoAnswer("the standby has not set its copies aside"); }
- }
+        @Override
+        public void awaitStandby() {
+            if (!confirmations.await(link)) {
+                throw new NoAnswer("the standby has not set its copies aside");
+            }
+        }
 
- @Override public void keepOwn(List<TopicSpec> topics, Leaving.Ends ends) {
-  early.note(latest(link), topics);
-  copies.keepOwn(latest(link), topics, ends.marks());
- }
+        @Override
+        public void keepOwn(List<TopicSpec> topics, Leaving.Ends ends) {
+            early.note(latest(link), topics);
+            copies.keepOwn(latest(link), topics, ends.marks());
+        }
 
- @Override public void delete(Collection<TopicSpec> topics) {
-  metadata.change(new ControllerCalls.FinishDeletions(latest(link).at(), List.copyOf(ids(topics))));
- }
-}
+        @Override
+        public void delete(Collection<TopicSpec> topics) {
+            metadata.change(new ControllerCalls.FinishDeletions(latest(link).at(), List.copyOf(ids(topics))));
+        }
+    }
 
     /** A link may degrade while a step waits. */
     private Link latest(Link link) {
@@ -206,10 +226,12 @@ private final OutlastingCommits outlasting;
     }
 
     private Map<TopicSpec, Deletion> byTopic(List<Deletion> deletions) {
- Map<TopicSpec, Deletion> all = new HashMap<>();
- deletions.forEach(each -> metadata.topic(each.topic()).ifPresent(topic -> all.put(LocalMetadata.describe(metadata.seen().image(), topic), each)));
- return all;
-}
+        Map<TopicSpec, Deletion> all = new HashMap<>();
+        deletions.forEach(each -> metadata.topic(each.topic())
+                .ifPresent(
+                        topic -> all.put(LocalMetadata.describe(metadata.seen().image(), topic), each)));
+        return all;
+    }
 
     private static Set<UUID> ids(Collection<TopicSpec> topics) {
         return topics.stream().map(TopicSpec::id).collect(Collectors.toSet());

@@ -1,5 +1,4 @@
 package io.twinlog.agent.sync;
-import io.twinlog.core.sync.DeletionSteps;
 
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Leases;
@@ -7,6 +6,7 @@ import io.twinlog.agent.broker.LinkView;
 import io.twinlog.core.Futures;
 import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.core.link.Link;
+import io.twinlog.core.sync.DeletionSteps;
 import io.twinlog.core.sync.Leaving;
 import io.twinlog.core.sync.Names;
 import io.twinlog.core.sync.TopicSpec;

@@ -1,30 +1,31 @@
 package io.twinlog.agent.sync;
-import org.apache.kafka.network.Request;
-import org.apache.kafka.common.protocol.Errors;
-import io.twinlog.core.Futures;
-import java.util.HashMap;
-import java.util.WeakHashMap;
-import org.apache.kafka.common.requests.DeleteRecordsRequest;
-import io.twinlog.agent.broker.Openings;
-import io.twinlog.core.call.ProtocolVersion;
-import java.util.Set;
-import org.apache.kafka.common.protocol.ApiKeys;
-import io.twinlog.core.link.PartitionId;
-import org.apache.kafka.common.TopicPartition;
-import java.util.Collections;
-import org.apache.kafka.common.resource.ResourceType;
-import kafka.cluster.Partition;
-import org.apache.kafka.common.acl.AclOperation;
-import io.twinlog.agent.broker.LinkView;
+
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Leases;
-import java.util.Map;
-import io.twinlog.core.link.Link;
-import org.apache.kafka.storage.internals.log.UnifiedLog;
+import io.twinlog.agent.broker.LinkView;
+import io.twinlog.agent.broker.Openings;
 import io.twinlog.agent.log.Logs;
-
-import org.apache.kafka.common.message.DeleteRecordsRequestData.DeleteRecordsPartition;
 import io.twinlog.agent.sync.Confirmations.Outcome;
+import io.twinlog.core.Futures;
+import io.twinlog.core.call.ProtocolVersion;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.link.PartitionId;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.WeakHashMap;
+import kafka.cluster.Partition;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.message.DeleteRecordsRequestData.DeleteRecordsPartition;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.DeleteRecordsRequest;
+import org.apache.kafka.common.resource.ResourceType;
+import org.apache.kafka.network.Request;
+import org.apache.kafka.storage.internals.log.UnifiedLog;
+
 /**
  * On a synchronous link, has the standby store a deletion of records before Kafka applies it. Readers see the new start at
  * once, and the commits of those that it resets would cross ahead of it.
@@ -48,17 +49,21 @@ final class EarlyStarts {
         if (starts.isEmpty()) {
             return false;
         }
-        Futures.all(starts.entrySet().stream().map(of -> confirmations.storedStarts(of.getKey(), of.getValue())).toList())
-            .thenAcceptAsync(outcomes -> {
-                if (outcomes.contains(Outcome.DEPOSED)) {
-                    broker.requests().fail(request, Errors.NOT_LEADER_OR_FOLLOWER.exception());
-                } else if (outcomes.contains(Outcome.UNKNOWN)) {
-                    broker.requests().fail(request, Errors.REQUEST_TIMED_OUT.exception());
-                } else {
-                    admitted.add(request);
-                    broker.requests().resume(request);
-                }
-            }, broker.threads().workers());
+        Futures.all(starts.entrySet().stream()
+                        .map(of -> confirmations.storedStarts(of.getKey(), of.getValue()))
+                        .toList())
+                .thenAcceptAsync(
+                        outcomes -> {
+                            if (outcomes.contains(Outcome.DEPOSED)) {
+                                broker.requests().fail(request, Errors.NOT_LEADER_OR_FOLLOWER.exception());
+                            } else if (outcomes.contains(Outcome.UNKNOWN)) {
+                                broker.requests().fail(request, Errors.REQUEST_TIMED_OUT.exception());
+                            } else {
+                                admitted.add(request);
+                                broker.requests().resume(request);
+                            }
+                        },
+                        broker.threads().workers());
         return true;
     }
 
@@ -67,14 +72,18 @@ final class EarlyStarts {
         Map<Link, Map<PartitionId, Long>> starts = new HashMap<>();
         for (var topic : request.body(DeleteRecordsRequest.class).data().topics()) {
             Link link = broker.view().linkOfTopic(topic.name());
-            if (link == null || !goesFirst(link) || link.spec().isJoining(topic.name()) || !mayDelete(request, topic.name())) {
+            if (link == null
+                    || !goesFirst(link)
+                    || link.spec().isJoining(topic.name())
+                    || !mayDelete(request, topic.name())) {
                 continue;
             }
             for (DeleteRecordsPartition asked : topic.partitions()) {
                 Logs.partition(broker, new TopicPartition(topic.name(), asked.partitionIndex()))
-                    .filter(local -> local.isLeader() && broker.service(Openings.class).isOpen(link, local))
-                    .map(Partition::localLogOrException)
-                    .ifPresent(log -> note(asked, log, starts.computeIfAbsent(link, first -> new HashMap<>())));
+                        .filter(local -> local.isLeader()
+                                && broker.service(Openings.class).isOpen(link, local))
+                        .map(Partition::localLogOrException)
+                        .ifPresent(log -> note(asked, log, starts.computeIfAbsent(link, first -> new HashMap<>())));
             }
         }
         starts.values().removeIf(Map::isEmpty);
@@ -86,16 +95,22 @@ final class EarlyStarts {
         if (asked.offset() == DeleteRecordsRequest.HIGH_WATERMARK) {
             asked.setOffset(log.highWatermark());
         }
-        boolean moves = log.config().delete && log.logStartOffset() < asked.offset() && asked.offset() <= log.highWatermark();
+        boolean moves =
+                log.config().delete && log.logStartOffset() < asked.offset() && asked.offset() <= log.highWatermark();
         starts.compute(LinkView.id(log), (id, earlier) -> moves ? asked.offset() : null);
     }
 
     private boolean goesFirst(Link link) {
-        return link.phase().takesWrites() && confirmations.areNeeded(link) && broker.service(Leases.class).holds(link)
-            && broker.protocolWith(link) >= ProtocolVersion.SIXTH;
+        return link.phase().takesWrites()
+                && confirmations.areNeeded(link)
+                && broker.service(Leases.class).holds(link)
+                && broker.protocolWith(link) >= ProtocolVersion.SIXTH;
     }
 
     private boolean mayDelete(Request request, String topic) {
-        return broker.requests().apis().authHelper().authorize(request.context(), AclOperation.DELETE, ResourceType.TOPIC, topic);
+        return broker.requests()
+                .apis()
+                .authHelper()
+                .authorize(request.context(), AclOperation.DELETE, ResourceType.TOPIC, topic);
     }
 }

@@ -34,7 +34,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import kafka.cluster.Partition;
 import org.apache.kafka.common.TopicPartition;
@@ -254,6 +253,4 @@ final class Orphans {
                         .save(link, partition.localLogOrException(), all.suffixStart(), all.suffixEnd()))
                 .toList();
     }
-
-    
 }

@@ -1,8 +1,8 @@
 package io.twinlog.agent.sync;
-import io.twinlog.agent.broker.Outline;
 
 import io.twinlog.agent.broker.Clients;
 import io.twinlog.agent.broker.LinkView;
+import io.twinlog.agent.broker.Outline;
 import io.twinlog.agent.broker.Requests;
 import io.twinlog.agent.sync.Confirmations.Outcome;
 import io.twinlog.core.link.Link;

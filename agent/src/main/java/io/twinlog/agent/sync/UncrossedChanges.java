@@ -1,9 +1,9 @@
 package io.twinlog.agent.sync;
-import io.twinlog.core.call.ProtocolVersion;
-import io.twinlog.agent.broker.Outline;
 
 import io.twinlog.agent.broker.LinkView;
+import io.twinlog.agent.broker.Outline;
 import io.twinlog.agent.sync.Confirmations.Outcome;
+import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkSpec;
 import java.util.List;
@@ -42,16 +42,16 @@ final class UncrossedChanges {
     }
 
     /** At the broker's start, when it has no earlier metadata. A driver of release 0.5.0 stores no outline. */
-void recall() {
- LinkView first = applied;
- for (Link link : first.protocol() >= ProtocolVersion.SIXTH ? first.links() : List.<Link>of()) {
-  if (isWatched(link)) {
-   CrossedOutlines.recall(first.image(), link).ifPresent(crossed -> confirm(link, crossed, first.image()));
-  }
- }
-}
+    void recall() {
+        LinkView first = applied;
+        for (Link link : first.protocol() >= ProtocolVersion.SIXTH ? first.links() : List.<Link>of()) {
+            if (isWatched(link)) {
+                CrossedOutlines.recall(first.image(), link).ifPresent(crossed -> confirm(link, crossed, first.image()));
+            }
+        }
+    }
 
-/** On Kafka's metadata thread. */
+    /** On Kafka's metadata thread. */
     void applied(LinkView view, MetadataDelta delta) {
         List<Link> watched = view.links().stream().filter(this::isWatched).toList();
         byLink.keySet().retainAll(watched.stream().map(link -> link.spec().id()).toList());
@@ -102,7 +102,6 @@ void recall() {
                         image.configs().configMapForResource(Outline.DEFAULTS).getOrDefault(DEFAULT_POLICY, ""));
     }
 
-    
     static boolean settingsDiffer(ConfigResource resource, MetadataImage one, MetadataImage other) {
         return Outline.sourcesOf(resource)
                 .anyMatch(each -> !one.configs()
@@ -166,6 +165,4 @@ void recall() {
                                 .containsAll(topic.partitionChanges().keySet()))
                         .map(TopicDelta::name));
     }
-
-    
 }

@@ -107,14 +107,18 @@ class LogSimulationTest {
                 arguments(
                         SimWeakening.COPY_GOES_ON_WITH_ANOTHER_LEADER, "latest-value-kept", "CHANGE_LEADER_IN_A_COPY"),
                 arguments(SimWeakening.LATER_GAP_PASSES_FOR_AN_OLD_ONE, "opened-whole", "ANSWER_A_COPY_LATE"),
-                arguments(SimWeakening.PRODUCERS_CLOCK_HIDES_A_MARKER, "latest-value-kept", "CHANGE_LEADER_UNDER_A_FAST_CLOCK"),
-arguments(SimWeakening.OLD_TIMESTAMPS_EMPTY_A_REPLICA, "replica-keeps-log", "RESTART_IN_A_BACKFILL"),
+                arguments(
+                        SimWeakening.PRODUCERS_CLOCK_HIDES_A_MARKER,
+                        "latest-value-kept",
+                        "CHANGE_LEADER_UNDER_A_FAST_CLOCK"),
+                arguments(SimWeakening.OLD_TIMESTAMPS_EMPTY_A_REPLICA, "replica-keeps-log", "RESTART_IN_A_BACKFILL"),
                 arguments(
                         SimWeakening.DELETED_TRANSACTION_STAYS_OPEN,
                         "open-transactions-end",
                         "DELETE_A_TRANSACTION_AND_CUT_ITS_MARKER"),
                 arguments(
-                        SimWeakening.POINT_OUTLIVES_A_RESTORE, "converges",
+                        SimWeakening.POINT_OUTLIVES_A_RESTORE,
+                        "converges",
                         "BURST ROUND ROUND BACK_UP " + "ELECT ".repeat(6) + "BURST ROUND ROUND ROUND ROUND RESTORE"),
                 arguments(
                         SimWeakening.EARLIER_ACCEPTANCE_IS_UNKNOWN,

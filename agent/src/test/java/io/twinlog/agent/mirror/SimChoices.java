@@ -21,8 +21,8 @@ final class SimChoices {
 
     private int chosenGeneration = -1;
 
-/** For a scene whose writer may leave no note of what was chosen, as release 0.3.0 did. */
-boolean answersAlways;
+    /** For a scene whose writer may leave no note of what was chosen, as release 0.3.0 did. */
+    boolean answersAlways;
 
     SimChoices(SimWorld world) {
         this.world = world;
@@ -101,7 +101,8 @@ boolean answersAlways;
         Optional.ofNullable(world.standby.leader())
                 .flatMap(SimBroker::copy)
                 .map(Copy::trouble)
-                .filter(trouble -> trouble.kind() == Copy.Trouble.Kind.RESTORED && (answersAlways || !world.uncleanEnabled))
+                .filter(trouble ->
+                        trouble.kind() == Copy.Trouble.Kind.RESTORED && (answersAlways || !world.uncleanEnabled))
                 .ifPresent(trouble -> giveWord());
     }
 

@@ -15,7 +15,8 @@ final class SimMissedMarker {
         if (!world.topic.compact) {
             return;
         }
-        world.begin(SimWorld.KEYS + 1, SimEdges.currentTimeMillis() + hoursAhead * SimWorld.HOUR_MILLIS); world.end(ControlRecordType.ABORT);
+        world.begin(SimWorld.KEYS + 1, SimEdges.currentTimeMillis() + hoursAhead * SimWorld.HOUR_MILLIS);
+        world.end(ControlRecordType.ABORT);
         for (int pass = 0; pass < 4; pass++) {
             world.transact(0, ControlRecordType.COMMIT);
             steps.waitHours();

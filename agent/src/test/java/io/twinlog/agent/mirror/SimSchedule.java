@@ -162,7 +162,7 @@ public final class SimSchedule implements BiFunction<Long, BitSet, List<String>>
             case ACCEPT_RESTORE_AND_UPGRADE -> acceptRestoreAndUpgrade();
             case ELECT_A_HALF_COPIED_WRITER -> electAHalfCopiedWriter(random);
             case CHANGE_LEADER_IN_A_COPY -> SimMissedMarker.stage(this, world, random, 0);
-case CHANGE_LEADER_UNDER_A_FAST_CLOCK -> SimMissedMarker.stage(this, world, random, 1000);
+            case CHANGE_LEADER_UNDER_A_FAST_CLOCK -> SimMissedMarker.stage(this, world, random, 1000);
             case RESTART_IN_A_BACKFILL -> SimMissedMarker.stageBackfill(this, world, random);
             case ANSWER_A_COPY_LATE -> SimLateAnswer.stage(this, world, random);
             case FILE_AN_EPOCH_LATE -> new SimKafkasFaults(this, world, random).fileAnEpochLate();
@@ -536,7 +536,8 @@ case CHANGE_LEADER_UNDER_A_FAST_CLOCK -> SimMissedMarker.stage(this, world, rand
     }
 
     /** It has a key's gap, and not the later value that caused it. */
-    private void electAHalfCopiedWriter(RandomGenerator random) { world.choices.answersAlways = true;
+    private void electAHalfCopiedWriter(RandomGenerator random) {
+        world.choices.answersAlways = true;
         SimBroker late = world.writer.brokers.get(2);
         loseForLong(late);
         for (int i = 0; i < 4; i++) {
@@ -557,7 +558,8 @@ case CHANGE_LEADER_UNDER_A_FAST_CLOCK -> SimMissedMarker.stage(this, world, rand
     }
 
     /** Release 0.3.0 stored no {@link Acceptance}. */
-    private void acceptRestoreAndUpgrade() { world.choices.answersAlways = true;
+    private void acceptRestoreAndUpgrade() {
+        world.choices.answersAlways = true;
         world.acceptRestore();
         world.writer.commit(world.writer.link(), Map.of(Acceptance.KEY, ""));
         rounds(8);

@@ -69,7 +69,7 @@ enum SimWeakening {
     NEW_COPY_ALLOWS_COMPACTION("Cleaning.mayPutBack"),
     COPY_GOES_ON_WITH_ANOTHER_LEADER("CompactedFollowers.mayMissMarker"),
     PRODUCERS_CLOCK_HIDES_A_MARKER("!CompactedFollowers.hasBrokersTime"),
-OLD_TIMESTAMPS_EMPTY_A_REPLICA("CompactedFollowers.isRecent"),
+    OLD_TIMESTAMPS_EMPTY_A_REPLICA("CompactedFollowers.isRecent"),
     DELETED_RECORDS_STAY_UNCOMPARED("Attacher.dropDeleted"),
     ABSENT_REPLICA_OUTLIVES_A_RESTORE("Aligner.distrustAbsent"),
     LATER_GAP_PASSES_FOR_AN_OLD_ONE("Copy.mayMeetNewGaps"),

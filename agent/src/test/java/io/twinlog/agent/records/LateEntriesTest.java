@@ -1,28 +1,39 @@
 package io.twinlog.agent.records;
-import org.apache.kafka.common.record.internal.MemoryRecords;
-import org.junit.jupiter.api.Test;
-import io.twinlog.agent.WithLog;
-import org.apache.kafka.common.record.internal.SimpleRecord;
-import java.util.List;
-import org.apache.kafka.common.utils.Utils;
-import org.apache.kafka.common.compress.Compression;
-import java.util.stream.Stream;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twinlog.agent.WithLog;
 import io.twinlog.agent.records.LogCalls.Entry;
+import java.util.List;
+import java.util.stream.Stream;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.apache.kafka.common.utils.Utils;
+import org.junit.jupiter.api.Test;
+
 class LateEntriesTest extends WithLog {
     @Test
     void aLateEntryReplacesNeitherANoteNorAPurge() {
         append("earlier", null);
         append("replayed", new byte[1]);
         append("purged", null);
-        List<Entry> late = Stream.of("earlier", "replayed", "purged", "new").map(key -> new Entry(key, new byte[1], 1L)).toList();
+        List<Entry> late = Stream.of("earlier", "replayed", "purged", "new")
+                .map(key -> new Entry(key, new byte[1], 1L))
+                .toList();
 
-        assertThat(LateEntries.voided(late, () -> log)).extracting(Entry::key).containsExactly("earlier", "void", "void", "new");
-        assertThat(LateEntries.voided(List.of(new Entry("replayed", null), late.get(3)), () -> log)).extracting(Entry::key).containsExactly("replayed", "new");
+        assertThat(LateEntries.voided(late, () -> log))
+                .extracting(Entry::key)
+                .containsExactly("earlier", "void", "void", "new");
+        assertThat(LateEntries.voided(List.of(new Entry("replayed", null), late.get(3)), () -> log))
+                .extracting(Entry::key)
+                .containsExactly("replayed", "new");
     }
 
     private void append(String key, byte[] value) {
-        log.appendAsFollower(MemoryRecords.withRecords(log.logEndOffset(), Compression.NONE, 0, new SimpleRecord(Utils.utf8(key), value)), 0);
+        log.appendAsFollower(
+                MemoryRecords.withRecords(
+                        log.logEndOffset(), Compression.NONE, 0, new SimpleRecord(Utils.utf8(key), value)),
+                0);
     }
 }

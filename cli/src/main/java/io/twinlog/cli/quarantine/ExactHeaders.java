@@ -1,9 +1,10 @@
 package io.twinlog.cli.quarantine;
-import java.util.List;
 
+import java.util.List;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.Headers;
 import org.apache.kafka.common.serialization.Serializer;
+
 /**
  * Undoes what a Java agent, such as a tracer, does to a record's headers inside {@code send}. A copy is known by its content,
  * so a changed one would be written again. Kafka serializes on the sender's thread, and after any agent.
@@ -18,9 +19,12 @@ final class ExactHeaders implements Serializer<byte[]> {
 
     @Override
     public byte[] serialize(String topic, Headers headers, byte[] value) {
-List<Header> found = List.of(headers.toArray());
-// Those of a record that is sent again are read-only.
-if (!found.equals(wanted)) { found.forEach(header -> headers.remove(header.key())); wanted.forEach(headers::add); }
+        List<Header> found = List.of(headers.toArray());
+        // Those of a record that is sent again are read-only.
+        if (!found.equals(wanted)) {
+            found.forEach(header -> headers.remove(header.key()));
+            wanted.forEach(headers::add);
+        }
         return value;
     }
 

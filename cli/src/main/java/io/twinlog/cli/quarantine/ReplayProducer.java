@@ -53,7 +53,7 @@ final class ReplayProducer implements AutoCloseable {
 
     private final KafkaProducer<byte[], byte[]> producer;
     private final ExactHeaders headers = new ExactHeaders();
-private final boolean compresses;
+    private final boolean compresses;
     private final Thread onSignal = new Thread(this::stop, "abort-replay");
     private volatile boolean stopping;
     private final Metric throttle;
@@ -161,7 +161,8 @@ private final boolean compresses;
             long bytes = Math.max(1, Copies.bytes(record));
             count(bytes);
             try {
-                headers.expect(record.headers()); producer.send(record, (place, error) -> {
+                headers.expect(record.headers());
+                producer.send(record, (place, error) -> {
                     if (error == null) {
                         stored.add(place);
                     } else if (isRefusal(error)) {

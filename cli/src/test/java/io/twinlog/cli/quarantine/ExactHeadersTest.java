@@ -1,9 +1,11 @@
 package io.twinlog.cli.quarantine;
-import org.junit.jupiter.api.Test;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.internals.RecordHeaders;
+import org.junit.jupiter.api.Test;
+
 class ExactHeadersTest {
     @Test
     void whatATracerAddsOrReplacesIsUndone() {

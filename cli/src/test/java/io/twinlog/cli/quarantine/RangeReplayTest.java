@@ -166,21 +166,23 @@ class RangeReplayTest {
     }
 
     @Test
-void aLaterCommitThatTakesInAPartWhoseMarkerWasLostKeepsIt() {
- ModelLog old = new ModelLog(false);
- old.begin(TIME, "crossed");
- old.send(NOBODY, 0, 0, TIME, "lost");
- old.endTransaction(true);
- ModelLog.Range suffix = old.failOver(0).withPartsBefore(1);
- ModelLog writer = new ModelLog(false);
- writer.begin(TIME, "crossed");
- for (int i = 0; i < 5; i++) { writer.send(NOBODY, 0, 0, TIME, "beyond the cut"); }
- writer.endTransaction(true);
+    void aLaterCommitThatTakesInAPartWhoseMarkerWasLostKeepsIt() {
+        ModelLog old = new ModelLog(false);
+        old.begin(TIME, "crossed");
+        old.send(NOBODY, 0, 0, TIME, "lost");
+        old.endTransaction(true);
+        ModelLog.Range suffix = old.failOver(0).withPartsBefore(1);
+        ModelLog writer = new ModelLog(false);
+        writer.begin(TIME, "crossed");
+        for (int i = 0; i < 5; i++) {
+            writer.send(NOBODY, 0, 0, TIME, "beyond the cut");
+        }
+        writer.endTransaction(true);
 
- assertThat(writer.fates(suffix)).containsExactly(Fate.KEPT, Fate.GONE);
-}
+        assertThat(writer.fates(suffix)).containsExactly(Fate.KEPT, Fate.GONE);
+    }
 
-@Test
+    @Test
     void headersThatAnApplicationForwardedNameNothing() {
         ModelLog log = new ModelLog(false);
         log.send(NOBODY, 0, 0, TIME, "a");

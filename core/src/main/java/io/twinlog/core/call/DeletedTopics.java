@@ -1,10 +1,10 @@
 package io.twinlog.core.call;
-import io.twinlog.core.sync.Outlasting;
 
 import io.twinlog.core.Call;
 import io.twinlog.core.link.Internal;
 import io.twinlog.core.link.Mark;
 import io.twinlog.core.report.Suffix;
+import io.twinlog.core.sync.Outlasting;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -38,11 +38,17 @@ public interface DeletedTopics {
             @Nullable List<GroupOffset> offsets,
             @Nullable Map<Integer, Mark> marks,
             boolean own,
-            boolean provisional, @Nullable Outlasting outlasting) {
+            boolean provisional,
+            @Nullable Outlasting outlasting) {
         public Kept with(List<GroupOffset> collected, boolean early) {
-            return new Kept(id, link, topic, topicId, deletedMs, settings, ranges, collected, marks, own, early, outlasting); }
+            return new Kept(
+                    id, link, topic, topicId, deletedMs, settings, ranges, collected, marks, own, early, outlasting);
+        }
 
-public Kept with(@Nullable Outlasting known) { return new Kept(id, link, topic, topicId, deletedMs, settings, ranges, offsets, marks, own, provisional, known); }
+        public Kept with(@Nullable Outlasting known) {
+            return new Kept(
+                    id, link, topic, topicId, deletedMs, settings, ranges, offsets, marks, own, provisional, known);
+        }
     }
 
     /** @param coordinator the group's partition of the offsets log */

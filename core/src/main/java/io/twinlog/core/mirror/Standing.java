@@ -1,8 +1,8 @@
 package io.twinlog.core.mirror;
-import io.twinlog.core.link.Position;
 
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.PartitionId;
+import io.twinlog.core.link.Position;
 import java.util.Comparator;
 import java.util.List;
 import java.util.UUID;
@@ -16,13 +16,20 @@ import org.jspecify.annotations.Nullable;
  * @param lostBelow if SHORT or CHOSEN: the records that the log lacks are of earlier leader epochs than this one
  * @param chosenWith if CHOSEN: a place that the log had afterwards, so that a further loss shows; null until its leader has noted one
  */
-public record Standing(PartitionId partition, int leaderEpoch, int serial, Kind kind, int lostBelow, @Nullable Position chosenWith) {
+public record Standing(
+        PartitionId partition,
+        int leaderEpoch,
+        int serial,
+        Kind kind,
+        int lostBelow,
+        @Nullable Position chosenWith) {
     /** Starts the names of the attachments, each of which is a {@link Note}. */
     public static final String PREFIX = "standing.";
 
     private static final Comparator<Standing> ORDER = Comparator.comparingInt(Standing::leaderEpoch)
             .thenComparingInt(Standing::serial)
-            .thenComparing(Standing::kind).thenComparing(standing -> standing.chosenWith != null);
+            .thenComparing(Standing::kind)
+            .thenComparing(standing -> standing.chosenWith != null);
 
     /** Of two that were made without knowing of each other, the later kind counts. */
     public enum Kind {
@@ -59,9 +66,11 @@ public record Standing(PartitionId partition, int leaderEpoch, int serial, Kind 
         return new Standing(partition, leaderEpoch, serial, kind, Math.max(leaderEpoch, lostBelow), null);
     }
 
-    public Standing with(Position place) { return new Standing(partition, leaderEpoch, serial, kind, lostBelow, place); }
+    public Standing with(Position place) {
+        return new Standing(partition, leaderEpoch, serial, kind, lostBelow, place);
+    }
 
-public static Standing latest(Standing one, Standing other) {
+    public static Standing latest(Standing one, Standing other) {
         return ORDER.compare(one, other) >= 0 ? one : other;
     }
 

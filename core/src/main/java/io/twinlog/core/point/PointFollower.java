@@ -1,6 +1,4 @@
 package io.twinlog.core.point;
-import io.twinlog.core.point.PointKeeper.Freshness;
-import io.twinlog.core.point.PointCalls.LogEnds;
 
 import io.twinlog.core.Futures;
 import io.twinlog.core.NoAnswer;
@@ -142,8 +140,8 @@ public final class PointFollower {
         return firstPoint.thenApply(stored -> {
             Set<PartitionId> unmarked = unmarked();
             // After an accepted restore, a shadow without a mark may still hold the history that was given up.
-unmarked.removeIf(partition -> widened && !Layout.isLog(partition));
-if (!unmarked.isEmpty()) {
+            unmarked.removeIf(partition -> widened && !Layout.isLog(partition));
+            if (!unmarked.isEmpty()) {
                 throw new NoAnswer(describe(unmarked) + " must catch up to join the recovery point");
             }
             return stored;

@@ -18,7 +18,8 @@ public record Deletion(
         int generation,
         UUID topic,
         boolean decided,
-        @Nullable Long coveredOffsets, @Nullable Outlasting outlasting) {
+        @Nullable Long coveredOffsets,
+        @Nullable Outlasting outlasting) {
     public static final String PREFIX = "deleting.";
 
     public static Deletion ordered(Link link, UUID topic) {

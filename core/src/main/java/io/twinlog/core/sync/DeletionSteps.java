@@ -1,12 +1,13 @@
 package io.twinlog.core.sync;
-import java.util.Collection;
-import java.util.stream.Collectors;
+
 import java.time.Duration;
-import java.util.List;
-import java.util.HashMap;
 import java.util.ArrayList;
-import java.util.Set;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * The order of a {@link Deletion}. The topics are brought to a recovery point, and their deletion is decided. The standby then
@@ -41,15 +42,22 @@ public final class DeletionSteps {
         Set<TopicSpec> topics = ordered.keySet();
         Leaving.Outcome outcome = Leaving.run(writer.pair(topics), TopicSpec.partitionsOf(topics), PATIENCE);
         Leaving.Ends ends = outcome.ends();
-        List<TopicSpec> restless = topics.stream().filter(topic -> ends.offsetsOf(topic) == null).toList();
-        Map<String, List<Outlasting.Transaction>> unfinished = restless.isEmpty() ? Map.of() : writer.unfinished(restless);
+        List<TopicSpec> restless =
+                topics.stream().filter(topic -> ends.offsetsOf(topic) == null).toList();
+        Map<String, List<Outlasting.Transaction>> unfinished =
+                restless.isEmpty() ? Map.of() : writer.unfinished(restless);
         Map<TopicSpec, Deletion> decided = new HashMap<>();
         ordered.forEach((topic, order) -> {
             // The standby was not asked if one topic did not come to rest, so the others get another turn.
             if (restless.isEmpty() || restless.contains(topic)) {
                 List<Outlasting.Transaction> open = unfinished.get(topic.name());
-                decided.put(topic, order.decide(outcome.covered() ? ends.offsetsOf(topic) : null,
-                    open == null ? null : new Outlasting(order.generation(), endsOf(topic, ends), open, Set.of())));
+                decided.put(
+                        topic,
+                        order.decide(
+                                outcome.covered() ? ends.offsetsOf(topic) : null,
+                                open == null
+                                        ? null
+                                        : new Outlasting(order.generation(), endsOf(topic, ends), open, Set.of())));
             }
         });
         writer.store(decided);
@@ -57,8 +65,9 @@ public final class DeletionSteps {
 
     private static Map<Integer, Long> endsOf(TopicSpec topic, Leaving.Ends ends) {
         return ends.marks().byPartition().entrySet().stream()
-            .filter(end -> end.getKey().topic().equals(topic.id()))
-            .collect(Collectors.toMap(end -> end.getKey().index(), end -> end.getValue().offset()));
+                .filter(end -> end.getKey().topic().equals(topic.id()))
+                .collect(Collectors.toMap(
+                        end -> end.getKey().index(), end -> end.getValue().offset()));
     }
 
     public static void finish(Writer writer, Map<TopicSpec, Deletion> decided) {

@@ -1,9 +1,10 @@
 package io.twinlog.core.sync;
+
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.Map;
 
 /**
  * The transactions that were open in a topic when it closed for its deletion. Kafka drops their markers for it, so its kept
@@ -20,7 +21,9 @@ public record Outlasting(int generation, Map<Integer, Long> ends, List<Transacti
     public record Transaction(String id, int coordinator, long producerId, long startMs, int timeoutMs) {}
 
     public List<Transaction> undecided() {
-        return open.stream().filter(each -> !committed.contains(each.producerId())).toList();
+        return open.stream()
+                .filter(each -> !committed.contains(each.producerId()))
+                .toList();
     }
 
     public Outlasting withCommits(Collection<Long> producers) {

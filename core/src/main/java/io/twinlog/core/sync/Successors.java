@@ -1,8 +1,8 @@
 package io.twinlog.core.sync;
-import java.util.Set;
 
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -21,20 +21,26 @@ public final class Successors {
     private Successors() {}
 
     /** The name of the cluster's attachment which says that a restore gave a topic this ID. It stays for good. */
-public static String noteOfRestore(UUID topic) { return "restored." + topic; }
+    public static String noteOfRestore(UUID topic) {
+        return "restored." + topic;
+    }
 
-/** Those that exist, of the first step that has any. The search begins anew from each restore on the way. */
-public static List<UUID> nearest(UUID topic, Predicate<UUID> exists, Set<String> notes) {
- List<UUID> step = List.of(topic);
- for (int steps = 0; steps < MISSED_STEPS; ) {
-  step = step.stream().flatMap(id -> of(id).stream()).toList();
-  if (step.stream().anyMatch(exists)) { return step.stream().filter(exists).toList(); }
-  List<UUID> restored = step.stream().filter(id -> notes.contains(noteOfRestore(id))).toList();
-  step = restored.isEmpty() ? step : restored;
-  steps = restored.isEmpty() ? steps + 1 : 0;
- }
- return List.of();
-}
+    /** Those that exist, of the first step that has any. The search begins anew from each restore on the way. */
+    public static List<UUID> nearest(UUID topic, Predicate<UUID> exists, Set<String> notes) {
+        List<UUID> step = List.of(topic);
+        for (int steps = 0; steps < MISSED_STEPS; ) {
+            step = step.stream().flatMap(id -> of(id).stream()).toList();
+            if (step.stream().anyMatch(exists)) {
+                return step.stream().filter(exists).toList();
+            }
+            List<UUID> restored = step.stream()
+                    .filter(id -> notes.contains(noteOfRestore(id)))
+                    .toList();
+            step = restored.isEmpty() ? step : restored;
+            steps = restored.isEmpty() ? steps + 1 : 0;
+        }
+        return List.of();
+    }
 
     public static List<UUID> of(UUID topic) {
         return IntStream.range(0, CHOICES)

@@ -1,9 +1,7 @@
 package io.twinlog.core.sync;
+
 import io.twinlog.core.link.PartitionId;
 import java.util.Collection;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +10,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.UUID;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * A topic as one cluster has it, or should.
@@ -53,7 +53,10 @@ public record TopicSpec(
         return new TopicSpec(name, id, partitions, replicationFactor, settings, leaders, keys);
     }
 
-public static Set<PartitionId> partitionsOf(Collection<TopicSpec> topics) {
- return topics.stream().flatMap(topic -> IntStream.range(0, topic.partitions()).mapToObj(index -> new PartitionId(topic.id(), index))).collect(Collectors.toSet());
-}
+    public static Set<PartitionId> partitionsOf(Collection<TopicSpec> topics) {
+        return topics.stream()
+                .flatMap(topic ->
+                        IntStream.range(0, topic.partitions()).mapToObj(index -> new PartitionId(topic.id(), index)))
+                .collect(Collectors.toSet());
+    }
 }

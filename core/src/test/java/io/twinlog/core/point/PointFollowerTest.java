@@ -1,12 +1,14 @@
 package io.twinlog.core.point;
-import org.junit.jupiter.params.provider.ValueSource;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.twinlog.core.link.Mark;
+import io.twinlog.core.store.Json;
 import java.util.Map;
 import java.util.stream.Collectors;
 import org.junit.jupiter.params.ParameterizedTest;
-import io.twinlog.core.store.Json;
+import org.junit.jupiter.params.provider.ValueSource;
 
-import static org.assertj.core.api.Assertions.assertThat;
 class PointFollowerTest {
     /** As after an accepted restore, when the first piece of the new point lacks a shadow that is yet to be compared. */
     @ParameterizedTest
@@ -14,9 +16,10 @@ class PointFollowerTest {
     void aNewDriverWaitsForAShadowWithoutAMarkButNotForATopic(boolean shadow) {
         Simulation simulation = new Simulation(1, Weakening.NONE);
         Marks others = new Marks(simulation.writer.all.stream()
-            .filter(log -> Layout.isLog(log.id) != shadow)
-            .collect(Collectors.toMap(log -> log.id, log -> Mark.START)));
-        simulation.standby.attachments.put(StoredPoint.KEY_PREFIX + "first", Json.write(new StoredPoint.Piece(1, others, new Marks(Map.of()))));
+                .filter(log -> Layout.isLog(log.id) != shadow)
+                .collect(Collectors.toMap(log -> log.id, log -> Mark.START)));
+        simulation.standby.attachments.put(
+                StoredPoint.KEY_PREFIX + "first", Json.write(new StoredPoint.Piece(1, others, new Marks(Map.of()))));
 
         simulation.standby.changeDriver();
 

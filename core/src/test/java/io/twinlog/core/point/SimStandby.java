@@ -72,9 +72,11 @@ final class SimStandby {
         clock.within(1500, () -> old.retired = true);
     }
 
-    CompletableFuture<?> firstPoint() { return driver.follower.firstPoint(); }
+    CompletableFuture<?> firstPoint() {
+        return driver.follower.firstPoint();
+    }
 
-Duration pointAge() {
+    Duration pointAge() {
         return Objects.requireNonNull(progress().age());
     }
 

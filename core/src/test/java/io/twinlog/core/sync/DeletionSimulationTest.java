@@ -1,25 +1,27 @@
 package io.twinlog.core.sync;
-import java.util.EnumSet;
-import java.util.Map;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.twinlog.core.link.PartitionId;
-import java.util.stream.IntStream;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.api.Test;
-import java.util.stream.Collectors;
-import java.time.Duration;
-import java.util.Set;
-import java.util.Random;
-import java.util.OptionalLong;
-import java.util.Collection;
-import io.twinlog.core.NoAnswer;
-import java.util.Objects;
-import java.util.UUID;
-import java.util.List;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twinlog.core.NoAnswer;
 import io.twinlog.core.link.Mark;
+import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.point.Marks;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.Random;
+import java.util.Set;
+import java.util.UUID;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
 /**
  * The real {@link DeletionSteps} delete a topic under writes and one long transaction, while drivers die or sleep past their
  * holds and the line is cut. After every tick, a lossless failover must find the topic whole or gone.
@@ -27,9 +29,18 @@ import io.twinlog.core.point.Marks;
 class DeletionSimulationTest {
     private static final int SEEDS = 300;
 
-    enum Weakening { NONE, WRITER_DELETES_FIRST, HOLDS_ARE_TRUSTED, OPEN_TRANSACTIONS_ARE_NOT_NOTED }
+    enum Weakening {
+        NONE,
+        WRITER_DELETES_FIRST,
+        HOLDS_ARE_TRUSTED,
+        OPEN_TRANSACTIONS_ARE_NOT_NOTED
+    }
 
-    enum Broken { HALF_DELETED, RECORDS_IN_NO_COPY, COMMIT_IN_NO_COPY }
+    enum Broken {
+        HALF_DELETED,
+        RECORDS_IN_NO_COPY,
+        COMMIT_IN_NO_COPY
+    }
 
     @Test
     void theTopicIsWholeOrGoneAndACopyHasAll() {
@@ -37,13 +48,20 @@ class DeletionSimulationTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"WRITER_DELETES_FIRST, HALF_DELETED", "HOLDS_ARE_TRUSTED, RECORDS_IN_NO_COPY", "OPEN_TRANSACTIONS_ARE_NOT_NOTED, COMMIT_IN_NO_COPY"})
+    @CsvSource({
+        "WRITER_DELETES_FIRST, HALF_DELETED",
+        "HOLDS_ARE_TRUSTED, RECORDS_IN_NO_COPY",
+        "OPEN_TRANSACTIONS_ARE_NOT_NOTED, COMMIT_IN_NO_COPY"
+    })
     void aWeakenedFormBreaksItsPromise(Weakening weakening, Broken promise) {
         assertThat(broken(weakening)).containsExactly(promise);
     }
 
     private static Set<Broken> broken(Weakening weakening) {
-        return IntStream.range(0, SEEDS).boxed().flatMap(seed -> new World(seed, weakening).deleteTopic().stream()).collect(Collectors.toSet());
+        return IntStream.range(0, SEEDS)
+                .boxed()
+                .flatMap(seed -> new World(seed, weakening).deleteTopic().stream())
+                .collect(Collectors.toSet());
     }
 
     private static final class World implements DeletionSteps.Writer, Leaving.Pair {
@@ -65,6 +83,7 @@ class DeletionSimulationTest {
 
         /** The transaction's record is at offset 0. */
         long end = 1;
+
         long marker = Long.MAX_VALUE;
         long lastEndRead;
         boolean onWriter = true;
@@ -95,7 +114,9 @@ class DeletionSimulationTest {
                 broken.add(Broken.RECORDS_IN_NO_COPY);
             }
             Outlasting noted = stored.outlasting();
-            if (marker >= end && (noted == null || !noted.withCommits(Set.of(PRODUCER)).commits(0, ownCopy ? end : copied, PRODUCER, 0))) {
+            if (marker >= end
+                    && (noted == null
+                            || !noted.withCommits(Set.of(PRODUCER)).commits(0, ownCopy ? end : copied, PRODUCER, 0))) {
                 broken.add(Broken.COMMIT_IN_NO_COPY);
             }
             return broken;
@@ -131,23 +152,30 @@ class DeletionSimulationTest {
         }
 
         @Override
-        public Leaving.Pair pair(Collection<TopicSpec> topics) { return this; }
+        public Leaving.Pair pair(Collection<TopicSpec> topics) {
+            return this;
+        }
 
         @Override
         public Map<String, List<Outlasting.Transaction>> unfinished(Collection<TopicSpec> topics) {
             step();
-            return ticks >= commitTick || weakening == Weakening.OPEN_TRANSACTIONS_ARE_NOT_NOTED ? Map.of()
-                : Map.of(TOPIC.name(), List.of(new Outlasting.Transaction("payer", 0, PRODUCER, 0, 60_000)));
+            return ticks >= commitTick || weakening == Weakening.OPEN_TRANSACTIONS_ARE_NOT_NOTED
+                    ? Map.of()
+                    : Map.of(TOPIC.name(), List.of(new Outlasting.Transaction("payer", 0, PRODUCER, 0, 60_000)));
         }
 
         @Override
         public void store(Map<TopicSpec, Deletion> decided) {
-            step(); run(random.nextInt(4) == 0 ? 2 * HOLD_TICKS : 0); stored = Objects.requireNonNull(decided.get(TOPIC));
+            step();
+            run(random.nextInt(4) == 0 ? 2 * HOLD_TICKS : 0);
+            stored = Objects.requireNonNull(decided.get(TOPIC));
         }
 
         @Override
         public void awaitStandby() {
-            while (onStandby && !degraded && weakening != Weakening.WRITER_DELETES_FIRST) { step(); }
+            while (onStandby && !degraded && weakening != Weakening.WRITER_DELETES_FIRST) {
+                step();
+            }
         }
 
         @Override
@@ -168,19 +196,28 @@ class DeletionSimulationTest {
             closedUntil = stage == Leaving.Stage.CLOSED ? ticks + HOLD_TICKS : 0;
             lastEndRead = stored.decided() && weakening == Weakening.HOLDS_ARE_TRUSTED ? lastEndRead : end;
             boolean busy = ticks < commitTick;
-            return new Leaving.Ends(new Marks(Map.of(LOG, new Mark(lastEndRead, 0, lastEndRead))), busy, busy ? Set.of(TOPIC.id()) : Set.of());
+            return new Leaving.Ends(
+                    new Marks(Map.of(LOG, new Mark(lastEndRead, 0, lastEndRead))),
+                    busy,
+                    busy ? Set.of(TOPIC.id()) : Set.of());
         }
 
         @Override
         public OptionalLong lacking(Marks asked) {
             step();
-            return ticks < cutUntil ? OptionalLong.empty() : OptionalLong.of(Math.max(0, asked.byPartition().get(LOG).offset() - copied));
+            return ticks < cutUntil
+                    ? OptionalLong.empty()
+                    : OptionalLong.of(Math.max(0, asked.byPartition().get(LOG).offset() - copied));
         }
 
         @Override
-        public long nanos() { return TICK.toNanos() * ticks; }
+        public long nanos() {
+            return TICK.toNanos() * ticks;
+        }
 
         @Override
-        public void pause() { run(1); }
+        public void pause() {
+            run(1);
+        }
     }
 }

@@ -1,11 +1,13 @@
 package io.twinlog.core.sync;
-import java.util.HashSet;
-import java.util.Random;
-import java.util.UUID;
-import java.util.Set;
-import org.junit.jupiter.api.Test;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.HashSet;
+import java.util.Random;
+import java.util.Set;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+
 class SuccessorsTest {
     @Test
     void aReplicaFindsItsTopicAfterAnyNumberOfRestores() {

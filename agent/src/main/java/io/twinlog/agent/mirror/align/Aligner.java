@@ -1,15 +1,13 @@
 package io.twinlog.agent.mirror.align;
-import io.twinlog.agent.mirror.writer.SourceLogs.SourceLog;
-import io.twinlog.core.link.Phase;
-import io.twinlog.agent.log.OwnRecords;
-import io.twinlog.agent.broker.Coverage;
 
 import static io.twinlog.agent.mirror.align.Attempts.orPostpone;
 
 import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.broker.Coverage;
 import io.twinlog.agent.log.CleanerReach;
 import io.twinlog.agent.log.InheritedGaps;
 import io.twinlog.agent.log.Logs;
+import io.twinlog.agent.log.OwnRecords;
 import io.twinlog.agent.mirror.copy.Copy;
 import io.twinlog.agent.mirror.copy.Copy.Attempt;
 import io.twinlog.agent.mirror.copy.LinkMirror;
@@ -26,6 +24,7 @@ import io.twinlog.core.NoAnswer;
 import io.twinlog.core.link.EpochBands;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.PartitionId;
+import io.twinlog.core.link.Phase;
 import io.twinlog.core.mirror.Alignment.Restart;
 import io.twinlog.core.mirror.Lineage;
 import java.util.ArrayList;
@@ -151,15 +150,22 @@ public final class Aligner {
     }
 
     /** The source may have deleted records since a topic was admitted to the link. What it cannot vouch for goes to quarantine. */
-private SourceLogs.SourceLog forCopy(Link link, Copy copy, Sources.Route route, SourceLogs.SourceLog source) {
- if (link.state().hasRejoinOrder()) { return source.forOldWriter(link.generation()); }
- boolean isNew = AddedTopics.isUncompared(broker.view(), link, copy.leader)
-   || (link.phase() == Phase.REJOINING && !link.state().whole() && broker.service(Coverage.class).marked(link, copy.leader.id()) == null);
- return copy.shadow == null && isNew && OwnRecords.areUnproven(copy.leader, source.log().lineage(), route.sourceEpoch())
-   ? source.withConflict(copy.leader.log().logStartOffset()) : source;
-}
+    private SourceLogs.SourceLog forCopy(Link link, Copy copy, Sources.Route route, SourceLogs.SourceLog source) {
+        if (link.state().hasRejoinOrder()) {
+            return source.forOldWriter(link.generation());
+        }
+        boolean isNew = AddedTopics.isUncompared(broker.view(), link, copy.leader)
+                || (link.phase() == Phase.REJOINING
+                        && !link.state().whole()
+                        && broker.service(Coverage.class).marked(link, copy.leader.id()) == null);
+        return copy.shadow == null
+                        && isNew
+                        && OwnRecords.areUnproven(copy.leader, source.log().lineage(), route.sourceEpoch())
+                ? source.withConflict(copy.leader.log().logStartOffset())
+                : source;
+    }
 
-/** @param restored see {@link Restores#suspects} */
+    /** @param restored see {@link Restores#suspects} */
     private void carryOut(Link link, SourceLogs.Described described, List<Plan> plans, boolean restored) {
         Set<Copy> kept = lastReplica.compare(link, described.state(), plans, restored);
         List<Plan> changes = new ArrayList<>();

@@ -391,9 +391,10 @@ public final class Copy {
     public long startLimit() {
         Link link = Logs.linkOf(leader.broker().view(), leader.name().topic());
         if (link != null && link.spec().isJoining(leader.name().topic())) {
-// No beat speaks of it, so nothing would ever release its start.
-return Long.MAX_VALUE; }
-return link == null ? 0 : leader.broker().service(Effects.class).startLimit(link, sharedId());
+            // No beat speaks of it, so nothing would ever release its start.
+            return Long.MAX_VALUE;
+        }
+        return link == null ? 0 : leader.broker().service(Effects.class).startLimit(link, sharedId());
     }
 
     /** In records, as the last answer showed it. The stream of positions gives the times, and may know of more. */

@@ -1,5 +1,4 @@
 package io.twinlog.agent.mirror.replicas;
-import java.util.function.ToLongFunction;
 
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Coverage;
@@ -36,6 +35,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.apache.kafka.storage.internals.log.LogSegment;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
@@ -53,7 +53,8 @@ public final class Cleaning {
     private final Broker broker;
     private final Map<UUID, Holds> holds = new ConcurrentHashMap<>();
 
-    private volatile Predicate<String> hasUncrossedSettings = topic -> false; private volatile ToLongFunction<UnifiedLog> retainedFrom = log -> Long.MAX_VALUE;
+    private volatile Predicate<String> hasUncrossedSettings = topic -> false;
+    private volatile ToLongFunction<UnifiedLog> retainedFrom = log -> Long.MAX_VALUE;
 
     /** To each broker of the writer: the standby keeps these partitions up to here, whatever happens. */
     record AllowCleaning(UUID link, int generation, Positions below) implements Call<Done> {}
@@ -76,9 +77,11 @@ public final class Cleaning {
     }
 
     /** Nothing of a log expires from that offset on. */
-public void retainFrom(ToLongFunction<UnifiedLog> offset) { retainedFrom = offset; }
+    public void retainFrom(ToLongFunction<UnifiedLog> offset) {
+        retainedFrom = offset;
+    }
 
-/** The offset from which a local log must not be compacted. */
+    /** The offset from which a local log must not be compacted. */
     public long limit(UnifiedLog log) {
         String topic = log.topicPartition().topic();
         boolean offsets = broker.links().stream()
@@ -266,13 +269,16 @@ public void retainFrom(ToLongFunction<UnifiedLog> offset) { retainedFrom = offse
     }
 
     /** Of the segments that retention would delete, those that may go. Any may whose records are deleted already. */
-public List<LogSegment> deletable(UnifiedLog log, List<LogSegment> expired) {
-long below = Math.max(log.logStartOffset(), mayExpire(log) ? retainedFrom.applyAsLong(log) : 0);
-if (below == Long.MAX_VALUE) { return expired; }
+    public List<LogSegment> deletable(UnifiedLog log, List<LogSegment> expired) {
+        long below = Math.max(log.logStartOffset(), mayExpire(log) ? retainedFrom.applyAsLong(log) : 0);
+        if (below == Long.MAX_VALUE) {
+            return expired;
+        }
         List<LogSegment> deletable = new ArrayList<>();
         List<LogSegment> all = expired.isEmpty() ? expired : log.logSegments();
         for (int i = 0; i < expired.size(); i++) {
-            if ((i + 1 < all.size() ? all.get(i + 1).baseOffset() : log.logEndOffset()) <= below) { deletable.add(expired.get(i));
+            if ((i + 1 < all.size() ? all.get(i + 1).baseOffset() : log.logEndOffset()) <= below) {
+                deletable.add(expired.get(i));
             }
         }
         return deletable;

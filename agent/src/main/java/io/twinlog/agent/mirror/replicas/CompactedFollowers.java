@@ -1,15 +1,13 @@
 package io.twinlog.agent.mirror.replicas;
-import io.twinlog.agent.log.Batches;
 
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
+import io.twinlog.agent.log.Batches;
 import io.twinlog.agent.log.CleanerReach;
 import io.twinlog.agent.log.InheritedGaps;
 import io.twinlog.agent.log.Logs;
 import io.twinlog.agent.log.Moves;
 import io.twinlog.core.link.Link;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.Map;
@@ -94,7 +92,6 @@ public final class CompactedFollowers {
                 return log.activeProducers().stream()
                                 .anyMatch(producer -> producer.currentTxnStartOffset() >= 0
                                         && producer.currentTxnStartOffset() < source.from()
-                                        
                                         && !ended.contains(producer.producerId()))
                         && !isRecent(log, expiredMs);
             }
@@ -107,10 +104,17 @@ public final class CompactedFollowers {
     }
 
     /** A missing marker would come after all that this log holds. Only markers tell the time, since producers stamp the rest. */
-private static boolean isRecent(UnifiedLog log, long expiredMs) {
- long end = log.logEndOffset();
- return Batches.find(log, Logs.offsetBefore(log, expiredMs), end, batch -> batch.maxTimestamp() > expiredMs && hasBrokersTime(batch)) < end;
-}
+    private static boolean isRecent(UnifiedLog log, long expiredMs) {
+        long end = log.logEndOffset();
+        return Batches.find(
+                        log,
+                        Logs.offsetBefore(log, expiredMs),
+                        end,
+                        batch -> batch.maxTimestamp() > expiredMs && hasBrokersTime(batch))
+                < end;
+    }
 
-private static boolean hasBrokersTime(RecordBatch batch) { return batch.isControlBatch(); }
+    private static boolean hasBrokersTime(RecordBatch batch) {
+        return batch.isControlBatch();
+    }
 }

@@ -1,6 +1,4 @@
 package io.twinlog.agent.mirror.writer;
-import io.twinlog.agent.log.LocalMarks;
-import io.twinlog.core.mirror.Lineage;
 
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Doubts;
@@ -8,6 +6,7 @@ import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.broker.Unconfirmed;
 import io.twinlog.agent.call.Access;
 import io.twinlog.agent.log.Leader;
+import io.twinlog.agent.log.LocalMarks;
 import io.twinlog.agent.log.Logs;
 import io.twinlog.core.Call;
 import io.twinlog.core.NoAnswer;
@@ -18,6 +17,7 @@ import io.twinlog.core.link.Link;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Position;
 import io.twinlog.core.link.Shadow;
+import io.twinlog.core.mirror.Lineage;
 import io.twinlog.core.mirror.Standing;
 import io.twinlog.core.mirror.Standing.Kind;
 import java.util.List;
@@ -148,26 +148,32 @@ public final class DoubtedLogs implements Doubts {
             last = standings.of(link, id);
         }
         if (last != null && last.kind() == Kind.CHOSEN) {
- standings.add(link, sinceChoice(last, leader));
- last = standings.of(link, id);
-}
-int chosen = last == null ? Integer.MIN_VALUE : last.droppableBelow();
+            standings.add(link, sinceChoice(last, leader));
+            last = standings.of(link, id);
+        }
+        int chosen = last == null ? Integer.MIN_VALUE : last.droppableBelow();
         return new Claim(last != null && last.closes(), Math.max(chosen, outdatedBelow(view, link, id)));
     }
 
     /** A word is for one loss. In an idle log, epochs would not tell a later one from it. */
-private static Standing sinceChoice(Standing chosen, Leader leader) {
- Lineage lineage = Logs.lineage(leader.log());
- Position place = chosen.chosenWith();
- if (place == null) {
-  return chosen.with(lineage.position(Math.min(LocalMarks.of(leader.log()), lineage.endOf(chosen.lostBelow() - 1))));
- }
- return hasLostAgain(lineage, place) ? Standing.after(chosen, chosen.partition(), leader.localEpoch(), Kind.DOUBTED, 0) : chosen;
-}
+    private static Standing sinceChoice(Standing chosen, Leader leader) {
+        Lineage lineage = Logs.lineage(leader.log());
+        Position place = chosen.chosenWith();
+        if (place == null) {
+            return chosen.with(
+                    lineage.position(Math.min(LocalMarks.of(leader.log()), lineage.endOf(chosen.lostBelow() - 1))));
+        }
+        return hasLostAgain(lineage, place)
+                ? Standing.after(chosen, chosen.partition(), leader.localEpoch(), Kind.DOUBTED, 0)
+                : chosen;
+    }
 
-private static boolean hasLostAgain(Lineage lineage, Position place) { return lineage.end() < place.offset() || (place.leaderEpoch() >= 0 && lineage.endOf(place.leaderEpoch()) < place.offset()); }
+    private static boolean hasLostAgain(Lineage lineage, Position place) {
+        return lineage.end() < place.offset()
+                || (place.leaderEpoch() >= 0 && lineage.endOf(place.leaderEpoch()) < place.offset());
+    }
 
-/** A promotion writes the link's transactional IDs anew, so their log's earlier bands hold nothing of them. */
+    /** A promotion writes the link's transactional IDs anew, so their log's earlier bands hold nothing of them. */
     private static int outdatedBelow(LinkView view, Link link, PartitionId id) {
         return id.topic().equals(Shadow.TRANSACTIONS.pointId())
                         && view.cuts(link).isPresent()

@@ -123,10 +123,10 @@ public final class ElectedLineages {
     }
 
     /**
- * Where a copy parts from a log, if that lies among its deleted records; NO_CONFLICT otherwise.
- *
- * @param chosenBelow the last unclean election may have discarded records of earlier epochs than this
- */
+     * Where a copy parts from a log, if that lies among its deleted records; NO_CONFLICT otherwise.
+     *
+     * @param chosenBelow the last unclean election may have discarded records of earlier epochs than this
+     */
     long deletedConflict(UnifiedLog log, Lineage copy, int chosenBelow) {
         List<Elected> elections = new ArrayList<>();
         // A later election may have brought the records back, so a copy that the log's own epochs can judge goes by
@@ -136,10 +136,11 @@ public final class ElectedLineages {
                 && copy.eras().get(0).start() < log.logStartOffset()
                 && Logs.lineage(log).eras().stream().noneMatch(era -> era.leaderEpoch() == lastEpoch)) {
             Index notes = stored();
-if (notes.full() && lastEpoch < chosenBelow) {
-// The note that would tell may be gone.
-return copy.eras().get(0).start(); }
-elections.addAll(notes.byPartition().getOrDefault(LinkView.id(log), List.of()));
+            if (notes.full() && lastEpoch < chosenBelow) {
+                // The note that would tell may be gone.
+                return copy.eras().get(0).start();
+            }
+            elections.addAll(notes.byPartition().getOrDefault(LinkView.id(log), List.of()));
         }
         Stream.ofNullable(byLog.get(log)).forEach(elections::add);
         return elections.stream()
@@ -154,9 +155,16 @@ elections.addAll(notes.byPartition().getOrDefault(LinkView.id(log), List.of()));
         LinkView view = broker.view();
         Index known = index;
         if (known == null || known.settings() != view.image().configs()) {
-            List<Stored> notes = view.links().stream().flatMap(link -> names(view, link, prefix(link)).flatMap(name -> view.attachment(link.name(), name, Stored.class).stream())).toList();
-List<Elected> logs = notes.stream().flatMap(stored -> stored.logs().stream()).toList();
-known = new Index(view.image().configs(), logs.stream().collect(Collectors.groupingBy(Elected::partition)), notes.size() >= MOST_NOTES || logs.size() >= MOST_LOGS);
+            List<Stored> notes = view.links().stream()
+                    .flatMap(link -> names(view, link, prefix(link))
+                            .flatMap(name -> view.attachment(link.name(), name, Stored.class).stream()))
+                    .toList();
+            List<Elected> logs =
+                    notes.stream().flatMap(stored -> stored.logs().stream()).toList();
+            known = new Index(
+                    view.image().configs(),
+                    logs.stream().collect(Collectors.groupingBy(Elected::partition)),
+                    notes.size() >= MOST_NOTES || logs.size() >= MOST_LOGS);
             index = known;
         }
         return known;

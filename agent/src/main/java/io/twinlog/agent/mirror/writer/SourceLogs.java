@@ -1,5 +1,4 @@
 package io.twinlog.agent.mirror.writer;
-import io.twinlog.agent.mirror.writer.DoubtedLogs.Claim;
 
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
@@ -260,7 +259,8 @@ public final class SourceLogs {
                         wanted.start() > log.lineage().start() ? Retention.expiredBelow(leader.log()) : 0,
                         cut == null || cut.leaderEpoch() < 0 ? null : Integer.valueOf(cut.leaderEpoch()),
                         claim)
-                .withConflict(lineages.deletedConflict(leader.log(), copy, claim == null ? Integer.MIN_VALUE : claim.droppableBelow()));
+                .withConflict(lineages.deletedConflict(
+                        leader.log(), copy, claim == null ? Integer.MIN_VALUE : claim.droppableBelow()));
     }
 
     private Identified identify(IdentifyBatches call) {

@@ -1,20 +1,22 @@
 package io.twinlog.agent.mirror.writer;
-import java.util.Map;
-import java.util.Optional;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import io.twinlog.core.link.PartitionId;
-import java.util.Collections;
-import org.apache.kafka.storage.internals.log.UnifiedLog;
-import io.twinlog.agent.broker.TestBroker;
-import io.twinlog.core.mirror.Lineage;
-import java.util.List;
-import io.twinlog.core.mirror.Alignment;
-import java.util.UUID;
-import java.nio.file.Path;
-import io.twinlog.core.store.Json;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twinlog.agent.broker.TestBroker;
+import io.twinlog.core.link.PartitionId;
+import io.twinlog.core.mirror.Alignment;
+import io.twinlog.core.mirror.Lineage;
+import io.twinlog.core.store.Json;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import org.apache.kafka.storage.internals.log.UnifiedLog;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
 class ElectedLineagesTest {
     @Test
     void aCopyIsDistrustedOnceTheNoteOfItsElectionMayBeGone(@TempDir Path folder) throws Exception {
