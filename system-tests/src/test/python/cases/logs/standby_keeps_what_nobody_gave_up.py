@@ -102,7 +102,7 @@ def short(p):
 def check():
     eager = ("--set", "log.retention.check.interval.ms=200", "--set", "log.initial.task.delay.ms=0")
     with pair("--set", "auto.create.topics.enable=false", *eager) as p:
-        p.topics(back=1, idle=1)
+        p.topics(back=1, behind=1, idle=1)
         create(p, "lax", UNCLEAN)
         create(p, "brief", {"segment.bytes": "1048576"})
         await_zero_loss(p)

@@ -9,6 +9,7 @@ import io.twinlog.core.call.LinkChecks;
 import io.twinlog.core.call.Operator;
 import io.twinlog.core.call.Steps;
 import io.twinlog.core.link.Change;
+import io.twinlog.core.link.FirstCopy;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkSpec;
 import io.twinlog.core.link.Phase;
@@ -96,6 +97,12 @@ final class Replacement {
 
     private CompletableFuture<Operator.LinkInfo> offer(
             Link link, LinkSpec spec, Operator.ReplaceStandby call, String orderedBy) {
+        if (site.logs.isRestored(link)) {
+            // The new standby and the witness's new seat would know no later stamp.
+            throw new Refusal("This cluster was restored from a backup, and lacks records of link '" + link.name()
+                    + "' that the old standby had. Bring that one back and fail over to it, or give them up with "
+                    + "'twinlog link accept-restore' and repeat this.");
+        }
         String witness = Objects.requireNonNullElse(
                 call.standbyWitness(), link.state().agreement().peerWitness());
         LinkSpec theirs = Specs.seenFrom(spec, site.cluster.clusterId(), call.writerBootstrap(), witness);
@@ -121,7 +128,7 @@ final class Replacement {
                 .thenCompose(prepared -> site.commit(
                         Transitions.replaceStandby(
                                 link, spec, new Change(Change.Kind.CREATE, theirs, witness, orderedBy)),
-                        Logbook.note(site, link, "standby-replaced", summary)))
+                        FirstCopy.noted(link, Logbook.note(site, link, "standby-replaced", summary))))
                 .thenCompose(this::awaitStandby);
     }
 

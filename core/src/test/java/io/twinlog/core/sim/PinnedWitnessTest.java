@@ -2,6 +2,8 @@ package io.twinlog.core.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinlog.core.call.Operator;
+import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.core.call.SetFailoverPolicy;
 import io.twinlog.core.call.Steps;
 import io.twinlog.core.link.FailoverPolicy.Mode;
@@ -110,6 +112,59 @@ class PinnedWitnessTest extends Stories {
         world.faults.kill(world.east);
 
         assertThat(ask(world.west, FAILOVER)).asString().contains("went on without the standby");
+    }
+
+    @Test
+    void aWitnessThatIsPutBackToASnapshotGrantsNothingToTheOldWriter() {
+        Runnable resume = first.snapshot(world.east.link().state().pin().boot());
+        world.clock.runFor(5000);
+        cutLine();
+        world.network.cut("east", World.FIRST_WITNESS, 20_000);
+        world.clock.runFor(5000);
+        timeUntilOpen(Kind.FAILOVER);
+
+        world.network.cut("west", World.FIRST_WITNESS, 40_000);
+        world.clock.runFor(1000);
+        resume.run();
+        world.clock.runFor(25_000);
+
+        assertThat(world.east.brokers).noneMatch(SimBroker::acceptsWrites);
+    }
+
+    @Test
+    void aBrokerThatMissesTheFirstPinIsWaitedOut() {
+        armWithoutAPin();
+        SimBroker late = world.east.brokers.get(2);
+        late.laggingUntil = world.clock.millis() + 100_000;
+        world.protocol = ProtocolVersion.LATEST;
+        world.clock.runFor(3000);
+
+        assertThat(world.west.link().state().pin().settled()).isFalse();
+        cutLine();
+        world.clock.runFor(36_000);
+        assertThat(late.acceptsWrites()).isFalse();
+    }
+
+    @Test
+    void noFailoverGoesByAWitnessThatWasNeverPinned() {
+        armWithoutAPin();
+
+        world.faults.kill(world.east);
+        world.protocol = ProtocolVersion.LATEST;
+        world.clock.runFor(15_000);
+
+        assertThat(ask(world.west, FAILOVER)).asString().contains("--vouch-peer-dead");
+    }
+
+    /** As in an upgrade, which the caller ends. */
+    private void armWithoutAPin() {
+        world.protocol = ProtocolVersion.FIFTH - 1;
+        world.network.enter(
+                world.east,
+                new Operator.AlterLink(null, null, null, null, null, null, World.SECOND_WITNESS, null, null, null),
+                (ok, no) -> {});
+        runUntil(() -> world.east.link().state().pin().boot() == null);
+        world.clock.runFor(10_000);
     }
 
     private void reach(SimWitness fromEast, SimWitness fromWest) {

@@ -15,6 +15,8 @@ import io.twinlog.core.report.FlipReport.Kind;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Single stories of a synchronous link that east writes. */
 class SynchronousTest extends SynchronousStories {
@@ -144,8 +146,9 @@ class SynchronousTest extends SynchronousStories {
         assertThat(failOver(vouched.acceptingLoss(true)).lossless()).isFalse();
     }
 
-    @Test
-    void theNextDriverKeepsTheVerdictThoughTheWitnessHasRestarted() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theNextDriverKeepsTheVerdictThoughTheWitnessHasRestarted(boolean vouched) {
         protect(1000);
         world.faults.kill(world.east);
         order(world.west, Kind.FAILOVER, 0);
@@ -153,11 +156,16 @@ class SynchronousTest extends SynchronousStories {
         world.west.brokers.get(0).killed = true;
         world.witnesses.get(World.FIRST_WITNESS).restart(60_000);
         world.faults.revive(world.west);
-        world.clock.runFor(5000);
+        List<Object> outcome =
+                follow(world.west, Kind.FAILOVER, world.west.link().generation() + 1);
 
-        assertThat(failOver(new Operator.StartFlip(null, Kind.FAILOVER, false, 0, true)))
-                .matches(Order::vouched)
-                .matches(Order::lossless);
+        if (vouched) {
+            failOver(new Operator.StartFlip(null, Kind.FAILOVER, false, 0, true));
+        }
+
+        runUntil(() -> !outcome.isEmpty() && world.west.brokers.stream().allMatch(SimBroker::acceptsWrites));
+        assertThat(((Operator.Progress) outcome.get(0)).report())
+                .matches(report -> report.vouched() == vouched && report.lossless());
     }
 
     @Test
