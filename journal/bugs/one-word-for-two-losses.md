@@ -20,7 +20,7 @@ Ending the word once the standby has followed would be simpler. But a standby th
 
 ## Cost
 
-If a leader dies within about 200 ms of an allowed unclean election, its note may be lost, and the log then awaits `link accept-restore`. Two losses before the standby's first comparison still count as one.
+If a leader dies within about 200 ms of an allowed unclean election, its note may be lost, and the log then awaits `link accept-restore`. Two losses before the standby's first comparison still count as one. A topic that allows unclean elections still gives up what its last replica loses with its power or disk.
 
 ## Test
 

@@ -1,16 +1,33 @@
 """While the standby is away, an unclean election discards records and a second one brings them back. The writer then deletes
-some of them. The standby's copy is a prefix of the writer's log throughout, so it must quarantine nothing that the writer has."""
+some of them. The standby's copy is a prefix of the writer's log throughout, so it must quarantine nothing that the writer has.
+It must then follow an election that only the controller's own file allows."""
 
 from confluent_kafka.admin import NewTopic
 
-from lib import admin, create_topic, main, named, need, pair, read, until, write
-from logs import exported, state, trim
+from lib import admin, comes_true, create_topic, main, named, need, pair, read, until, write
+from logs import exported, extent, state, trim
+from nodes import configure
 
 
-def elect(p, old, new):
+def elect(p, old, new, topic="t"):
     p.act("stop", f"east/{old}")
     p.act("start", f"east/{new}")
-    until(lambda: state(p.east, "t").leader == new, f"{new} leads")
+    until(lambda: state(p.east, topic).leader == new, f"{new} leads")
+
+
+def check_the_controllers_file(p):
+    (controller,) = p.layout["clusters"]["east"]["controllers"]
+    configure(controller, {"unclean.leader.election.enable": "true"})
+    p.act("stop", f"east/{controller['id']}")
+    p.act("start", f"east/{controller['id']}")
+    topic = NewTopic("filed", 1, replica_assignment=[[101, 102]], config={"min.insync.replicas": "1"})
+    create_topic(admin(p.east), topic)
+    p.act("stop", "east/102")
+    write(p.east, "filed", ["discarded"])
+    until(lambda: read(p.west, "filed"), "the standby has the record")
+    elect(p, 101, 102, "filed")
+    p.act("start", "east/101")
+    need(comes_true(lambda: extent(p.west, "filed") == (0, 0)), "the standby does not follow an allowed election")
 
 
 def check():
@@ -33,6 +50,7 @@ def check():
         p.settle()
         both = set(exported(p.west)) & set(read(p.east, "t"))
         need(not both, f"{len(both)} records are in quarantine as discarded, although the writer has them")
+        check_the_controllers_file(p)
         return "nothing was quarantined"
 
 

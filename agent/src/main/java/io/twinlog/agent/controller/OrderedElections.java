@@ -12,15 +12,17 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.ElectionType;
 import org.apache.kafka.common.metadata.PartitionChangeRecord;
 import org.apache.kafka.metadata.PartitionRegistration;
 import org.apache.kafka.metadata.Replicas;
 import org.apache.kafka.server.common.ApiMessageAndVersion;
+import org.slf4j.LoggerFactory;
 
 /**
- * Notes the unclean elections that an operator orders, in their own batch, so that the standby follows them. A broker
+ * Notes the unclean elections that an operator orders or allows, in their own batch, so that the standby follows them. A broker
  * could not tell them from those that Kafka makes by itself after a loss of power, which carry the same flag.
  */
 final class OrderedElections {
@@ -40,12 +42,37 @@ final class OrderedElections {
         type = ordered;
     }
 
-    /** The notes come first, since Kafka splits a batch that is too long. */
+    /** A preferred election may pick the last known leader too, but gives no word for what that has lost. */
     List<ApiMessageAndVersion> noted(List<ApiMessageAndVersion> elections) {
+        return type == ElectionType.UNCLEAN
+                ? noted(elections, topic -> true, last -> last.kind() == Standing.Kind.SHORT)
+                : elections;
+    }
+
+    /** For any other operation, which must not fail. Without its note, a log that has lost records awaits the operator. */
+    List<ApiMessageAndVersion> notedIfAllowed(List<ApiMessageAndVersion> records) {
+        try {
+            return records.stream()
+                            .anyMatch(record ->
+                                    record.message() instanceof PartitionChangeRecord change && change.leader() >= 0)
+                    ? noted(records, log.quorum()::allowsUncleanElection, Standing::closes)
+                    : records;
+        } catch (RuntimeException e) {
+            LoggerFactory.getLogger(OrderedElections.class).warn("Could not note some unclean elections", e);
+            return records;
+        }
+    }
+
+    /**
+     * The notes come first, since Kafka splits a batch that is too long.
+     *
+     * @param awaitsWord whether a log has an earlier loss, which this election does not answer for
+     */
+    private List<ApiMessageAndVersion> noted(
+            List<ApiMessageAndVersion> elections, Predicate<String> topics, Predicate<Standing> awaitsWord) {
         List<ApiMessageAndVersion> all = new ArrayList<>();
-        // A preferred election may pick the last known leader too, but gives no word for what that has lost.
-        for (Link link : type == ElectionType.UNCLEAN ? log.links() : List.<Link>of()) {
-            List<Standing> chosen = link.state().inOffice() ? chosen(link, elections) : List.of();
+        for (Link link : log.links()) {
+            List<Standing> chosen = link.state().inOffice() ? chosen(link, elections, topics, awaitsWord) : List.of();
             if (!chosen.isEmpty()) {
                 Map<String, String> note = Map.of(Standing.newName(link), Json.write(new Standing.Note(chosen)));
                 Batch batch = new Batch();
@@ -53,11 +80,16 @@ final class OrderedElections {
                 all.addAll(batch.records());
             }
         }
+        if (all.isEmpty()) {
+            return elections;
+        }
         all.addAll(elections);
+        Batch.checkRequestFits(all);
         return all;
     }
 
-    private List<Standing> chosen(Link link, List<ApiMessageAndVersion> elections) {
+    private List<Standing> chosen(
+            Link link, List<ApiMessageAndVersion> elections, Predicate<String> topics, Predicate<Standing> awaitsWord) {
         List<Standing> chosen = new ArrayList<>();
         for (ApiMessageAndVersion record : elections) {
             if (record.message() instanceof PartitionChangeRecord change && change.leader() >= 0) {
@@ -66,6 +98,7 @@ final class OrderedElections {
                         .partition(change.topicId(), change.partitionId())
                         .orElseThrow();
                 if (isUnclean(before, change.leader())
+                        && topics.test(topic)
                         && (link.spec().coversTopic(topic)
                                 || Shadow.ofSource(topic).isPresent())) {
                     chosen.add(Standing.atElection(
@@ -75,20 +108,19 @@ final class OrderedElections {
                 }
             }
         }
-        Set<PartitionId> lacking = chosen.isEmpty() ? Set.of() : foundShort(link);
+        Set<PartitionId> lacking = chosen.isEmpty() ? Set.of() : standingSo(link, awaitsWord);
         chosen.removeIf(standing -> lacking.contains(standing.partition()));
         return chosen;
     }
 
-    /** The order is for what this election loses. What these had lost before awaits a word of its own. */
-    private Set<PartitionId> foundShort(Link link) {
+    private Set<PartitionId> standingSo(Link link, Predicate<Standing> wanted) {
         Map<String, String> settings = log.quorum().settings(LinkView.STATE);
         Map<PartitionId, Standing> latest = StateCodec.attachmentNames(settings, link.name()).stream()
                 .filter(name -> name.startsWith(Standing.prefix(link)))
                 .flatMap(name -> StateCodec.attachment(settings, link.name(), name).stream())
                 .flatMap(json -> Json.read(json, Standing.Note.class).logs().stream())
                 .collect(Collectors.toMap(Standing::partition, standing -> standing, Standing::latest, HashMap::new));
-        latest.values().removeIf(standing -> standing.kind() != Standing.Kind.SHORT);
+        latest.values().removeIf(wanted.negate());
         return latest.keySet();
     }
 

@@ -94,7 +94,7 @@ public final class Protocol implements Component {
 
     @Override
     public void start() {
-        leases.onStamp(broker.service(Restores.class)::standbyHas);
+        leases.onStamp(broker.service(Restores.class).writer::standbyHas);
         leases.start();
         driver.start();
         broker.threads().repeat("unsent-events", UnsentEvents.EVERY, unsent::tend);

@@ -54,7 +54,7 @@ public final class Choices {
         }
         standings.read();
         Map<TopicPartition, Standing> closed = closed(link);
-        boolean restored = restores.accept(link, caller);
+        boolean restored = restores.writer.accept(link, caller);
         if (!closed.isEmpty()) {
             choose(link, closed, caller);
         } else if (!restored) {

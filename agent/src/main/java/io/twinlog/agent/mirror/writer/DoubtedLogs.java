@@ -67,7 +67,7 @@ public final class DoubtedLogs implements Doubts {
     @Override
     public boolean isInDoubt(Link link, PartitionId id) {
         // The lease that confirms a link may name a stamp that it lacks, so this comes first.
-        return unconfirmed.includes(link) || standings.closes(link, id) || restores.isClosed(link, id);
+        return unconfirmed.includes(link) || standings.closes(link, id) || restores.writer.isClosed(link, id);
     }
 
     @Override
@@ -85,7 +85,7 @@ public final class DoubtedLogs implements Doubts {
     }
 
     boolean isAnyInDoubt() {
-        return unconfirmed.includesAny() || standings.isAnyClosed() || restores.isAnyClosed();
+        return unconfirmed.includesAny() || standings.isAnyClosed() || restores.writer.isAnyClosed();
     }
 
     /** Before Kafka makes this broker the leader, or tells it of a new ISR. */
@@ -96,9 +96,12 @@ public final class DoubtedLogs implements Doubts {
             return;
         }
         PartitionId id = WrittenLogs.id(view, name).orElseThrow();
+        // Kafka's flag can outlast its election, so it counts only beside a controller that notes none.
+        boolean allowed = (suspect || view.protocol() < ProtocolVersion.SIXTH)
+                && UncleanSettings.isAllowedInMetadata(view, name.topic()).orElse(false);
         for (Link link : isSpoken(view) ? WrittenLogs.linksOf(view, name.topic()) : List.<Link>of()) {
             uncleanEpochs.put(id, state.leaderEpoch);
-            if (UncleanSettings.allows(broker, view, name.topic()) && !standings.closes(link, id)) {
+            if (allowed && !standings.closes(link, id)) {
                 standings.add(link, Standing.atElection(id, state.leaderEpoch, Kind.CHOSEN));
             } else if (suspect && mayHaveBeenCopied(view, link)) {
                 standings.add(link, Standing.atElection(id, state.leaderEpoch, Kind.DOUBTED));

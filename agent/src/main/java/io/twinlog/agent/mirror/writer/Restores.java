@@ -2,43 +2,32 @@ package io.twinlog.agent.mirror.writer;
 
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Health;
-import io.twinlog.agent.broker.History;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.broker.PermissionMerges;
-import io.twinlog.agent.call.Access;
-import io.twinlog.agent.call.Caller;
 import io.twinlog.agent.log.Attachments;
 import io.twinlog.core.Call;
-import io.twinlog.core.Futures;
 import io.twinlog.core.NoAnswer;
 import io.twinlog.core.beat.SafeOffsets;
 import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Store;
 import io.twinlog.core.flip.AcceptedRestore;
-import io.twinlog.core.lease.NamedStamps;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Phase;
 import io.twinlog.core.link.Stamps;
 import io.twinlog.core.point.StoredPoint;
-import io.twinlog.core.report.Event;
 import io.twinlog.core.report.Problem;
-import io.twinlog.core.store.Json;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BinaryOperator;
 import java.util.stream.Collectors;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -58,9 +47,11 @@ public final class Restores {
     public static final Duration EVERY = Duration.ofSeconds(1);
     static final String PROBLEM = "writer-restored";
 
-    private static final String HELD = "held.";
+    static final String HELD = "held.";
 
     private static final int STALLED_TURNS = 2;
+
+    public final RestoredWriter writer;
 
     private final Broker broker;
     /** On the standby's driver: the generation in which each link's writer was last found restored. */
@@ -70,12 +61,6 @@ public final class Restores {
     private final Map<UUID, Known> seen = new ConcurrentHashMap<>();
     /** On the standby: for how many turns each link's stored stamp has stood still. */
     private final Map<UUID, Still> still = new ConcurrentHashMap<>();
-
-    private final NamedStamps named = new NamedStamps();
-
-    private final AtomicLong namings = new AtomicLong();
-
-    private volatile @Nullable Closed closed;
 
     /**
      * To a broker of the writer, which raises its stamp by one if it is the standby's.
@@ -97,16 +82,6 @@ public final class Restores {
         }
     }
 
-    /** Stored on a restored writer. */
-    record Held(
-            long standbyStamp,
-            Set<PartitionId> partitions,
-            @Nullable Set<PartitionId> same) {}
-
-    /** @param behind the links in which only what is {@code same} takes writes */
-    private record Closed(
-            Object settings, long namings, Set<PartitionId> differing, Set<UUID> behind, Set<PartitionId> same) {}
-
     private record Known(int generation, long stamp) {
         static long of(Map<UUID, Known> all, Link link) {
             Known known = all.get(link.spec().id());
@@ -118,7 +93,7 @@ public final class Restores {
 
     public Restores(Broker broker) {
         this.broker = broker;
-        broker.calls().serve(RaiseStamp.class, Access.NODE, (call, caller) -> raise(call));
+        writer = new RestoredWriter(broker, this);
         broker.health().register(this::report);
     }
 
@@ -273,26 +248,6 @@ public final class Restores {
         return writers;
     }
 
-    private Stamp raise(RaiseStamp call) {
-        if (stamp(broker.view(), written(call)) < call.standbyStamp()) {
-            awaitCommitted();
-        }
-        Link link = written(call);
-        Stamp own = Stamp.of(broker.view(), link);
-        if (own.value() < call.standbyStamp()) {
-            hold(link, call);
-        } else if (own.value() == call.standbyStamp()
-                && held(broker.view(), link).noneMatch(held -> held.standbyStamp() > own.value())) {
-            store(link, own.value() + 1, Map.of());
-            return new Stamp(own.value() + 1, own.accepted());
-        }
-        return own;
-    }
-
-    private Link written(RaiseStamp call) {
-        return written(broker.view(), call.link(), call.generation());
-    }
-
     /** The link that a standby's call is for. */
     static Link written(LinkView view, UUID id, int generation) {
         return view.links().stream()
@@ -317,7 +272,7 @@ public final class Restores {
         }
     }
 
-    private void store(Link link, long stamp, Map<String, String> more) {
+    void store(Link link, long stamp, Map<String, String> more) {
         Attachments.store(broker, link, raising(link, stamp, more));
     }
 
@@ -335,122 +290,21 @@ public final class Restores {
         return changes;
     }
 
-    private void hold(Link link, RaiseStamp call) {
-        Closed now = closed();
-        Set<PartitionId> more = call.differing().stream()
-                .filter(id -> !now.differing().contains(id))
-                .collect(Collectors.toSet());
-        Set<PartitionId> same =
-                each(call.same()).filter(id -> !now.same().contains(id)).collect(Collectors.toSet());
-        if (!more.isEmpty()
-                || !same.isEmpty()
-                || held(broker.view(), link).noneMatch(held -> held.standbyStamp() >= call.standbyStamp())) {
-            Held held = new Held(call.standbyStamp(), more, call.same() == null ? null : same);
-            Attachments.store(broker, link, Map.of(prefix(HELD, link) + UUID.randomUUID(), Json.write(held)));
-        }
-    }
-
-    /** On the writer, from a grantor. It comes before the lease, so a backup takes no write even behind a cut line. */
-    public void standbyHas(Link link, long stamp) {
-        if (named.heard(link, stamp)) {
-            namings.incrementAndGet();
-        }
-    }
-
     /** On the writer: whether it is known to be a backup, which nobody has accepted yet. */
     public boolean isBehind(Link link) {
-        return lacked(broker.view(), link).isPresent();
+        return writer.lacked(broker.view(), link).isPresent();
     }
 
-    /** On the writer: the standby's stamp, if this cluster's metadata lacks it. */
-    private OptionalLong lacked(LinkView view, Link link) {
-        long own = stamp(view, link);
-        return LongStream.concat(
-                        held(view, link).filter(held -> held.same() != null).mapToLong(Held::standbyStamp),
-                        LongStream.of(named.required(link)))
-                .filter(standbys -> standbys > own)
-                .max();
-    }
-
-    /** On the writer: whether a log serves nothing until the operator has chosen, or the standby has compared it. Cheap. */
-    boolean isClosed(Link link, PartitionId id) {
-        Closed now = closed();
-        return now.behind().contains(link.spec().id())
-                && (now.differing().contains(id) || !now.same().contains(id));
-    }
-
-    boolean isAnyClosed() {
-        return !closed().behind().isEmpty();
-    }
-
-    private Closed closed() {
-        LinkView view = broker.view();
-        long heard = namings.get();
-        Closed known = closed;
-        if (known == null || known.settings() != view.image().configs() || known.namings() != heard) {
-            List<Held> all =
-                    view.links().stream().flatMap(link -> held(view, link)).toList();
-            known = new Closed(
-                    view.image().configs(),
-                    heard,
-                    all.stream().flatMap(held -> held.partitions().stream()).collect(Collectors.toSet()),
-                    view.links().stream()
-                            .filter(link -> lacked(view, link).isPresent())
-                            .map(link -> link.spec().id())
-                            .collect(Collectors.toSet()),
-                    all.stream().flatMap(held -> each(held.same())).collect(Collectors.toSet()));
-            closed = known;
-        }
-        return known;
-    }
-
-    private static Stream<PartitionId> each(@Nullable Set<PartitionId> ids) {
-        return ids == null ? Stream.empty() : ids.stream();
-    }
-
-    /** On the writer: lets it go on as it is, if it is known to be restored, and returns whether it was. Blocks. */
-    boolean accept(Link link, Caller caller) {
-        OptionalLong lacked = LongStream.concat(
-                        held(broker.view(), link).mapToLong(Held::standbyStamp), lacked(broker.view(), link).stream())
-                .max();
-        if (lacked.isEmpty()) {
-            return false;
-        }
-        long stamp = Stamps.accepting(lacked.getAsLong(), System.currentTimeMillis());
-        Futures.await(broker.service(History.class)
-                .record(new Event(
-                        Acceptance.eventPrefix(link) + stamp,
-                        System.currentTimeMillis(),
-                        link.name(),
-                        link.generation(),
-                        "restore-accepted",
-                        caller.principal() + " chose this restored cluster's records over the standby's.",
-                        List.of(),
-                        null)));
-        store(link, stamp, new Acceptance(link.generation(), stamp, Acceptance.Stage.DONE).at(Acceptance.Stage.DONE));
-        return true;
-    }
-
-    private static Stream<Held> held(LinkView view, Link link) {
-        return link.state().inOffice()
-                ? names(view, link, prefix(HELD, link))
-                        .flatMap(name -> view.attachment(link.name(), name, Held.class).stream())
-                : Stream.empty();
-    }
-
-    private static String prefix(String kind, Link link) {
+    static String prefix(String kind, Link link) {
         return kind + link.generation() + ".";
     }
 
-    private static Stream<String> names(LinkView view, Link link, String prefix) {
+    static Stream<String> names(LinkView view, Link link, String prefix) {
         return view.attachmentNames(link.name()).stream().filter(name -> name.startsWith(prefix));
     }
 
     private void report(Link link, Health.Report report) {
-        if (broker.isDriver()
-                && (isRestored(link)
-                        || held(broker.view(), link).findAny().isPresent()
-                        || lacked(broker.view(), link).isPresent())) {
+        if (broker.isDriver() && (isRestored(link) || writer.isKnown(link))) {
             report.problems()
                     .add(new Problem(
                             PROBLEM,

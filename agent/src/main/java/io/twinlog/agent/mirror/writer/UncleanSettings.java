@@ -2,15 +2,18 @@ package io.twinlog.agent.mirror.writer;
 
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
+import io.twinlog.agent.broker.Outline;
 import io.twinlog.agent.log.Attachments;
 import io.twinlog.agent.log.Leader;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.store.Json;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.config.TopicConfig;
 
@@ -51,12 +54,19 @@ public final class UncleanSettings {
         }
     }
 
-    static boolean allows(Broker broker, LinkView view, String topic) {
-        String own = view.image()
-                .configs()
-                .configMapForResource(new ConfigResource(ConfigResource.Type.TOPIC, topic))
-                .get(TopicConfig.UNCLEAN_LEADER_ELECTION_ENABLE_CONFIG);
-        return own == null ? broker.server().config().uncleanLeaderElectionEnable() : Boolean.parseBoolean(own.trim());
+    private static boolean allows(Broker broker, LinkView view, String topic) {
+        return isAllowedInMetadata(view, topic).orElse(broker.server().config().uncleanLeaderElectionEnable());
+    }
+
+    /** Empty if that is left to the controllers' files. A broker's own file has no say in Kafka's elections. */
+    static Optional<Boolean> isAllowedInMetadata(LinkView view, String topic) {
+        return Outline.sourcesOf(new ConfigResource(ConfigResource.Type.TOPIC, topic))
+                .flatMap(source -> Stream.ofNullable(view.image()
+                        .configs()
+                        .configMapForResource(source)
+                        .get(TopicConfig.UNCLEAN_LEADER_ELECTION_ENABLE_CONFIG)))
+                .findFirst()
+                .map(value -> Boolean.parseBoolean(value.trim()));
     }
 
     private static Set<UUID> stored(LinkView view, Link link) {
