@@ -204,6 +204,9 @@ final class Ledger {
     /** Likewise. */
     void measured(boolean close) {
         lateness.measured(close);
+    }
+
+    void pacesWrites() {
         pacedNanos = System.nanoTime();
     }
 

@@ -176,13 +176,11 @@ final class QuarantineStore implements Quarantine {
 
     /** Another broker may have saved the range meanwhile, and it may have been replayed or purged. */
     private void enter(Saved own) {
-        if (ranges.putFirst(own.id(), own)
-                .filter(stands -> stands.pieces().stream()
+        ranges.putFirst(own.id(), own)
+                .filter(stands -> !stands.pieces().stream()
                         .findFirst()
                         .equals(own.pieces().stream().findFirst()))
-                .isEmpty()) {
-            removePieces(own);
-        }
+                .ifPresent(other -> removePieces(own));
     }
 
     /** Blocks. Returns the range's ID. */

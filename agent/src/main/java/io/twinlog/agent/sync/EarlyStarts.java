@@ -12,8 +12,8 @@ import io.twinlog.core.link.Link;
 import io.twinlog.core.link.PartitionId;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.Map;
-import java.util.Set;
 import java.util.WeakHashMap;
 import kafka.cluster.Partition;
 import org.apache.kafka.common.TopicPartition;
@@ -33,7 +33,9 @@ import org.apache.kafka.storage.internals.log.UnifiedLog;
 final class EarlyStarts {
     private final Broker broker;
     private final Confirmations confirmations;
-    private final Set<Request> admitted = Collections.synchronizedSet(Collections.newSetFromMap(new WeakHashMap<>()));
+    /** With the offset that stood for the end of each log that a request named so. */
+    private final Map<Request, Map<DeleteRecordsPartition, Long>> admitted =
+            Collections.synchronizedMap(new WeakHashMap<>());
 
     EarlyStarts(Broker broker, Confirmations confirmations) {
         this.broker = broker;
@@ -45,8 +47,15 @@ final class EarlyStarts {
     }
 
     private boolean intercept(Request request) {
-        Map<Link, Map<PartitionId, Long>> starts = admitted.remove(request) ? Map.of() : starts(request);
+        Map<DeleteRecordsPartition, Long> stored = admitted.remove(request);
+        if (stored != null) {
+            stored.forEach(DeleteRecordsPartition::setOffset);
+            return false;
+        }
+        IdentityHashMap<DeleteRecordsPartition, Long> ends = new IdentityHashMap<>();
+        Map<Link, Map<PartitionId, Long>> starts = starts(request, ends);
         if (starts.isEmpty()) {
+            ends.forEach(DeleteRecordsPartition::setOffset);
             return false;
         }
         Futures.all(starts.entrySet().stream()
@@ -59,7 +68,7 @@ final class EarlyStarts {
                             } else if (outcomes.contains(Outcome.UNKNOWN)) {
                                 broker.requests().fail(request, Errors.REQUEST_TIMED_OUT.exception());
                             } else {
-                                admitted.add(request);
+                                admitted.put(request, ends);
                                 broker.requests().resume(request);
                             }
                         },
@@ -68,7 +77,7 @@ final class EarlyStarts {
     }
 
     /** Only those that Kafka will take, since a lossless failover applies whatever the standby has stored. */
-    private Map<Link, Map<PartitionId, Long>> starts(Request request) {
+    private Map<Link, Map<PartitionId, Long>> starts(Request request, Map<DeleteRecordsPartition, Long> ends) {
         Map<Link, Map<PartitionId, Long>> starts = new HashMap<>();
         for (var topic : request.body(DeleteRecordsRequest.class).data().topics()) {
             Link link = broker.view().linkOfTopic(topic.name());
@@ -83,7 +92,12 @@ final class EarlyStarts {
                         .filter(local -> local.isLeader()
                                 && broker.service(Openings.class).isOpen(link, local))
                         .map(Partition::localLogOrException)
-                        .ifPresent(log -> note(asked, log, starts.computeIfAbsent(link, first -> new HashMap<>())));
+                        .ifPresent(log -> note(
+                                asked.offset() == DeleteRecordsRequest.HIGH_WATERMARK
+                                        ? ends.computeIfAbsent(asked, same -> log.highWatermark())
+                                        : asked.offset(),
+                                log,
+                                starts.computeIfAbsent(link, first -> new HashMap<>())));
             }
         }
         starts.values().removeIf(Map::isEmpty);
@@ -91,13 +105,9 @@ final class EarlyStarts {
     }
 
     /** Of a partition that is named twice, Kafka takes the last. */
-    private static void note(DeleteRecordsPartition asked, UnifiedLog log, Map<PartitionId, Long> starts) {
-        if (asked.offset() == DeleteRecordsRequest.HIGH_WATERMARK) {
-            asked.setOffset(log.highWatermark());
-        }
-        boolean moves =
-                log.config().delete && log.logStartOffset() < asked.offset() && asked.offset() <= log.highWatermark();
-        starts.compute(LinkView.id(log), (id, earlier) -> moves ? asked.offset() : null);
+    private static void note(long offset, UnifiedLog log, Map<PartitionId, Long> starts) {
+        boolean moves = log.config().delete && log.logStartOffset() < offset && offset <= log.highWatermark();
+        starts.compute(LinkView.id(log), (id, earlier) -> moves ? offset : null);
     }
 
     private boolean goesFirst(Link link) {

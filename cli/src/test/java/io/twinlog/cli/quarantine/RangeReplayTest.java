@@ -17,6 +17,8 @@ import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.internals.RecordHeader;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RangeReplayTest {
     private static final long TIME = 1_001;
@@ -148,8 +150,9 @@ class RangeReplayTest {
         }
     }
 
-    @Test
-    void theWritersMarkerDecidesWhetherWhatHadCrossedIsGone() {
+    @ParameterizedTest
+    @ValueSource(ints = {0, 5})
+    void theWritersMarkerDecidesWhetherWhatHadCrossedIsGone(int between) {
         for (boolean committed : List.of(true, false)) {
             ModelLog old = new ModelLog(false);
             old.begin(TIME, "crossed");
@@ -158,28 +161,13 @@ class RangeReplayTest {
             ModelLog.Range suffix = old.failOver(0).withPartsBefore(1);
             ModelLog writer = new ModelLog(false);
             writer.begin(TIME, "crossed");
+            // As where the writer had lost the marker, and its producer's next transaction takes the part in.
+            IntStream.range(0, between).forEach(each -> writer.send(NOBODY, 0, 0, TIME, "beyond the cut"));
             writer.endTransaction(committed);
             writer.commit(TIME, "later");
 
             assertThat(writer.fates(suffix)).containsExactly(committed ? Fate.KEPT : Fate.GONE, Fate.GONE);
         }
-    }
-
-    @Test
-    void aLaterCommitThatTakesInAPartWhoseMarkerWasLostKeepsIt() {
-        ModelLog old = new ModelLog(false);
-        old.begin(TIME, "crossed");
-        old.send(NOBODY, 0, 0, TIME, "lost");
-        old.endTransaction(true);
-        ModelLog.Range suffix = old.failOver(0).withPartsBefore(1);
-        ModelLog writer = new ModelLog(false);
-        writer.begin(TIME, "crossed");
-        for (int i = 0; i < 5; i++) {
-            writer.send(NOBODY, 0, 0, TIME, "beyond the cut");
-        }
-        writer.endTransaction(true);
-
-        assertThat(writer.fates(suffix)).containsExactly(Fate.KEPT, Fate.GONE);
     }
 
     @Test

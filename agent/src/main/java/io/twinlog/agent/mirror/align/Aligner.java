@@ -154,12 +154,14 @@ public final class Aligner {
         if (link.state().hasRejoinOrder()) {
             return source.forOldWriter(link.generation());
         }
+        // One that has been fed since holds the source's records.
         boolean isNew = AddedTopics.isUncompared(broker.view(), link, copy.leader)
                 || (link.phase() == Phase.REJOINING
                         && !link.state().whole()
                         && broker.service(Coverage.class).marked(link, copy.leader.id()) == null);
         return copy.shadow == null
                         && isNew
+                        && copy.sourceEnd() == 0
                         && OwnRecords.areUnproven(copy.leader, source.log().lineage(), route.sourceEpoch())
                 ? source.withConflict(copy.leader.log().logStartOffset())
                 : source;
