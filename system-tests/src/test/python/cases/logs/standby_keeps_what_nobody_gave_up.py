@@ -5,7 +5,7 @@ import time
 from pathlib import Path
 
 from books import send
-from lib import admin, attempt, comes_true, main, named, need, pair, read, say, until, write
+from lib import admin, attempt, comes_true, expect, main, named, need, pair, read,  until, write
 from logs import configure, create, exported, extent, named_in, trim
 from nodes import checked, nodes
 from synchronous import await_zero_loss, protection
@@ -27,7 +27,7 @@ def namesake_is_dropped(p):
     first, second = kept()
     for choice in ("twice", second):
         attempt("link", "accept-deletion", "--bootstrap-server", p.west, "--topic", choice, "--json")
-    return kept() != [first]
+    expect(kept() == [first], "the other topic of that name is gone too")
 
 
 def first_copy_is_stranded(p):
@@ -38,12 +38,11 @@ def first_copy_is_stranded(p):
     write(p.east, "behind", named("later", 0, 5))
     trim(p.east, "behind", 4)
     p.command("link alter", p.east, "--exclude-topics", "none")
-    stranded = not comes_true(lambda: extent(p.west, "behind") == (4, 6))
+    expect(comes_true(lambda: extent(p.west, "behind") == (4, 6)), "the added topic's copy stands still")
     tool = admin(p.east)
     tool.delete_topics(["behind"])["behind"].result(60)
     until(lambda: "topics-joined" in str(p.command("history", p.east)), "the end of the addition")
     await_zero_loss(p)
-    return stranded
 
 
 def own_records_vanish(p):
@@ -59,9 +58,9 @@ def own_records_vanish(p):
     p.command("link alter", p.west, "--exclude-topics", "none", "--discard-differences")
     trim(p.west, "back", 4)
     p.command("link resume", p.west)
-    copied = comes_true(lambda: extent(p.east, "back") == (4, 6))
+    until(lambda: extent(p.east, "back") == (4, 6), "the copy")
     await_zero_loss(p)
-    return not copied or "own" not in exported(p.east)
+    expect("own" in exported(p.east), "the standby's own record is in no quarantine")
 
 
 def retention_overtakes(p):
@@ -79,7 +78,7 @@ def retention_overtakes(p):
     p.act("heal", "east")
     until(lambda: extent(p.east, "brief") == extent(p.west, "brief") == (40, 40), "the records expire")
     await_zero_loss(p)
-    return overtaken or "brief" in named_in(p, p.west, "gap")
+    expect(not overtaken and "brief" not in named_in(p, p.west, "gap"), "retention overtook a copy that moved")
 
 
 def halve(p, topics):
@@ -109,18 +108,14 @@ def check():
         for topic in ("lax", "idle"):
             for value in "abcd":
                 write(p.east, topic, [value])
-        lost = {
-            way.__name__: way(p)
-            for way in (namesake_is_dropped, retention_overtakes, first_copy_is_stranded, own_records_vanish)
-        }
-        say(lost)
+        for way in (namesake_is_dropped, retention_overtakes, first_copy_is_stranded, own_records_vanish):
+            way(p)
         halve(p, ("lax", "idle"))
-        lost["a setting passes for an election"] = read(p.east, "lax") != list("abcd")
+        expect(read(p.east, "lax") == list("abcd"), "a setting passed for an election")
         p.command("link accept-restore", p.west)
         until(lambda: extent(p.east, "idle") == (0, 2) and not short(p), "the standby follows the word")
         halve(p, ("idle",))
-        lost["one word passes for two"] = read(p.east, "idle") != list("ab")
-        need(not any(lost.values()), f"the standby lacks records: {[way for way in lost if lost[way]]}")
+        expect(read(p.east, "idle") == list("ab"), "one word passed for two")
         return "the standby has all, in its copies or its quarantine"
 
 
