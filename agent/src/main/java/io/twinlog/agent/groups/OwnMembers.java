@@ -10,6 +10,7 @@ import io.twinlog.core.groups.GroupAccess;
 import io.twinlog.core.groups.Note;
 import java.util.ArrayList;
 import java.util.List;
+import org.apache.kafka.common.message.ShareGroupHeartbeatRequestData;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 import org.apache.kafka.server.authorizer.AuthorizableRequestContext;
 
@@ -28,8 +29,12 @@ final class OwnMembers {
         boolean follows = shard.follows(client);
         boolean unlinked = !follows && shard.isUnlinked(group, Subscriptions.askedFor(request));
         broker.service(UnlinkedGroups.class).note(group, unlinked);
-        Coordinator coordinator =
-                unlinked || marks(shard, group, follows).isEmpty() ? null : coordinators.of(shard.link(), group);
+        // A standby never touches a share group, so that needs no mark.
+        Coordinator coordinator = unlinked
+                        || request instanceof ShareGroupHeartbeatRequestData
+                        || marks(shard, group, follows).isEmpty()
+                ? null
+                : coordinators.of(shard.link(), group);
         if (coordinator != null) {
             // The present operation is Kafka's, and may refuse the member. This one follows it.
             coordinator.submitIfNeeded((later, records) -> {

@@ -20,6 +20,7 @@ class CareerTest {
         Career career = new Career(
                 List.of(new Transaction(Fate.ABORTED, 10, 12), new Transaction(Fate.COMMITTED, 14, 16), LIVE),
                 Career.WHOLE,
+                true,
                 true);
 
         assertThat(career.fatesOf(after(), SKEW)).containsExactly(Fate.ABORTED);
@@ -30,7 +31,7 @@ class CareerTest {
 
     @Test
     void aTransactionWhoseAddingWasLostIsNotTakenForTheLastCommit() {
-        Career career = new Career(List.of(new Transaction(Fate.COMMITTED, 10, 12)), Career.WHOLE, true);
+        Career career = new Career(List.of(new Transaction(Fate.COMMITTED, 10, 12)), Career.WHOLE, true, true);
 
         assertThat(career.fatesOf(after(new Marker(11, true)), SKEW)).containsExactly(Fate.UNHEARD);
     }
@@ -40,6 +41,7 @@ class CareerTest {
         Career career = new Career(
                 List.of(new Transaction(Fate.ABORTED, 1000, 1002), new Transaction(Fate.COMMITTED, 2000, 2002)),
                 500,
+                true,
                 true);
 
         assertThat(career.fatesOf(after(new Marker(7, true), new Marker(1001, true)), SKEW))
@@ -49,7 +51,7 @@ class CareerTest {
 
     @Test
     void logsThatDoNotFitProveNothing() {
-        Career career = new Career(List.of(new Transaction(Fate.COMMITTED, 10, 12)), Career.WHOLE, false);
+        Career career = new Career(List.of(new Transaction(Fate.COMMITTED, 10, 12)), Career.WHOLE, true, false);
 
         assertThat(career.fatesOf(after(new Marker(9000, true)), SKEW)).contains(Fate.FORGOTTEN);
     }
@@ -78,11 +80,13 @@ class CareerTest {
             Career career = new Career(
                     all.subList(compacted, kept),
                     compacted == 0 ? Career.WHOLE : all.get(compacted - 1).completedMs(),
+                    true,
                     kept < count || random.nextBoolean());
             OpenPart part = new OpenPart(
                     OPEN,
                     markers.subList(unread, markers.size()),
-                    unread == 0 ? Career.WHOLE : markers.get(unread - 1).timeMs());
+                    unread == 0 ? Career.WHOLE : markers.get(unread - 1).timeMs(),
+                    false);
             Fate shown = open < kept ? all.get(open).fate() : Fate.UNHEARD;
 
             assertThat(career.fatesOf(part, SKEW))
@@ -92,6 +96,6 @@ class CareerTest {
     }
 
     private static OpenPart after(Marker... markers) {
-        return new OpenPart(OPEN, List.of(markers), Career.WHOLE);
+        return new OpenPart(OPEN, List.of(markers), Career.WHOLE, false);
     }
 }

@@ -17,6 +17,7 @@ import io.twinlog.core.groups.Slot;
 import io.twinlog.core.link.LinkVersion;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Positions;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -167,16 +168,21 @@ public final class ShareGroups {
     }
 
     /** A group that fails is tried again the next time, and holds up no other. For one thread. */
-    public void sync(Coordinator coordinator) {
-        attempt(() -> coordinator
+    public void sync(List<Coordinator> coordinators) {
+        List<Runnable> installed = new ArrayList<>();
+        coordinators.forEach(coordinator -> attempt(() -> coordinator
                 .read(ShareGroups::list)
                 .forEach((name, group) -> attempt(() -> {
                     if (group.inForce()) {
                         note(coordinator, name, group);
                     } else {
-                        resets.install(coordinator, name, group.generation());
+                        installed.add(resets.install(coordinator, name, group.generation()));
                     }
-                })));
+                }))));
+        if (!installed.isEmpty()) {
+            resets.sync();
+            installed.forEach(ShareGroups::attempt);
+        }
     }
 
     /**
