@@ -5,7 +5,7 @@ import time
 from pathlib import Path
 
 from books import send
-from lib import admin, attempt, comes_true, expect, main, named, need, pair, read,  until, write
+from lib import admin, attempt, comes_true, expect, main, named, need, pair, read, until, write
 from logs import configure, create, exported, extent, named_in, trim
 from nodes import checked, nodes
 from synchronous import await_zero_loss, protection

@@ -196,8 +196,10 @@ final class PacedWrites {
         }
         List<Request> admitted = pushback.review(looks, unpaced, System.nanoTime());
         busy.forEach(ledger -> ledger.measured(pushback.isClose(ledger.partition.topicPartition())));
-        if (!isInFirstCopy(broker.view(), link)) { busy.forEach(Ledger::pacesWrites); }
-tellArrears(link, known);
+        if (!isInFirstCopy(broker.view(), link)) {
+            busy.forEach(Ledger::pacesWrites);
+        }
+        tellArrears(link, known);
         return admitted;
     }
 
