@@ -40,14 +40,14 @@ def check():
             old.revoke(acl)
         old.admin.delete_consumer_groups(["deleted"])["deleted"].result(30)
         followed = soon(lambda: new.committed("deleted", "orders") < 0 and COPIED not in new.acls(), 60)
-        new.cut_over()
         need_all(
             {
                 "what was only copied outlasts the source's": followed,
                 "an own group's commit is erased": new.committed("audit", "orders") == 2,
                 "the operator's ACLs are gone": set(MOVED) <= new.acls(),
                 "an own producer is locked out": pays(own),
-                "an ACL that does not cross is not named": "billing" in str(said),
+                "an ACL that does not cross is not named": "LITERAL billing" in str(said),
+                "a producer that the cut-over may fence is not named": "among billing" in str(said),
             }
         )
         return "the destination keeps what is its own"

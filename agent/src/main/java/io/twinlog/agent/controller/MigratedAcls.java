@@ -1,5 +1,7 @@
 package io.twinlog.agent.controller;
 
+import java.util.Optional;
+import io.twinlog.core.link.Link;
 import io.twinlog.core.Futures;
 import io.twinlog.core.permissions.Permission;
 import io.twinlog.core.sync.AccessEntry;
@@ -29,17 +31,21 @@ record MigratedAcls(TwinlogPermissions kafka, PermissionGuard guard) {
     /**
      * Does as many as fit the batch. Denials come first and go last, and no name is without an ACL in between.
      *
-     * @return Kafka's reason for each that it refused
+     * @return the reason for each that was refused
      */
     Map<String, String> take(UUID migration, Predicate<Uuid> removable, List<AccessEntry> wanted, Batch batch) {
         Function<Permission, List<ApiMessageAndVersion>> notes = guard.ownNotes();
+        Function<Permission, Optional<Link>> unleased = guard.unleased();
+        Map<String, String> refused = new TreeMap<>();
         Predicate<ApiMessageAndVersion> fits = record -> {
             Permission change = Objects.requireNonNull(AccessCodec.change(record.message(), kafka.acls()));
-            return batch.offer(Stream.concat(notes.apply(change).stream(), Stream.of(record))
+            Optional<Link> link = unleased.apply(change);
+            link.ifPresent(its -> refused.put(change.toString(), "link " + its.name() + " mirrors it, and this cluster has no lease; "
+                    + (change.exists() ? "add" : "delete") + " it on that link's writer, or wait until this cluster is."));
+            return link.isPresent() || batch.offer(Stream.concat(notes.apply(change).stream(), Stream.of(record))
                     .toList());
         };
-        Map<String, String> refused = new TreeMap<>();
-        boolean room = additions(migration, wanted, true, refused).allMatch(fits);
+ boolean room = additions(migration, wanted, true, refused).allMatch(fits);
         boolean denied = refused.isEmpty();
         room = room && (!denied || additions(migration, wanted, false, refused).allMatch(fits));
         for (ApiMessageAndVersion removal : removals(removable, wanted, denied)) {

@@ -1,5 +1,6 @@
 package io.twinlog.agent.controller;
 
+import io.twinlog.core.link.Phase;
 import io.twinlog.agent.broker.AgentFeature;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.core.Call;
@@ -90,20 +91,17 @@ public final class MigrationStore {
                 .map(LinkView::kafkaId)
                 .filter(id -> log.quorum().topicName(id).isPresent())
                 .forEach(id -> batch.add(new RemoveTopicRecord().setTopicId(id)));
-        LinkStore.write(
-                StateCodec.changes(
-                        log.quorum().settings(LinkView.STATE),
-                        Migration.OWNER,
-                        Map.of(Migration.KEY, next == null ? "" : Json.write(next))),
-                batch);
-        if (next == null
-                || current.filter(
-                                before -> before.spec().id().equals(next.spec().id()))
-                        .isEmpty()) {
-            LinkStore.write(AdoptedAcls.none(log.quorum().settings(LinkView.STATE)), batch);
+        store(log, next, batch);
+        return Map.of();
+    }
+
+    private static void store(MetadataLog log, @Nullable Migration next, Batch batch) {
+        Map<String, String> state = log.quorum().settings(LinkView.STATE);
+        LinkStore.write(StateCodec.changes(state, Migration.OWNER, Map.of(Migration.KEY, next == null ? "" : Json.write(next))), batch);
+        if (next == null || log.migration().filter(before -> before.spec().id().equals(next.spec().id())).isEmpty()) {
+            LinkStore.write(AdoptedAcls.none(state), batch);
         }
         log.hurry();
-        return Map.of();
     }
 
     private void checkNodes() {
@@ -132,12 +130,20 @@ public final class MigrationStore {
                                 + "; exclude it with 'twinlog link alter' until the cut-over.");
     }
 
-    /** A link would take a copy for a topic that this cluster writes. */
-    static void checkApart(MetadataLog log, Link link) {
+    /**
+     * A link would take a copy for a topic that this cluster writes. But a later writer's link can have it only if it was cut
+     * over, and this cluster is a backup from before that. The migration is then forgotten, and the rejoin compares its copies.
+     */
+    static void keepApart(MetadataLog log, @Nullable Link before, Link link, Batch batch) {
         List<String> both = log.migration().stream()
                 .flatMap(migration -> migration.topics().keySet().stream().filter(migration::copies))
                 .filter(topic -> wants(link, topic))
                 .toList();
+        if (!both.isEmpty() && before != null && !link.state().inOffice()
+                && (before.phase() == Phase.DEPOSED || before.generation() < link.generation())) {
+            store(log, null, batch);
+            return;
+        }
         if (!both.isEmpty()) {
             throw new Refusal("A migration is still copying " + Names.some(both)
                     + "; run 'twinlog migrate cutover' first, or exclude those topics from the link.");

@@ -1,5 +1,6 @@
 package io.twinlog.agent.controller;
 
+import java.util.Optional;
 import io.twinlog.agent.broker.AgentFeature;
 import io.twinlog.core.Futures;
 import io.twinlog.core.call.ProtocolVersion;
@@ -107,6 +108,11 @@ final class PermissionGuard {
         List<LinkSpec> written = narrowed.written();
         long now = System.currentTimeMillis();
         return change -> note(change, covering.apply(change), written, now);
+    }
+
+    /** For the same: a link that would carry a change to its writer, since this cluster holds the lease of none that covers it. */
+    Function<Permission, Optional<Link>> unleased() {
+        return covering(List.of()).andThen(links -> links.stream().anyMatch(leases::holds) ? Optional.empty() : links.stream().findFirst());
     }
 
     private List<ApiMessageAndVersion> stamped(Command command, String principal, List<ApiMessageAndVersion> records) {

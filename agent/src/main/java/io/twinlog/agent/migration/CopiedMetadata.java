@@ -51,6 +51,14 @@ final class CopiedMetadata {
         SourceLayout layout = source.layout().only(before.spec().choice()::coversTopic);
         Map<String, SourceSettings> settings =
                 SourceSettings.read(source, layout.topics().keySet());
+        // Such a fence may be that of a cut-over which a restore has made this cluster forget.
+        List<String> fenced = settings.entrySet().stream()
+                .filter(topic -> before.copies(topic.getKey()))
+                .flatMap(topic -> SourceFence.earlier(topic.getKey(), topic.getValue()).stream())
+                .toList();
+        if (!fenced.isEmpty()) {
+            return new Result(before, fenced, false);
+        }
         Map<String, Migration.Topic> topics = members(before, layout, settings, problems);
         Migration now = topics.equals(before.topics()) ? before : before.withTopics(topics);
         MigratedAccess.Plan access = acls.plan(now);
@@ -143,15 +151,14 @@ final class CopiedMetadata {
             if (copy == null || !layout.has(topic.name(), copy)) {
                 continue;
             }
-            Optional<String> fenced = SourceFence.earlier(topic.name(), theirs);
-            fenced.ifPresent(problems::add);
+            
             TopicSpec wanted = new TopicSpec(
                     topic.name(),
                     copy.localId(),
                     topic.partitions().size(),
                     topic.replicationFactor(),
                     theirs.forCopy(catalog).settings());
-            if (fenced.isEmpty() && !isLike(local.get(topic.name()), wanted)) {
+            if (!isLike(local.get(topic.name()), wanted)) {
                 differing.add(wanted);
             }
         }

@@ -1,5 +1,6 @@
 package io.twinlog.agent.migration;
 
+import io.twinlog.agent.permissions.UsedIds;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.migration.SourceLayout.Route;
 import io.twinlog.agent.permissions.LocalAccess;
@@ -84,6 +85,7 @@ record Preflight(Broker broker, Intake intake, LocalOffsets local, SourceCluster
         }
         notices.addAll(access.notices());
         notices.addAll(aboutTopics(layout, settings));
+ aboutProducers(layout.clusterId()).ifPresent(notices::add);
         note(
                 notices,
                 "These groups also read topics that stay, so their commits on the source are not fenced: %s.",
@@ -174,6 +176,15 @@ record Preflight(Broker broker, Intake intake, LocalOffsets local, SourceCluster
             notices.add("This cluster has no authorizer, so it stores the source's ACLs but does not enforce them.");
         }
         return notices;
+    }
+
+    private Optional<String> aboutProducers(String sourceClusterId) {
+        if (!intake.maySharedProducersMeet(sourceClusterId)) {
+            return Optional.empty();
+        }
+        Set<String> ids = UsedIds.here(broker, List.of(UsedIds.EVERY_ID));
+        return Optional.of("This cluster's producers may have the same producer IDs as the source's. The cut-over asks for a restart of those"
+                + " that are connected, and fences idle transactional ones" + (ids.isEmpty() ? "." : ", perhaps among " + Names.some(ids) + "."));
     }
 
     private List<String> aboutTopics(SourceLayout layout, Map<String, SourceSettings> settings) {

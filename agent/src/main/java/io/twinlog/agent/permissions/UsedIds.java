@@ -1,5 +1,6 @@
 package io.twinlog.agent.permissions;
 
+import io.twinlog.core.permissions.Placeholders;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.call.Access;
 import io.twinlog.core.Call;
@@ -17,6 +18,8 @@ import scala.jdk.javaapi.CollectionConverters;
 
 /** Finds the transactional IDs that a cluster's coordinators have under some ACLs. */
 public final class UsedIds {
+    public static final AccessEntry EVERY_ID = Placeholders.beside(List.of("", "", "", "TRANSACTIONAL_ID", "LITERAL", "*"));
+
     private static final Duration TIMEOUT = Duration.ofSeconds(1);
     private static final int MOST_PER_BROKER = 1_000;
 

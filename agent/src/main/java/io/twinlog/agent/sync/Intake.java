@@ -45,6 +45,11 @@ public final class Intake {
         return metadata.change(call).refused();
     }
 
+    /** Whether {@link #retireSharedProducers} has anything to do. */
+    public boolean maySharedProducersMeet(String sourceClusterId) {
+        return producers.isUnsettledWith(sourceClusterId);
+    }
+
     public void reach(long metadataOffset) {
         metadata.reach(metadataOffset);
     }
