@@ -1,5 +1,6 @@
 package io.twinlog.agent.permissions;
 
+import io.twinlog.agent.broker.LoadedTransactions;
 import io.twinlog.core.permissions.Placeholders;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.call.Access;
@@ -53,9 +54,8 @@ public final class UsedIds {
     }
 
     private static Ids list(Broker broker, List<AccessEntry> acls) {
-        var coordinators =
-                broker.requests().apis().txnCoordinator().transactionManager().transactionMetadataCache();
-        return new Ids(CollectionConverters.asJava(coordinators).values().stream()
+        var logs = new LoadedTransactions(broker.requests().apis().txnCoordinator().transactionManager());
+ return new Ids(logs.all().stream()
                 .flatMap(coordinator -> coordinator.metadataPerTransactionalId().keySet().stream())
                 .filter(MigratedNames.guardedBy("TRANSACTIONAL_ID", acls))
                 .limit(Math.max(MOST_PER_BROKER, acls.size()))
