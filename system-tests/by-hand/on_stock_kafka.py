@@ -102,12 +102,13 @@ def short_trigger(nodes):
     servers = ",".join(node.address for node in nodes)
     members = Java(nodes[0], "members", "Tailers", servers, "8", *java_arguments(), *TUNED)
     until(lambda: len(members.lines) > 4000, "the members read", 120)
+    streams = clients(nodes, "streams", 5, *TUNED)
     send(nodes, signal.SIGSTOP)
     time.sleep(8)
     send(nodes, signal.SIGCONT)
     time.sleep(15)
     say(members.lines.count("revoked"), "revocations among 8 members")
-    return [members]
+    return [members, streams]
 
 
 def unclean_election(nodes):
@@ -176,7 +177,7 @@ def check():
         for topic, times in {"__consumer_offsets": 1, "__transaction_state": 1, "t": 2, "out": 2}.items():
             create_topic(nodes[0].admin, NewTopic(topic, len(placed) * times, replica_assignment=placed * times))
         threading.Thread(target=feed, args=(nodes[0],), daemon=True).start()
-        for part in os.environ.get("PARTS", "silent_brokers short_trigger lists unclean_election").split():
+        for part in os.environ.get("PARTS", "silent_brokers,short_trigger,lists,unclean_election").split(","):
             for topic in "__consumer_offsets", "__transaction_state", "t", "out":
                 level(nodes, topic)
             say(part)
