@@ -42,7 +42,10 @@ def check():
             for done in east.delete_acls([acl(REVOKED, AclBindingFilter)]).values():
                 done.result(30)
             await_zero_loss(p)
-            need(p.fail_over()[0]["lossless"] and acls(west) >= NEEDED and REVOKED not in acls(west), "inconclusive: the failover lost something")
+            need(
+                p.fail_over()[0]["lossless"] and acls(west) >= NEEDED and REVOKED not in acls(west),
+                "inconclusive: the failover lost something",
+            )
             p.act("restore", "east")
             p.act("start", "east")
             time.sleep(15)  # Several of the migration's rounds.

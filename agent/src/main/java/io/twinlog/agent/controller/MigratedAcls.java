@@ -1,14 +1,14 @@
 package io.twinlog.agent.controller;
 
-import java.util.Optional;
-import io.twinlog.core.link.Link;
 import io.twinlog.core.Futures;
+import io.twinlog.core.link.Link;
 import io.twinlog.core.permissions.Permission;
 import io.twinlog.core.sync.AccessEntry;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
@@ -40,12 +40,16 @@ record MigratedAcls(TwinlogPermissions kafka, PermissionGuard guard) {
         Predicate<ApiMessageAndVersion> fits = record -> {
             Permission change = Objects.requireNonNull(AccessCodec.change(record.message(), kafka.acls()));
             Optional<Link> link = unleased.apply(change);
-            link.ifPresent(its -> refused.put(change.toString(), "link " + its.name() + " mirrors it, and this cluster has no lease; "
-                    + (change.exists() ? "add" : "delete") + " it on that link's writer, or wait until this cluster is."));
-            return link.isPresent() || batch.offer(Stream.concat(notes.apply(change).stream(), Stream.of(record))
-                    .toList());
+            link.ifPresent(its -> refused.put(
+                    change.toString(),
+                    "link " + its.name() + " mirrors it, and this cluster has no lease; "
+                            + (change.exists() ? "add" : "delete")
+                            + " it on that link's writer, or wait until this cluster is."));
+            return link.isPresent()
+                    || batch.offer(Stream.concat(notes.apply(change).stream(), Stream.of(record))
+                            .toList());
         };
- boolean room = additions(migration, wanted, true, refused).allMatch(fits);
+        boolean room = additions(migration, wanted, true, refused).allMatch(fits);
         boolean denied = refused.isEmpty();
         room = room && (!denied || additions(migration, wanted, false, refused).allMatch(fits));
         for (ApiMessageAndVersion removal : removals(removable, wanted, denied)) {

@@ -1,6 +1,5 @@
 package io.twinlog.agent.controller;
 
-import io.twinlog.core.link.Phase;
 import io.twinlog.agent.broker.AgentFeature;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.core.Call;
@@ -10,6 +9,7 @@ import io.twinlog.core.Refusal;
 import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.core.link.EpochBands;
 import io.twinlog.core.link.Link;
+import io.twinlog.core.link.Phase;
 import io.twinlog.core.link.StateCodec;
 import io.twinlog.core.migration.Migration;
 import io.twinlog.core.store.Json;
@@ -97,8 +97,13 @@ public final class MigrationStore {
 
     private static void store(MetadataLog log, @Nullable Migration next, Batch batch) {
         Map<String, String> state = log.quorum().settings(LinkView.STATE);
-        LinkStore.write(StateCodec.changes(state, Migration.OWNER, Map.of(Migration.KEY, next == null ? "" : Json.write(next))), batch);
-        if (next == null || log.migration().filter(before -> before.spec().id().equals(next.spec().id())).isEmpty()) {
+        LinkStore.write(
+                StateCodec.changes(state, Migration.OWNER, Map.of(Migration.KEY, next == null ? "" : Json.write(next))),
+                batch);
+        if (next == null
+                || log.migration()
+                        .filter(before -> before.spec().id().equals(next.spec().id()))
+                        .isEmpty()) {
             LinkStore.write(AdoptedAcls.none(state), batch);
         }
         log.hurry();
@@ -139,7 +144,9 @@ public final class MigrationStore {
                 .flatMap(migration -> migration.topics().keySet().stream().filter(migration::copies))
                 .filter(topic -> wants(link, topic))
                 .toList();
-        if (!both.isEmpty() && before != null && !link.state().inOffice()
+        if (!both.isEmpty()
+                && before != null
+                && !link.state().inOffice()
                 && (before.phase() == Phase.DEPOSED || before.generation() < link.generation())) {
             store(log, null, batch);
             return;

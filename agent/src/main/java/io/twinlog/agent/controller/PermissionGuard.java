@@ -1,6 +1,5 @@
 package io.twinlog.agent.controller;
 
-import java.util.Optional;
 import io.twinlog.agent.broker.AgentFeature;
 import io.twinlog.core.Futures;
 import io.twinlog.core.call.ProtocolVersion;
@@ -14,6 +13,7 @@ import io.twinlog.core.sync.AccessScope;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -112,7 +112,10 @@ final class PermissionGuard {
 
     /** For the same: a link that would carry a change to its writer, since this cluster holds the lease of none that covers it. */
     Function<Permission, Optional<Link>> unleased() {
-        return covering(List.of()).andThen(links -> links.stream().anyMatch(leases::holds) ? Optional.empty() : links.stream().findFirst());
+        return covering(List.of())
+                .andThen(links -> links.stream().anyMatch(leases::holds)
+                        ? Optional.empty()
+                        : links.stream().findFirst());
     }
 
     private List<ApiMessageAndVersion> stamped(Command command, String principal, List<ApiMessageAndVersion> records) {

@@ -151,7 +151,7 @@ final class CopiedMetadata {
             if (copy == null || !layout.has(topic.name(), copy)) {
                 continue;
             }
-            
+
             TopicSpec wanted = new TopicSpec(
                     topic.name(),
                     copy.localId(),

@@ -1,9 +1,9 @@
 package io.twinlog.agent.migration;
 
-import io.twinlog.agent.permissions.UsedIds;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.migration.SourceLayout.Route;
 import io.twinlog.agent.permissions.LocalAccess;
+import io.twinlog.agent.permissions.UsedIds;
 import io.twinlog.agent.sync.Intake;
 import io.twinlog.client.Endpoint;
 import io.twinlog.client.KafkaConnection;
@@ -85,7 +85,7 @@ record Preflight(Broker broker, Intake intake, LocalOffsets local, SourceCluster
         }
         notices.addAll(access.notices());
         notices.addAll(aboutTopics(layout, settings));
- aboutProducers(layout.clusterId()).ifPresent(notices::add);
+        aboutProducers(layout.clusterId()).ifPresent(notices::add);
         note(
                 notices,
                 "These groups also read topics that stay, so their commits on the source are not fenced: %s.",
@@ -183,8 +183,10 @@ record Preflight(Broker broker, Intake intake, LocalOffsets local, SourceCluster
             return Optional.empty();
         }
         Set<String> ids = UsedIds.here(broker, List.of(UsedIds.EVERY_ID));
-        return Optional.of("This cluster's producers may have the same producer IDs as the source's. The cut-over asks for a restart of those"
-                + " that are connected, and fences idle transactional ones" + (ids.isEmpty() ? "." : ", perhaps among " + Names.some(ids) + "."));
+        return Optional.of(
+                "This cluster's producers may have the same producer IDs as the source's. The cut-over asks for a restart of those"
+                        + " that are connected, and fences idle transactional ones"
+                        + (ids.isEmpty() ? "." : ", perhaps among " + Names.some(ids) + "."));
     }
 
     private List<String> aboutTopics(SourceLayout layout, Map<String, SourceSettings> settings) {

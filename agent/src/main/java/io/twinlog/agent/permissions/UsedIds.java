@@ -1,25 +1,25 @@
 package io.twinlog.agent.permissions;
 
-import io.twinlog.agent.broker.LoadedTransactions;
-import io.twinlog.core.permissions.Placeholders;
 import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.broker.LoadedTransactions;
 import io.twinlog.agent.call.Access;
 import io.twinlog.core.Call;
 import io.twinlog.core.Futures;
 import io.twinlog.core.call.Address;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.migration.MigratedNames;
+import io.twinlog.core.permissions.Placeholders;
 import io.twinlog.core.sync.AccessEntry;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
-import scala.jdk.javaapi.CollectionConverters;
 
 /** Finds the transactional IDs that a cluster's coordinators have under some ACLs. */
 public final class UsedIds {
-    public static final AccessEntry EVERY_ID = Placeholders.beside(List.of("", "", "", "TRANSACTIONAL_ID", "LITERAL", "*"));
+    public static final AccessEntry EVERY_ID =
+            Placeholders.beside(List.of("", "", "", "TRANSACTIONAL_ID", "LITERAL", "*"));
 
     private static final Duration TIMEOUT = Duration.ofSeconds(1);
     private static final int MOST_PER_BROKER = 1_000;
@@ -54,8 +54,9 @@ public final class UsedIds {
     }
 
     private static Ids list(Broker broker, List<AccessEntry> acls) {
-        var logs = new LoadedTransactions(broker.requests().apis().txnCoordinator().transactionManager());
- return new Ids(logs.all().stream()
+        var logs =
+                new LoadedTransactions(broker.requests().apis().txnCoordinator().transactionManager());
+        return new Ids(logs.all().stream()
                 .flatMap(coordinator -> coordinator.metadataPerTransactionalId().keySet().stream())
                 .filter(MigratedNames.guardedBy("TRANSACTIONAL_ID", acls))
                 .limit(Math.max(MOST_PER_BROKER, acls.size()))
