@@ -1,5 +1,5 @@
 """A pipeline commits each result with its offset, and then deletes that input. The standby's disk stalls while a rehearsal
-is made, after its point is chosen. The clone must have each input that it has no result for."""
+is made, also after its point is chosen. The clone must have each input that it has no result for."""
 
 import glob
 import os
@@ -34,20 +34,30 @@ def process(servers):
             producer.commit_transaction()
 
 
-def stall_next_read(file, meanwhile):
+def stall_reads(file, meanwhile):
+    """Until the inputs are cloned."""
     end = time.monotonic() + 60
     while not (found := glob.glob(file)):
         need(time.monotonic() < end, "inconclusive: no rehearsal began")
         time.sleep(0.001)
-    file = found[0]
+    file = Path(found[0])
+    content = file.read_bytes()
     os.link(file, f"{file}.real")
-    os.mkfifo(f"{file}.slow")
-    os.rename(f"{file}.slow", file)
-    with open(file, "wb") as slow:
-        meanwhile()
-        os.rename(f"{file}.real", file)
-        slow.write(Path(file).read_bytes())
-    return Path(file).parent
+
+    def slow_down():
+        os.mkfifo(f"{file}.slow")
+        os.rename(f"{file}.slow", file)
+
+    slow_down()
+    while file.is_fifo():
+        with open(file, "wb") as slow:
+            if any(file.parent.glob("*/inputs-0")):
+                os.rename(f"{file}.real", file)
+            else:
+                meanwhile()
+                slow_down()
+            slow.write(content)
+    return file.parent
 
 
 def check():
@@ -63,11 +73,11 @@ def check():
 
         def await_deletions():
             before = start()
-            until(lambda: start() > before + 8, "deletions reach the standby", 120)
+            until(lambda: start() > before + 3, "deletions reach the standby", 120)
 
         await_deletions()
         command = begin("rehearsal", "start", "--bootstrap-server", p.west, "--port-offset", 50, "--json")
-        folder = stall_next_read(f"{nodes(p, 'west')[0]['log_dir']}?*/terms.json", await_deletions)
+        folder = stall_reads(f"{nodes(p, 'west')[0]['log_dir']}?*/terms.json", await_deletions)
         said = command.communicate()[0]
         need(command.returncode == 0, f"inconclusive: {said}")
         first = int(re.search(r"inputs 0 (\d+)", next(folder.glob("*/log-start-offset-checkpoint")).read_text())[1])

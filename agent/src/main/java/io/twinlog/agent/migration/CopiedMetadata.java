@@ -67,7 +67,7 @@ final class CopiedMetadata {
         }
         // Before the copies, which could be read by anyone meanwhile.
         problems.addAll(acls.apply(now, access));
-        List<TopicSpec> differing = differing(now, layout, settings, problems);
+        List<TopicSpec> differing = differing(now, layout, settings);
         if (!differing.isEmpty()) {
             intake.change(new MigrationStore.MakeCopies(now.at(), differing))
                     .forEach((topic, why) -> problems.add("This cluster refuses the copy of " + topic + ": " + why));
@@ -141,8 +141,7 @@ final class CopiedMetadata {
     }
 
     private List<TopicSpec> differing(
-            Migration migration, SourceLayout layout, Map<String, SourceSettings> settings, List<String> problems) {
-        Catalog catalog = intake.catalog(migration::copies);
+            Migration migration, SourceLayout layout, Map<String, SourceSettings> settings) { Catalog catalog = intake.catalog(migration::copies);
         Map<String, TopicSpec> local = catalog.byName();
         List<TopicSpec> differing = new ArrayList<>();
         for (SourceLayout.Topic topic : layout.topics().values()) {
