@@ -140,8 +140,8 @@ final class CopiedMetadata {
         return Set.copyOf(byCertainty.getOrDefault(true, List.of()));
     }
 
-    private List<TopicSpec> differing(
-            Migration migration, SourceLayout layout, Map<String, SourceSettings> settings) { Catalog catalog = intake.catalog(migration::copies);
+    private List<TopicSpec> differing(Migration migration, SourceLayout layout, Map<String, SourceSettings> settings) {
+        Catalog catalog = intake.catalog(migration::copies);
         Map<String, TopicSpec> local = catalog.byName();
         List<TopicSpec> differing = new ArrayList<>();
         for (SourceLayout.Topic topic : layout.topics().values()) {
