@@ -113,7 +113,11 @@ final class DeletedTopicCommands {
             description = "Drop now the copies that this cluster keeps of a topic that its writer deleted.",
             footer = "  twinlog link accept-deletion --bootstrap-server west-1:9092 --topic orders")
     static final class Accept extends ClusterCommand {
-        @Option(names = "--topic", required = true, paramLabel = "NAME", description = "The deleted topic.")
+        @Option(
+                names = "--topic",
+                required = true,
+                paramLabel = "NAME",
+                description = "The deleted topic, or its ID if several of that name are kept.")
         String topic;
 
         @Mixin
