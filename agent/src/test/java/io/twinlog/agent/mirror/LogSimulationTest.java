@@ -182,19 +182,13 @@ class LogSimulationTest {
     @ParameterizedTest
     @CsvSource({
         "4020326, ABSENT_REPLICA_OUTLIVES_A_RESTORE",
+        "4079516, TORN_SOURCE_LEAVES_A_TRANSACTION_OPEN",
         "4039743, SHORT_COPY_IS_PUT_BACK",
         "4043119, LATER_GAP_PASSES_FOR_AN_OLD_ONE"
     })
     void aSeedHoldsOnlyWithItsFix(long seed, SimWeakening weakening) throws Exception {
         assertThat(run(SimWeakening.NONE, seed)).isEmpty();
         assertThat(run(weakening, seed)).isPresent();
-    }
-
-    /** Expected to fail; journal/bugs/open-after-a-torn-election.md says why. */
-    @Test
-    void knownIssueATransactionThatATornWriterNeverSawStaysOpen() throws Exception {
-        assertThat(run(SimWeakening.NONE, 4079516))
-                .hasValueSatisfying(failure -> assertThat(failure).startsWith("open-transactions-end"));
     }
 
     /** Expected to fail; journal/bugs/wide-waivers.md says why. */

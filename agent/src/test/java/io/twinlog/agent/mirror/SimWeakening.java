@@ -73,6 +73,7 @@ enum SimWeakening {
     DELETED_RECORDS_STAY_UNCOMPARED("Attacher.dropDeleted"),
     ABSENT_REPLICA_OUTLIVES_A_RESTORE("Aligner.distrustAbsent"),
     LATER_GAP_PASSES_FOR_AN_OLD_ONE("Copy.mayMeetNewGaps"),
+    TORN_SOURCE_LEAVES_A_TRANSACTION_OPEN("Planner.leavesOpenWhatTheSourceLacks"),
     SHORT_COPY_IS_PUT_BACK("!Cutter.wouldOpen"),
     A_HOLE_HIDES_A_RESTORE("SharedPrefixes.unvouched");
 

@@ -1,5 +1,6 @@
 package io.twinlog.agent.mirror.align;
 
+import io.twinlog.agent.mirror.writer.DoubtedLogs;
 import io.twinlog.agent.log.InheritedGaps;
 import io.twinlog.agent.log.Leader;
 import io.twinlog.agent.log.UndoneCommits;
@@ -88,7 +89,16 @@ final class Planner {
                 || (gaps.isHalfCopied(leader.log()) && source.log().lineage().end() < gaps.below(leader.log()))
                 || (keepBelow < own.lineage().end()
                         && (gaps.below(leader.log()) > keepBelow
-                                || UndoneCommits.spoil(leader.log(), own.cleanedBelow(), keepBelow)));
+                                || UndoneCommits.spoil(leader.log(), own.cleanedBelow(), keepBelow)
+                                || leavesOpenWhatTheSourceLacks(leader, source, keepBelow)));
+    }
+
+    /** A source that was copied from a compacted log may have neither the records of a transaction nor its marker. */
+    private static boolean leavesOpenWhatTheSourceLacks(Leader leader, SourceLogs.SourceLog source, long keepBelow) {
+        DoubtedLogs.Claim claim = source.claim();
+        return claim != null
+                && claim.gapsBelow() > keepBelow
+                && !UndoneCommits.openAt(leader.log(), keepBelow).isEmpty();
     }
 
     /** Whether the copy that is about to be emptied could serve a failover meanwhile. */

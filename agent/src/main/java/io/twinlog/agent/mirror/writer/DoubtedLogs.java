@@ -1,5 +1,6 @@
 package io.twinlog.agent.mirror.writer;
 
+import io.twinlog.agent.log.InheritedGaps;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Doubts;
 import io.twinlog.agent.broker.LinkView;
@@ -176,7 +177,7 @@ public final class DoubtedLogs implements Doubts {
             last = standings.of(link, id);
         }
         int chosen = last == null ? Integer.MIN_VALUE : last.droppableBelow();
-        return new Claim(last != null && last.closes(), Math.max(chosen, outdatedBelow(view, link, id)));
+        return new Claim(last != null && last.closes(), Math.max(chosen, outdatedBelow(view, link, id)), broker.service(InheritedGaps.class).below(leader.log()));
     }
 
     /** A word is for one loss. In an idle log, epochs would not tell a later one from it. */
@@ -246,8 +247,9 @@ public final class DoubtedLogs implements Doubts {
      *
      * @param closed whether it waits for the standby's comparison, or for the operator
      * @param droppableBelow someone chose this log over the records of earlier leader epochs than this one
+     * @param gapsBelow see {@link InheritedGaps#below}; 0 before 0.5.1
      */
-    public record Claim(boolean closed, int droppableBelow) {}
+    public record Claim(boolean closed, int droppableBelow, long gapsBelow) {}
 
     /** To the broker of the writer that leads these logs. */
     public record ReportComparisons(UUID link, int generation, List<Comparison> logs) implements Call<Done> {}
