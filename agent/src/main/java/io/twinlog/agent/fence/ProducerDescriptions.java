@@ -4,7 +4,10 @@ import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Receipts;
 import io.twinlog.agent.broker.Withdrawals;
 import io.twinlog.core.Futures;
+import io.twinlog.core.link.Internal;
 import io.twinlog.core.link.Link;
+import kafka.cluster.Partition;
+import org.apache.kafka.storage.internals.log.UnifiedLog;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -19,6 +22,8 @@ import org.apache.kafka.network.Request;
 
 /** Kafka describes a partition's producers as of its log's end, so on a synchronous link the answer waits for that to cross. */
 final class ProducerDescriptions {
+    private static final long PAUSE_MILLIS = 50;
+
     private final Broker broker;
 
     ProducerDescriptions(Broker broker) {
@@ -33,7 +38,12 @@ final class ProducerDescriptions {
         List<CompletableFuture<PartitionResponse>> parts = new ArrayList<>();
         for (var topic : ((DescribeProducersResponse) response).data().topics()) {
             Link link = broker.view().linkOfTopic(topic.name());
-            if (link != null && link.phase().writerSide()) {
+            if (topic.name().startsWith(Internal.PREFIX)) {
+                // No client writes these. Kafka's tools ask about every topic that is listed, and give up at a refusal.
+                topic.partitions().stream()
+                        .filter(part -> part.errorCode() == Errors.TOPIC_AUTHORIZATION_FAILED.code())
+                        .forEach(part -> part.setErrorCode(Errors.NONE.code()).setErrorMessage(null));
+            } else if (link != null && link.phase().writerSide()) {
                 topic.partitions().stream()
                         .filter(part -> part.errorCode() == Errors.NONE.code())
                         .forEach(part -> parts.add(onceCrossed(link, topic.name(), part)));
@@ -43,15 +53,34 @@ final class ProducerDescriptions {
     }
 
     private CompletableFuture<PartitionResponse> onceCrossed(Link link, String topic, PartitionResponse part) {
-        TopicPartition name = new TopicPartition(topic, part.partitionIndex());
-        var log = broker.server().replicaManager().localLog(name);
-        return broker.service(Receipts.class)
-                .crossed(link, name, log.isDefined() ? log.get().logEndOffset() : Long.MAX_VALUE)
+        return crossed(link, new TopicPartition(topic, part.partitionIndex()))
                 .orTimeout(CoordinatorGate.LIMIT.toMillis(), TimeUnit.MILLISECONDS)
                 .handle((crossed, failure) -> failure == null
                         ? part
                         : part.setActiveProducers(List.of())
                                 .setErrorCode(Withdrawals.error(ApiKeys.DESCRIBE_PRODUCERS)
                                         .code()));
+    }
+
+    private CompletableFuture<Void> crossed(Link link, TopicPartition name) {
+        var replica = broker.server().replicaManager().onlinePartition(name);
+        var log = broker.server().replicaManager().localLog(name);
+        long end = log.isDefined() ? log.get().logEndOffset() : Long.MAX_VALUE;
+        if (log.isEmpty() || replica.exists(Partition::isLeader)) {
+            return broker.service(Receipts.class).crossed(link, name, end);
+        }
+        CompletableFuture<Void> crossed = new CompletableFuture<>();
+        awaitWatermark(log.get(), end, crossed);
+        return crossed;
+    }
+
+    /** A follower gets no receipts, but the watermark that it is told has waited for them. */
+    private static void awaitWatermark(UnifiedLog log, long end, CompletableFuture<Void> reached) {
+        if (log.highWatermark() >= end) {
+            reached.complete(null);
+        } else if (!reached.isDone()) {
+            CompletableFuture.delayedExecutor(PAUSE_MILLIS, TimeUnit.MILLISECONDS, Runnable::run)
+                    .execute(() -> awaitWatermark(log, end, reached));
+        }
     }
 }

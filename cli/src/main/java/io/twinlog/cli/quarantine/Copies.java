@@ -12,6 +12,9 @@ final class Copies {
     static final String MARK = "twinlog.replay";
     static final String TRANSACTIONAL_ID = "twinlog-replay";
 
+    /** About what a copy's headers and framing add to each record. */
+    static final int ADDED_BYTES = 200;
+
     /** What a batch and a record add to the record's content, at most. */
     private static final int FRAMING_BYTES = 96;
 

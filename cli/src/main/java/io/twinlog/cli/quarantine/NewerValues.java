@@ -106,10 +106,13 @@ final class NewerValues {
     /** Whether an application has written its key since, or may have. */
     boolean isOverwritten(RangeReplay range, LostRecord record) {
         Latest latest = of(record);
-        return latest != null
-                && (forgotten.contains(range)
-                        || latest.open > 0
-                        || latest.written >= Math.min(range.from(), record.offset() + 1));
+        return latest != null && (forgotten.contains(range) || latest.open > 0 || hasSuccessor(range, record));
+    }
+
+    /** Whether the writer is known to hold a later value of its key. */
+    boolean hasSuccessor(RangeReplay range, LostRecord record) {
+        Latest latest = of(record);
+        return latest != null && latest.written >= Math.min(range.from(), record.offset() + 1);
     }
 
     /** Reads on to the present ends. */

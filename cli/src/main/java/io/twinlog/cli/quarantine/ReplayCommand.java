@@ -143,7 +143,7 @@ final class ReplayCommand extends ClusterCommand {
                     .formatted(Text.count(ranges.size(), "range"), writer.get(0)));
         }
         long largest = survey.with(outcomes()).stream()
-                .mapToLong(unit -> unit.bytes)
+                .mapToLong(unit -> unit.bytes + Copies.ADDED_BYTES * unit.records.values().stream().mapToLong(Long::longValue).sum())
                 .max()
                 .orElse(0);
         try (Remote target = options.connect(writer, writerConfig);
@@ -159,7 +159,8 @@ final class ReplayCommand extends ClusterCommand {
             throw new Refusal(
                     "The replay stopped ("
                             + Objects.requireNonNullElse(e.getCause(), e).getMessage()
-                            + "); check that --writer names the writer, that no other replay runs and that no quota starves it, and repeat it, which writes no record twice.");
+                            + "); check that --writer names the writer, that no other replay runs and that no quota starves it, and repeat it, which writes no record twice."
+ + " If a large transaction times out, raise transaction.timeout.ms in --writer-command-config.");
         }
     }
 
@@ -369,6 +370,6 @@ final class ReplayCommand extends ClusterCommand {
                         + superseded
                         + doubtful
                         + unacknowledged);
-        failIf(outcomes.stream().anyMatch(ReplayTally.Outcome::leavesRecordsOut));
+        failIf(tally.lacksLatestValues() || outcomes.stream().anyMatch(ReplayTally.Outcome::leavesRecordsOut));
     }
 }

@@ -118,10 +118,10 @@ final class ReplayRound {
 
     /** Counts a group that is superseded or that the writer does not take, and says whether it is one. */
     private boolean leaveOut(List<Item> group) {
-        if (group.stream().anyMatch(this::isOverwritten)) {
+        if (group.stream().anyMatch(item -> isOverwritten(item) && !isBuiltOn(item))) {
             count(group, Count.SUPERSEDED);
             if (group.get(0).record().transaction() != null) {
-                tally.superseded(group.get(0).record().sender());
+                tally.superseded(group.get(0).record().sender(), group.stream().allMatch(this::hasSuccessor));
             }
             return true;
         }
@@ -136,6 +136,18 @@ final class ReplayRound {
         return !target.overwrites() && newer.isOverwritten(item.range(), item.record());
     }
 
+    private boolean hasSuccessor(Item item) {
+        return !target.overwrites() && newer.hasSuccessor(item.range(), item.record());
+    }
+
+    /**
+     * A sink goes on as if its finished transaction had committed, so a key's later value stands for this one, as after
+     * compaction. Other applications wrote theirs without it, and the rest of the transaction would be half of one.
+     */
+    private boolean isBuiltOn(Item item) {
+        return LostRecord.OPEN.equals(item.record().transaction()) && hasSuccessor(item);
+    }
+
     /** Leaves out a value whose successor is replayed before it, as compaction would. */
     private List<List<Item>> inKeyOrder() {
         Map<NewerValues.Latest, Name> replayed = new HashMap<>();
@@ -145,7 +157,7 @@ final class ReplayRound {
             for (Item item : group) {
                 NewerValues.Latest latest = newer.of(item.record());
                 Name last = latest == null ? null : replayed.getOrDefault(latest, latest.replayed);
-                if (last == null || Name.AGE.compare(last, item.name()) < 0) {
+                if (!isBuiltOn(item) && (last == null || Name.AGE.compare(last, item.name()) < 0)) {
                     replayed.put(latest, item.name());
                     items.add(item);
                 }

@@ -14,6 +14,7 @@ final class ReplayTally {
     private final Map<String, long[]> counts = new HashMap<>();
     private final Set<LeftOut> leftOut = new LinkedHashSet<>();
     private final Map<String, Refused> refused = new TreeMap<>();
+    private boolean lacksLatestValues;
 
     enum Count {
         REPLAYED,
@@ -64,8 +65,14 @@ final class ReplayTally {
         leftOut.add(new LeftOut(producer, reason));
     }
 
-    void superseded(String producer) {
+    /** @param wholly whether each of the transaction's keys has a later value, so that nothing is missing */
+    void superseded(String producer, boolean wholly) {
         leftOut(producer, "one of its keys may have a newer value");
+        lacksLatestValues |= !wholly;
+    }
+
+    boolean lacksLatestValues() {
+        return lacksLatestValues;
     }
 
     /** @param place a topic, or one of its partitions as {@link #place} names it */
