@@ -8,10 +8,11 @@ import io.twinlog.agent.broker.Openings;
 import io.twinlog.agent.fence.CoordinatorLogs;
 import io.twinlog.agent.fence.OffsetLinks;
 import io.twinlog.agent.log.Internals;
+import io.twinlog.agent.producers.LostMarkers;
 import io.twinlog.core.call.Loop;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.Shadow;
-import io.twinlog.core.producers.Recent;
+import io.twinlog.core.point.MarkerOrder;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.HashMap;
@@ -39,8 +40,6 @@ final class MarkerFence {
     /** A coordinator retries at once, so a refusal that may pass is made to take a while. */
     private static final Duration PAUSE = Duration.ofMillis(100);
 
-    private static final int MAX_SENDERS = 10_000;
-
     private final Broker broker;
     private final CoordinatorLogs logs;
     private final OffsetLinks offsets;
@@ -50,8 +49,7 @@ final class MarkerFence {
     private final Map<Request, Map<Long, Map<TopicPartition, Errors>>> refusals =
             Collections.synchronizedMap(new WeakHashMap<>());
 
-    /** By coordinator, the connection of its last request. */
-    private final Recent<String, String> connections = new Recent<>(MAX_SENDERS);
+    private final MarkerOrder order = new MarkerOrder();
 
     MarkerFence(Broker broker, CoordinatorLogs logs, OffsetLinks offsets, MarkerOwners owners) {
         this.logs = logs;
@@ -88,6 +86,9 @@ final class MarkerFence {
                     Errors error = link == null
                             ? checkOffsets(marker.producerId(), partition)
                             : check(link, partition, Clients.sendsMarkers(request.context()));
+                    if (error == Errors.NONE && Clients.sendsMarkers(request.context())) {
+                        error = checkLoss(marker, partition);
+                    }
                     mayPass |= error == Errors.NOT_LEADER_OR_FOLLOWER;
                     // Left to Kafka, it would go unchecked into the log of a replica that is elected meanwhile.
                     if (error == Errors.NONE && link != null && !isLedAndOpen(link, partition)) {
@@ -113,11 +114,6 @@ final class MarkerFence {
         return false;
     }
 
-    /**
-     * A coordinator sends one request at a time, and gives it up only with its connection. If the network delivers that
-     * one after its retry, a version 1 marker ends the producer's next transaction. So a change of connection costs a
-     * retry, which only a live one can bring.
-     */
     private boolean mayBeOvertaken(Request request) {
         if (!Clients.sendsMarkers(request.context())
                 || MarkerRequests.endOneEpoch(
@@ -125,9 +121,8 @@ final class MarkerFence {
             return false;
         }
         RequestContext context = request.context();
-        String last = connections.put(
-                context.listenerName() + " " + context.principal() + " " + Clients.id(context), context.connectionId());
-        return last != null && !last.equals(context.connectionId());
+        String sender = context.listenerName() + " " + context.principal() + " " + Clients.id(context);
+        return !order.admits(request, sender, context.connectionId());
     }
 
     /**
@@ -165,6 +160,16 @@ final class MarkerFence {
                             .filter(producer -> producer.producerEpoch() > marker.producerEpoch())
                             .isPresent();
         }
+    }
+
+    /** An operator's abort passes, as the way out. */
+    private Errors checkLoss(WritableTxnMarker marker, TopicPartition partition) {
+        LostMarkers lost = broker.service(LostMarkers.class);
+        if (lost.holds(partition, marker.producerId())) {
+            return Errors.NOT_LEADER_OR_FOLLOWER;
+        }
+        lost.ending(partition, marker.producerId(), marker.transactionResult());
+        return Errors.NONE;
     }
 
     private boolean isLedAndOpen(Link link, TopicPartition partition) {
@@ -206,6 +211,7 @@ final class MarkerFence {
     }
 
     private AbstractResponse addRefusals(Request request, AbstractResponse response) {
+        order.answered(request);
         Map<Long, Map<TopicPartition, Errors>> all = refusals.remove(request);
         if (all == null) {
             return response;
