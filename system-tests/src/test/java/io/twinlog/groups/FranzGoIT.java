@@ -24,7 +24,7 @@ class FranzGoIT {
     void aStandbyThatHasLostItsWriterNeverHangsUpOnItsRequestForMetadata(
             @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) {
         try (Sandbox sandbox =
-                Sandbox.up(dir, SandboxOptions.asynchronous().brokers(1).combined())) {
+                Sandbox.up(dir, new SandboxOptions().brokers(1).combined())) {
             Endpoint standby = Endpoint.parse(sandbox.west().brokers().get(0).address(Node.CLIENTS));
             var request = MetadataRequest.Builder.allTopics().build();
             try (KafkaConnection client =

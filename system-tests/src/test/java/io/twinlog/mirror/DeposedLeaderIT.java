@@ -21,7 +21,7 @@ class DeposedLeaderIT {
 
     @Test
     void itDoesNotCallTheWriterShort(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) throws Exception {
-        SandboxOptions options = SandboxOptions.asynchronous()
+        SandboxOptions options = new SandboxOptions()
                 .brokers(2)
                 .combined()
                 .setting("auto.leader.rebalance.enable", "false")

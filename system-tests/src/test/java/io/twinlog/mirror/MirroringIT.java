@@ -51,7 +51,7 @@ class MirroringIT {
     static void linkClustersThatHoldData(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder) {
         sandbox = Sandbox.up(
                 folder,
-                SandboxOptions.asynchronous()
+                new SandboxOptions()
                         .rttMs(60)
                         .withoutLink()
                         .setting("socket.send.buffer.bytes", "102400")

@@ -26,7 +26,7 @@ class LeaderlessMarkerIT {
     @Timeout(300)
     void aCommitReachesAPartitionThatHadNoLeaderWhenItWasDecided(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir)
             throws Exception {
-        try (Sandbox sandbox = Sandbox.up(dir, SandboxOptions.asynchronous());
+        try (Sandbox sandbox = Sandbox.up(dir, new SandboxOptions());
                 KafkaProducer<String, String> producer = Transfers.producer(sandbox, EAST, "transfer")) {
             Node doomed = sandbox.east().brokers().get(2);
             Crash.createTopic(sandbox, EAST, new NewTopic("debits", Map.of(0, List.of(doomed.id()))));

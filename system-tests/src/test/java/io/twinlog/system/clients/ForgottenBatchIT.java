@@ -31,7 +31,7 @@ class ForgottenBatchIT {
     @Test
     void aRetryAfterARestartOfEveryReplicaIsNotStoredAgain(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir)
             throws ReflectiveOperationException {
-        try (Sandbox sandbox = Sandbox.up(dir, SandboxOptions.asynchronous());
+        try (Sandbox sandbox = Sandbox.up(dir, new SandboxOptions());
                 Transactors transactors = new Transactors(sandbox);
                 Wire east = new Wire(sandbox.east().direct(), true)) {
             createTopic(sandbox);

@@ -26,7 +26,7 @@ class AbortIndexIT {
     @Test
     @Timeout(300)
     void noAbortClaimsThatALaterRecordIsStable(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) throws Exception {
-        try (Sandbox sandbox = Sandbox.up(dir, SandboxOptions.asynchronous())) {
+        try (Sandbox sandbox = Sandbox.up(dir, new SandboxOptions())) {
             Traffic traffic = new Traffic(sandbox);
             String east = sandbox.east().direct();
             traffic.create(east, TOPIC);
