@@ -9,6 +9,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.LocalTime;
+import java.io.UncheckedIOException;
+import java.util.stream.Stream;
 import org.junit.platform.engine.TestExecutionResult;
 import org.junit.platform.launcher.TestExecutionListener;
 import org.junit.platform.launcher.TestIdentifier;
@@ -21,10 +23,18 @@ import org.junit.platform.launcher.listeners.TestExecutionSummary;
 public final class OneClass implements TestExecutionListener {
     static final String COUNT = "count.txt";
     static final String FAILURES = "failures.txt";
+    static final String LOGS = "logs";
 
     private static final int FRAMES = 12;
 
-    private OneClass() {}
+    /** A node's log is at most at FOLDER/sandbox/CLUSTER/NODE/node.log. */
+    private static final int LOG_DEPTH = 5;
+
+    private final Path folder;
+
+    private OneClass(Path folder) {
+        this.folder = folder;
+    }
 
     public static void main(String[] arguments) {
         int status = 1;
@@ -47,7 +57,7 @@ public final class OneClass implements TestExecutionListener {
                                 .selectors(selectClass(name))
                                 .build(),
                         listener,
-                        new OneClass());
+                        new OneClass(folder));
         TestExecutionSummary summary = listener.getSummary();
         try (PrintWriter failures = new PrintWriter(folder.resolve(FAILURES).toFile(), UTF_8)) {
             summary.printFailuresTo(failures, FRAMES);
@@ -69,6 +79,23 @@ public final class OneClass implements TestExecutionListener {
     public void executionFinished(TestIdentifier test, TestExecutionResult result) {
         say(result.getStatus().name(), test);
         result.getThrowable().ifPresent(Throwable::printStackTrace);
+        if (result.getStatus() == TestExecutionResult.Status.FAILED) {
+            keepLogs();
+        }
+    }
+
+    /** JUnit deletes the folder of a sandbox that a class's tests share, even if one of them has failed. */
+    private void keepLogs() {
+        Path kept = folder.resolve(LOGS);
+        try (Stream<Path> files = Files.find(folder, LOG_DEPTH, (file, unused) -> file.endsWith("node.log"))) {
+            for (Path log : files.filter(file -> !file.startsWith(kept)).toList()) {
+                Path copy = kept.resolve(folder.relativize(log));
+                Files.createDirectories(copy.getParent());
+                Files.copy(log, copy, StandardCopyOption.REPLACE_EXISTING);
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     private static void say(String what, TestIdentifier test) {

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Disabled;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -55,6 +56,13 @@ class RunTest {
         assertThat(outcome.count()).isEqualTo(Count.parse(count));
         assertThat(outcome.why()).contains(why);
         assertThat(Files.exists(checkout.folder(outcome.job()))).isEqualTo(outcome.failed());
+    }
+
+    @Test
+    void aFailureKeepsTheLogsOfASharedSandbox() {
+        Outcome outcome = runClass("FailsOnASharedSandbox", AMPLE);
+
+        assertThat(checkout.folder(outcome.job())).isDirectoryRecursivelyContaining("glob:**/node.log");
     }
 
     @Test
@@ -124,6 +132,13 @@ class RunTest {
         @Disabled
         void isLeftOut() {
             fail("planted");
+        }
+    }
+
+    static class FailsOnASharedSandbox extends Fails {
+        @BeforeAll
+        static void start(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path sandbox) throws IOException {
+            Files.createFile(sandbox.resolve("node.log"));
         }
     }
 
