@@ -42,6 +42,7 @@ final class DirectChanges {
     private final MetadataLog log;
     private final Set<Request> unanswered = Collections.synchronizedSet(Collections.newSetFromMap(new WeakHashMap<>()));
     private final Set<Wait> waits = ConcurrentHashMap.newKeySet();
+    private final DirectReads reads = new DirectReads();
     private volatile boolean linked;
 
     private record Wait(Link link, long offset, boolean deletion, CompletableFuture<Done> crossed) {
@@ -58,17 +59,19 @@ final class DirectChanges {
     }
 
     void see(MetadataImage image) {
+        reads.see(image);
         linked = image.features().finalizedVersions().getOrDefault(AgentFeature.NAME, (short) 0)
                 >= ProtocolVersion.SIXTH;
     }
 
     void arrived(Request request) {
-        if (linked
-                && !request.isForwarded()
-                && CHANGES.contains(request.header().apiKey())
-                && !isOfOneNode(request)) {
+        if (linked && !request.isForwarded() && mayWait(request.header().apiKey()) && !isOfOneNode(request)) {
             unanswered.add(request);
         }
+    }
+
+    private static boolean mayWait(ApiKeys api) {
+        return CHANGES.contains(api) || DirectReads.includes(api);
     }
 
     /** Such settings do not cross, and any controller may be asked for its loggers. */
@@ -82,29 +85,33 @@ final class DirectChanges {
 
     /** True if the response will be sent later, when it passes here again. */
     boolean defer(RequestChannel channel, Request request, AbstractResponse response) {
-        if (!CHANGES.contains(request.header().apiKey())
+        if (!mayWait(request.header().apiKey())
                 || !unanswered.remove(request)
                 || !response.errorCounts().containsKey(Errors.NONE)) {
             return false;
         }
+        CompletableFuture<?> wait =
+                DirectReads.includes(request.header().apiKey()) ? reads.await(request) : awaitAll(request);
+        wait.whenCompleteAsync((crossed, failure) -> channel.sendResponse(
+                request,
+                failure == null
+                        ? response
+                        : request.body()
+                                .getErrorResponse(
+                                        0,
+                                        Errors.REQUEST_TIMED_OUT.exception(
+                                                "A change is made, but no broker has said that the standby has it."))));
+        return true;
+    }
+
+    private CompletableFuture<?> awaitAll(Request request) {
         boolean deletion = request.header().apiKey() == ApiKeys.DELETE_TOPICS;
-        log.write("DirectChange", batch -> log.links())
+        return log.write("DirectChange", batch -> log.links())
                 .thenCompose(read -> Futures.all(read.answer().stream()
                         .filter(link ->
                                 link.spec().synchronous() && link.state().inOffice())
                         .map(link -> await(new Wait(link, read.offset(), deletion, new CompletableFuture<>())))
-                        .toList()))
-                .whenCompleteAsync(
-                        (crossed, failure) -> channel.sendResponse(
-                                request,
-                                failure == null
-                                        ? response
-                                        : request.body()
-                                                .getErrorResponse(
-                                                        0,
-                                                        Errors.REQUEST_TIMED_OUT.exception(
-                                                                "The change is made, but no broker has said that the standby has it."))));
-        return true;
+                        .toList()));
     }
 
     private CompletableFuture<Done> await(Wait wait) {

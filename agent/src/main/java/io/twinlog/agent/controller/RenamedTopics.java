@@ -8,6 +8,7 @@ import io.twinlog.core.link.EpochBands;
 import io.twinlog.core.link.Internal;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.Phase;
+import io.twinlog.core.link.StateCodec;
 import io.twinlog.core.sync.Successors;
 import java.util.ArrayList;
 import java.util.List;
@@ -73,6 +74,10 @@ final class RenamedTopics {
             checkLinks(rename.name(), records);
             if (!call.dryRun()) {
                 batch.addAll(records);
+                LinkStore.write(
+                        StateCodec.changes(
+                                Map.of(), StateCodec.CLUSTER, Map.of(Successors.noteOfRestore(rename.to()), "{}")),
+                        batch);
             }
         } catch (ApiException e) {
             throw new Refusal("It cannot be restored as " + rename.name() + " (" + e.getMessage()
@@ -140,7 +145,7 @@ final class RenamedTopics {
             partition.setTopicId(to).setLeaderEpoch(Math.max(floor, partition.leaderEpoch() + 1));
             records.add(record);
         }
-        if (records.size() > Batch.MAX_RECORDS) {
+        if (records.size() >= Batch.MAX_RECORDS) {
             throw new Refusal("It has too many partitions for one change of the metadata.");
         }
         return records;

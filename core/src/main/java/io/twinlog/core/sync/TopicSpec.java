@@ -1,5 +1,7 @@
 package io.twinlog.core.sync;
 
+import io.twinlog.core.link.PartitionId;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -8,6 +10,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.UUID;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * A topic as one cluster has it, or should.
@@ -47,5 +51,12 @@ public record TopicSpec(
 
     TopicSpec inheriting(Set<String> keys) {
         return new TopicSpec(name, id, partitions, replicationFactor, settings, leaders, keys);
+    }
+
+    public static Set<PartitionId> partitionsOf(Collection<TopicSpec> topics) {
+        return topics.stream()
+                .flatMap(topic ->
+                        IntStream.range(0, topic.partitions()).mapToObj(index -> new PartitionId(topic.id(), index)))
+                .collect(Collectors.toSet());
     }
 }

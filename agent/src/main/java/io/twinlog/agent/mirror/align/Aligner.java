@@ -3,9 +3,11 @@ package io.twinlog.agent.mirror.align;
 import static io.twinlog.agent.mirror.align.Attempts.orPostpone;
 
 import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.broker.Coverage;
 import io.twinlog.agent.log.CleanerReach;
 import io.twinlog.agent.log.InheritedGaps;
 import io.twinlog.agent.log.Logs;
+import io.twinlog.agent.log.OwnRecords;
 import io.twinlog.agent.mirror.copy.Copy;
 import io.twinlog.agent.mirror.copy.Copy.Attempt;
 import io.twinlog.agent.mirror.copy.LinkMirror;
@@ -22,6 +24,7 @@ import io.twinlog.core.NoAnswer;
 import io.twinlog.core.link.EpochBands;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.PartitionId;
+import io.twinlog.core.link.Phase;
 import io.twinlog.core.mirror.Alignment.Restart;
 import io.twinlog.core.mirror.Lineage;
 import java.util.ArrayList;
@@ -130,7 +133,7 @@ public final class Aligner {
                     link,
                     attempt,
                     route,
-                    link.state().hasRejoinOrder() ? source.forOldWriter(link.generation()) : source,
+                    forCopy(link, copy, route, source),
                     Logs.describe(
                             copy.leader.log(),
                             cleanedBelow,
@@ -144,6 +147,24 @@ public final class Aligner {
             plans.add(plan);
         }));
         carryOut(link, described, plans, restored.get());
+    }
+
+    /** The source may have deleted records since a topic was admitted to the link. What it cannot vouch for goes to quarantine. */
+    private SourceLogs.SourceLog forCopy(Link link, Copy copy, Sources.Route route, SourceLogs.SourceLog source) {
+        if (link.state().hasRejoinOrder()) {
+            return source.forOldWriter(link.generation());
+        }
+        // One that has been fed since holds the source's records.
+        boolean isNew = AddedTopics.isUncompared(broker.view(), link, copy.leader)
+                || (link.phase() == Phase.REJOINING
+                        && !link.state().whole()
+                        && broker.service(Coverage.class).marked(link, copy.leader.id()) == null);
+        return copy.shadow == null
+                        && isNew
+                        && copy.sourceEnd() == 0
+                        && OwnRecords.areUnproven(copy.leader, source.log().lineage(), route.sourceEpoch())
+                ? source.withConflict(copy.leader.log().logStartOffset())
+                : source;
     }
 
     /** @param restored see {@link Restores#suspects} */
