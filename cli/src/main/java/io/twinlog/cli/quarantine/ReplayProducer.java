@@ -38,7 +38,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class ReplayProducer implements AutoCloseable {
     private static final long TIMEOUT_MS = 10_000;
-    private static final long SLOWEST_BYTES_A_MS = 2_000;
+
+    /** A partition takes five batches of 16 KB in each round trip to a synchronous standby, which may be far away. */
+    private static final long SLOWEST_BYTES_A_MS = 200;
+
+    /** So that no record of a large transaction waits out its delivery timeout. */
+    private static final int QUEUED_BYTES = 4 << 20;
+
     private static final Duration SENDING = Duration.ofSeconds(2);
 
     /** What a transaction still has to send when it stops taking records. A quota holds up each further request for longer. */
@@ -122,7 +128,10 @@ final class ReplayProducer implements AutoCloseable {
         producer.beginTransaction();
         try {
             do {
-                groups.get(sent++).forEach(sending::send);
+                for (var record : groups.get(sent++)) {
+                    sending.send(record);
+                    sending.awaitAtMost(QUEUED_BYTES);
+                }
                 sending.awaitAtMost(WINDOW_BYTES);
             } while (sent < groups.size()
                     && !stopping
