@@ -49,7 +49,9 @@ def check():
         come_back(p, "east")
         await_zero_loss(p)
 
-        faults = [f"a replay failed: {run.stderr}" for run in (replay(p, "upserts"), replay(p, "large")) if run.returncode]
+        faults = [
+            f"a replay failed: {run.stderr}" for run in (replay(p, "upserts"), replay(p, "large")) if run.returncode
+        ]
         table = {value.split("=")[0]: value for value in read(p.west, "balances")}
         if wrong := dict(checkpointed + later).items() - table.items():
             faults.append(f"{len(wrong)} keys lack their last value")

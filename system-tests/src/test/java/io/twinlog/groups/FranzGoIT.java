@@ -23,8 +23,7 @@ class FranzGoIT {
     @Timeout(180)
     void aStandbyThatHasLostItsWriterNeverHangsUpOnItsRequestForMetadata(
             @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) {
-        try (Sandbox sandbox =
-                Sandbox.up(dir, new SandboxOptions().brokers(1).combined())) {
+        try (Sandbox sandbox = Sandbox.up(dir, new SandboxOptions().brokers(1).combined())) {
             Endpoint standby = Endpoint.parse(sandbox.west().brokers().get(0).address(Node.CLIENTS));
             var request = MetadataRequest.Builder.allTopics().build();
             try (KafkaConnection client =

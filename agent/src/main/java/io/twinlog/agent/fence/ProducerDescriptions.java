@@ -6,12 +6,11 @@ import io.twinlog.agent.broker.Withdrawals;
 import io.twinlog.core.Futures;
 import io.twinlog.core.link.Internal;
 import io.twinlog.core.link.Link;
-import kafka.cluster.Partition;
-import org.apache.kafka.storage.internals.log.UnifiedLog;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import kafka.cluster.Partition;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.DescribeProducersResponseData.PartitionResponse;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -19,6 +18,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.DescribeProducersResponse;
 import org.apache.kafka.network.Request;
+import org.apache.kafka.storage.internals.log.UnifiedLog;
 
 /** Kafka describes a partition's producers as of its log's end, so on a synchronous link the answer waits for that to cross. */
 final class ProducerDescriptions {

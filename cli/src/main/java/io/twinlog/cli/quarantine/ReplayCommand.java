@@ -143,7 +143,11 @@ final class ReplayCommand extends ClusterCommand {
                     .formatted(Text.count(ranges.size(), "range"), writer.get(0)));
         }
         long largest = survey.with(outcomes()).stream()
-                .mapToLong(unit -> unit.bytes + Copies.ADDED_BYTES * unit.records.values().stream().mapToLong(Long::longValue).sum())
+                .mapToLong(unit -> unit.bytes
+                        + Copies.ADDED_BYTES
+                                * unit.records.values().stream()
+                                        .mapToLong(Long::longValue)
+                                        .sum())
                 .max()
                 .orElse(0);
         try (Remote target = options.connect(writer, writerConfig);
@@ -156,11 +160,10 @@ final class ReplayCommand extends ClusterCommand {
                 show(ranges, replay(holder, ranges, survey, destination));
             }
         } catch (KafkaException e) {
-            throw new Refusal(
-                    "The replay stopped ("
-                            + Objects.requireNonNullElse(e.getCause(), e).getMessage()
-                            + "); check that --writer names the writer, that no other replay runs and that no quota starves it, and repeat it, which writes no record twice."
- + " If a large transaction times out, raise transaction.timeout.ms in --writer-command-config.");
+            throw new Refusal("The replay stopped ("
+                    + Objects.requireNonNullElse(e.getCause(), e).getMessage()
+                    + "); check that --writer names the writer, that no other replay runs and that no quota starves it, and repeat it, which writes no record twice."
+                    + " If a large transaction times out, raise transaction.timeout.ms in --writer-command-config.");
         }
     }
 
