@@ -1,5 +1,7 @@
 package io.twinlog.agent.protocol;
 
+import java.util.List;
+
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Health;
 import io.twinlog.agent.broker.LinkView;
@@ -21,7 +23,7 @@ import org.apache.kafka.common.requests.ProduceRequest;
 import org.apache.kafka.network.Request;
 
 /**
- * A backup from before a link gained topics takes those for its own. So a broker asks the witness at its start which topics the
+ * A backup from before a link gained topics, or from before a second link, takes those for its own. So a broker asks the witness at its start which topics the
  * other cluster has linked, and takes no write to them until it has caught up.
  */
 final class MissedTopics {
@@ -72,9 +74,8 @@ final class MissedTopics {
                     if (failure == null
                             && unproven.contains(id)
                             && !word.clusterId().equals(broker.clusterId())) {
-                        if (word.isAheadOf(link)) {
-                            later.put(id, word);
-                        } else {
+                        later.put(id, word);
+                        if (missed(link).isEmpty()) {
                             unproven.remove(id);
                             later.remove(id);
                         }
@@ -96,25 +97,24 @@ final class MissedTopics {
 
     private boolean mayHaveGained(Link link, String topic) {
         return asking.contains(link.spec().id())
-                || missed(link).filter(topics -> topics.matches(topic)).isPresent();
+                || missed(link).stream().anyMatch(topics -> topics.matches(topic));
     }
 
-    private Optional<NameFilter> missed(Link link) {
-        return Optional.ofNullable(later.get(link.spec().id()))
-                .filter(word -> word.isAheadOf(link))
-                .map(LinkedTopics::topics)
-                .filter(topics -> !topics.isWithin(link.spec().topics()));
+    private List<NameFilter> missed(Link link) {
+        LinkedTopics word = later.get(link.spec().id());
+        LinkView view = broker.view();
+        return word == null ? List.of() : word.missedBy(link, view.links(), view.serving().ignored());
     }
 
     private void report(Link link, Health.Report report) {
-        if (missed(link).isPresent()) {
+        if (!missed(link).isEmpty()) {
             report.problems()
                     .add(
                             new Problem(
                                     "topics-missed",
                                     true,
                                     "Cluster " + broker.clusterId()
-                                            + " started from before the link gained topics, and takes no writes to those.",
+                                            + " started from before some topics were linked, and takes no writes to those.",
                                     "That ends once it reaches the other cluster. If that one is lost, fail over here or replace it."));
         }
     }
