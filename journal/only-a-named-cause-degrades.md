@@ -16,9 +16,21 @@ and [a late automatic failover](bugs/automatic-failover-after-continuing-alone.m
 
 A silent broker counts as a doubt for 15 s. Kafka fences a dead one sooner, and one that only its fellows cannot reach must not stop them for ever.
 
-The first form also waited for a partition whose broker had been stopped in order, which a tester showed to stop a whole link for nothing.
+A dead broker of the writer makes a lost standby cost up to 9 s, not 1.
 
-**The price:** one partition of the writer that a crash has left offline, and a lost standby stop all of the link's writes, until either returns or an operator disarms the link. A dead broker of the writer makes a lost standby cost up to 9 s, not 1.
+## A partition that is offline
+
+Nobody knows whether it will come back short. If it does, and the writer has meanwhile gone on alone, neither cluster has everything. If the writer waits, losing the standby [stops all writes](bugs/offline-partition-stops-the-link.md).
+
+| Option | Verdict |
+|---|---|
+| Always wait | The first form. It broke the promise that a writer outlives its standby |
+| Wait for a fixed time | A region's brokers may return minutes apart after a loss of power, and an ordinary loss of the standby would cost that time too. Not built |
+| Degrade, and have a lossy failover keep all that was acknowledged before | It needs a new cut, which can tear transactions. Not built |
+| **Wait only if the standby has not been heard since the partition went offline** | Chosen. The stamp is in the metadata log, so every broker sees the same order |
+
+**What is left:** a crash while the standby is away, or in the 9 s before, stops the link's writes until either returns. So does a log that is known to be short.
+And if the standby is lost later, and the partition then returns short, the failover is lossy and needs `--accept-loss`, as in 0.5.0.
 
 ## `never`
 

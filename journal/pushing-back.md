@@ -22,9 +22,22 @@ A log may await receipts for as many bytes as crossed in the last 2 s, and 2 MiB
 A limit on the age of the oldest record would come too late: one connection appends 64 MB before any record is old.
 
 Writes beyond that wait in turn for credit, which is half of what the logs with a backlog get across. So a backlog shrinks under any load, and nobody is slowed while the standby copies twice as fast as they write.
-The credit is pooled, since one log's turn on a full line can be many seconds away. Beyond two minutes of backlog it is nine tenths, since halving production for hours is an outage too.
+The credit is pooled, since one log's turn on a full line can be many seconds away. Beyond a minute of backlog it is nine tenths, since halving production for hours is an outage too.
 
 The same rule serves a level link, a degraded one and a rejoin. A new link is spared until it first holds, as the manual promised of a first copy, so one whose line is too narrow from the start never does. `Overload`, with its six verdicts and its rests, is gone.
+
+## Sharing a full line
+
+A line serves connections equally, and a connection its partitions. So a hot partition got 0.1 to 0.2 of 3 MB/s, and [a rejoin waited for it](bugs/rejoin-starves-under-load.md).
+
+| Option | Verdict |
+|---|---|
+| Pool the credit of all brokers | If one narrow connection is the limit, the whole link sinks to that one's rate. Not built |
+| The switchover's brake, on every broker | It halves brokers that have room. Not built |
+| A broker that has found the line full writes half of its best rate in 10 s | Answers of 8 MB made that rate 1.6 MB/s where the line gave 1.0. 11 MB were left after 99 s |
+| **Half of a running average of those rates** (`LineShare`) | Chosen. The rejoin ended in 70 s |
+
+The halving now begins at a minute of backlog, not two. So it is over halfway after 60 s and ends within 120, as 0.5.0 promised. Nine tenths has no such limit, but slows only a load under which the link would hardly ever return.
 
 ## What counts as progress
 
@@ -33,7 +46,7 @@ The same rule serves a level link, a degraded one and a rejoin. A new link is sp
 | Any heartbeat of the standby's broker | A dead follower of the standby would then stall writes for Kafka's 9 s, not 1. Not built |
 | **The standby names each copy that has replicated all it got, on a connection that is receiving** | Chosen. It is one more field of `SendReceipts`, which 0.5.0 ignores, and it is empty unless answers queue |
 
-So a standby's broker that is alive and stands still for a second, as cold ones did at 2 x 48, still degrades the link.
+So a standby's broker that is alive and stands still for a second, as cold ones did at 2 x 48, still degrades the link. The writer cannot tell it from a dead one, and has promised to go on after `--degrade-after`. Raising that setting is the only trade there is.
 
 ## Runs
 
@@ -60,5 +73,5 @@ The scripts passed all the same; their rate of 0.0 MB/s gave it away, which I fi
 - Credit comes in the lumps in which a backlog crosses. In a traced run they were up to 2 s apart.
 - Other topics on a held write's connection wait too.
 - A held write keeps its bytes in the heap. Beyond an eighth of it, or two thirds of the write's timeout, it is dropped and its connection closed.
-- Ninety producers with a timeout of 6 s sent 144 MB at once over 3 MB/s. Nothing failed or was lost, and the idempotent ones had no duplicate. Four of the 45 others had some; that was not traced.
+- Ninety producers with a timeout of 6 s sent 144 MB at once over 3 MB/s. Nothing failed or was lost, and the idempotent ones had no duplicate. Four of the 45 others had some, [each after an answer of Kafka's own timeout](bugs/duplicates-under-pushback.md).
 - Producers no longer show this as `produce-throttle-time`. `check` has `producers-slowed`.

@@ -1,7 +1,7 @@
 # A backup from before a change of topics went by the old ones
 
-IDs: op5-3, hist5-5
-State: fixed
+IDs: op5-3, hist5-5, 0.5.0 K45
+State: fixed, unless the backup reaches neither the other cluster nor a witness that has heard it
 Found by: a model testing the operator's tools, and one testing histories of clients' requests
 
 ## How it showed
@@ -29,3 +29,12 @@ Until it hears of the other cluster, such a backup still takes writes to the add
 ## Cost
 
 None.
+
+## Since 0.5.1
+
+Each driver tells the witness its links' topics once a second. A broker whose link leaves some out asks for the other cluster's word at its start, and hangs up on writes to the topics that it has missed (`MissedTopics`).
+Writes to unlinked topics wait for that one call, for 5 s at most. The case now restores behind a cut line.
+
+Closing every unlinked topic until the link is confirmed would cover a silent witness too. But a cluster that has only restarted would then stop applications that have nothing to do with the link.
+
+The first form knew only its own link. `LostRegionIT` then took the wait for that call for the closing of a backup from before a second link, and saw a write pass after it.

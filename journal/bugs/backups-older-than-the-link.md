@@ -1,7 +1,7 @@
 # A backup from before a link, or a change of witness, takes writes
 
-IDs: K32
-State: fixed where `link.id` is set, and for a second link and a former witness; otherwise open until the other cluster reaches the backup
+IDs: K32, 0.5.0 K44, 0.5.0 K157
+State: fixed where `check` passes; no default can work without a setting. Open for a former witness that nobody could tell
 Found by: a model testing restores and link changes
 
 ## How it showed
@@ -38,3 +38,11 @@ It cannot be a default, since the ID does not exist when the agent is installed.
 ## Cost
 
 A backup from before a second link closes for its first link too. A former witness that never answers is dialled once a second.
+
+## Since 0.5.1
+
+`check` fails with `link-id-unset` while a broker's file lacks the setting, or names a deleted link. The install steps and the sandbox set it. `link.id=none` is the operator's word that no such backup exists.
+`backup_with_link_id.py` tests that. A backup from before a second link [hears of it from the witness](backup-before-a-change-of-topics.md#since-051).
+
+A former witness that neither cluster has reached since the change still grants to a backup. It knows just what a witness knows that was cut off from both while the writer restarted, and that one has promised to grant.
+Letting it forget after a silence would break that promise, and `check` cannot tell it from one that is dead for good, which is the usual reason for a change.

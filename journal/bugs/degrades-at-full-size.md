@@ -24,3 +24,7 @@ Kafka's small default for `replica.socket.receive.buffer.bytes` should now cost 
 ## Test
 
 `SlowOrLostTest`, `ManyBrokersTest`, `logs/one_slow_copy.py` and `logs/slow_is_not_lost.py` show the mended part. One machine cannot run the rest.
+
+## The followers' buffer
+
+The agent now lets the kernel size a follower's receive buffer, unless `replica.socket.receive.buffer.bytes` is set. `SocketBuffersTest` checks the setting; its effect on the rate was not measured again.

@@ -18,3 +18,5 @@ controller ignores for want of a recent reading of its clock. The flag's other u
 ## Test
 
 `DeletedTopicsIT`, only when it meets the moment. With `LeasePassing`'s pause set to 1.5 s it failed without the fix and passed with it, once each.
+
+The flag has no such gap since d949e0dd, which is in 0.5.0: broker and controller judge a passed lease by the same method (0.5.0 K143, by reading).

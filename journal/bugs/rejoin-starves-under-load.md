@@ -1,6 +1,6 @@
 # A rejoin on a full line waits long for its last partition
 
-State: open, and partly mended
+State: fixed on one machine; not run at full size
 IDs: 0.5.0 K111
 Found by: a model running [drills at full size](../many-truncations.md), and staged by one testing overload
 
@@ -14,9 +14,12 @@ Partitions that have caught up go on filling the line, on more connections than 
 
 ## Fix
 
-Partly. [Holding writes back](../pushing-back.md) makes every backlog shrink, and 23 of 24 partitions had their point within a minute. Their producers then emptied their buffers at the line's rate, and the last had not finished after 120 s.
-Each broker sees only its own backlog. Try slowing the whole link while a copy is starved, or giving that copy its share on the standby.
+[Holding writes back](../pushing-back.md) made every backlog shrink, but the brokers that had caught up went on filling the line. Now each tells the others of its backlog, and [all leave room for it](../pushing-back.md#sharing-a-full-line).
+
+## Cost
+
+A broker that has found the line full writes at half its rate until no broker is behind, also if that one's own connection is the limit.
 
 ## Test
 
-`by-hand/rejoin_on_a_full_line.py` is an expected failure.
+`PushbackTest`, and `by-hand/rejoin_on_a_full_line.py`. That ended in 70 s, of which the line needs 67 at half the rate; it had not in 120.

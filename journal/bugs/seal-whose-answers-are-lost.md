@@ -1,6 +1,6 @@
 # A seal whose answers are lost leaves nobody writing
 
-State: open
+State: fixed, unless the standby loses the writer too
 IDs: 0.5.0 K165
 Found by: a model reading the project's records
 
@@ -14,8 +14,12 @@ The standby [lets go of its hold](seal-on-a-stale-look.md#cost) without an answe
 
 ## Fix
 
-None was tried. The deposed writer's own state could stand in for the witness's answer, but the promotion needs the witness too.
+The second try also goes through the other cluster, which reaches the witness if it was deposed by it. The promotion then needs no further answer, and waits out a whole lease instead.
+The new writer grants its own leases, although the old one has been deposed since the order.
+
+The deposed writer's state alone would not do: a restore deposes it too, and only the witness knows that the seal's condition held.
+A standby that reaches neither cannot know whether the witness has sealed. Nobody writes then until a line is mended.
 
 ## Test
 
-`cases/flips/seal_whose_answers_are_lost.py` is an expected failure.
+`cases/flips/seal_whose_answers_are_lost.py`, and `UnansweredSealTest`, which cuts the line at each 10 ms. Both fail without the fix.

@@ -1,7 +1,7 @@
 # A failed switchover let a writer with `never` go on alone
 
 State: fixed
-IDs: core-2
+IDs: core-2, 0.5.0 K101
 Found by: a model testing the core
 
 ## How it showed
@@ -19,3 +19,5 @@ Under `never` only an operator's `failover` takes a link back. [The setting is s
 ## Test
 
 `NamedCausesTest` and `cases/links/never_means_never.py`.
+
+The case kills the new writer at the handover, which fails on 0.5.0. The operator's take-back is then reported as lossless, which an earlier version had not done.

@@ -1,6 +1,6 @@
 # A synchronous link overdraws its throttle
 
-State: open
+State: fixed
 Found by: a whole run of the suite, once `groups/own_groups.py` ran on a default link
 
 ## How it showed
@@ -9,12 +9,12 @@ A topic of 10 MB was added under `--throttle 50000`. It had caught up 2 s later,
 
 ## Cause
 
-Not traced. By reading, a synchronous link keeps many fetches in flight, each for 1 MB or more, and the throttle parks a copy only once their answers have come.
+A synchronous link keeps many fetches in flight, each for 1 MB or more, and the throttle parks a copy only once their answers have come.
 
 ## Fix
 
-None was tried. A copy that is behind could ask for no more than the throttle has left.
+A copy that is behind asks for an eighth of the limit in each answer, or 256 KiB, plus what its source has grown by. The answers under way still overdraw a low limit, and the copy then waits that off: 2.9 MB crossed at first, not 8.3 or all 10.
 
 ## Test
 
-`cases/links/throttle_is_overdrawn.py` is an expected failure.
+`cases/links/throttle_is_overdrawn.py`.

@@ -1,6 +1,6 @@
 # No lossless failover if the witness restarts after the writer's death
 
-State: open
+State: open; no fix can exist while the witness stores nothing
 IDs: 0.5.0 K75
 Found by: a model reading the project's records
 
@@ -14,7 +14,14 @@ The witness [keeps nothing on disk](../pinning-the-witness.md), so nobody knows 
 
 ## Fix
 
-None was tried. The refusal is right by what is known. It would take a witness whose disk can be told from an old one.
+None. Take two histories. In one the writer is dead. In the other it woke behind a cut line after the standby's last look, got a degraded lease, acknowledged a write, and then the witness restarted.
+The standby and the new witness know the same in both, so the failover cannot be called lossless.
+
+| Way out | Why not |
+|---|---|
+| Seal as soon as the lease has run out | A writer that was only away would never resume. Automatic failover does that, by choice |
+| Give the witness a disk | An old disk would hide a degraded lease. Callers could expose it as they do [an old memory](witness-resumed-from-a-snapshot.md), but the one who knows is dead |
+| Trust a restarted standby that has the witness's stamp | A stamp is a second old, so a backup of that second has it too |
 
 ## Test
 

@@ -69,7 +69,7 @@ final class MissedTopics {
     private void trade(Link link) {
         UUID id = link.spec().id();
         broker.network()
-                .call(new Address.Witness(link.spec().witness()), LinkedTopics.of(link, broker.clusterId()), TIMEOUT)
+                .call(new Address.Witness(link.spec().witness()), LinkedTopics.of(link, broker.clusterId(), broker.links()), TIMEOUT)
                 .whenComplete((word, failure) -> {
                     if (failure == null
                             && unproven.contains(id)

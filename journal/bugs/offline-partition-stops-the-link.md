@@ -1,0 +1,21 @@
+# One offline partition made a lost standby stop all writes
+
+State: fixed, unless the crash comes while the standby is away
+IDs: cutsa-1
+Found by: a model testing the fix for [a short writer](short-writer-degrades-by-itself.md)
+
+## How it showed
+
+A broker of the writer was down, with the only replica of one partition. The standby died later, and no other partition took a write until an operator acted. 0.5.0 wrote again within 4 s.
+
+## Cause
+
+Any partition without a leader counted as one that may come back short, with no limit of time. The first mend spared only a broker that had stopped in order.
+
+## Fix
+
+A partition no longer counts once the standby has raised its stamp since it went offline (`ShortLogs`). [The options](../only-a-named-cause-degrades.md#a-partition-that-is-offline) and what is left are in the design's entry.
+
+## Test
+
+`cases/links/short_writer_keeps_waiting.py`, which fails without it.
