@@ -7,6 +7,7 @@ import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.JoinGroupRequestData;
+import org.apache.kafka.common.message.ShareGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.StreamsGroupHeartbeatRequestData;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.types.SchemaException;
@@ -17,7 +18,7 @@ import org.apache.kafka.coordinator.group.generated.ConsumerGroupMemberMetadataV
 import org.apache.kafka.coordinator.group.generated.ConsumerGroupRegularExpressionValue;
 import org.apache.kafka.coordinator.group.generated.GroupMetadataValue;
 import org.apache.kafka.coordinator.group.generated.StreamsGroupTopologyValue;
-import org.apache.kafka.coordinator.group.modern.consumer.ConsumerGroup;
+import org.apache.kafka.coordinator.group.modern.ModernGroup;
 import org.apache.kafka.coordinator.group.streams.StreamsGroup;
 import org.jspecify.annotations.Nullable;
 
@@ -36,7 +37,7 @@ public final class Subscriptions {
             // They are known from the end of its first rebalance on.
             return classic.subscribedTopics().orElse(Sessions.isForming(group) ? Set.of() : Set.of(ANY)).stream();
         }
-        if (group instanceof ConsumerGroup modern) {
+        if (group instanceof ModernGroup<?> modern) {
             return modern.subscribedTopicNames().keySet().stream();
         }
         return group instanceof StreamsGroup streams && streams.topology().isPresent()
@@ -68,6 +69,9 @@ public final class Subscriptions {
         }
         if (request instanceof ConsumerGroupHeartbeatRequestData heartbeat
                 && heartbeat.subscribedTopicNames() != null) {
+            return heartbeat.subscribedTopicNames().stream();
+        }
+        if (request instanceof ShareGroupHeartbeatRequestData heartbeat && heartbeat.subscribedTopicNames() != null) {
             return heartbeat.subscribedTopicNames().stream();
         }
         return request instanceof StreamsGroupHeartbeatRequestData heartbeat && heartbeat.topology() != null
