@@ -55,12 +55,12 @@ final class LineShare {
                 : Math.min(bytesPerSecond, balance + bytesPerSecond * passedNanos / SECOND_NANOS);
     }
 
-    /** A line that has room may have grown wider. */
+    /** A line that has room may have grown wider, which matters while the limit is used. */
     private double estimate() {
-        if (2 * fullNanos <= windowNanos) {
-            return GROWTH * lineBytesPerSecond;
-        }
         double measured = (double) windowBytes * SECOND_NANOS / windowNanos;
+        if (2 * fullNanos <= windowNanos) {
+            return 2 * measured > bytesPerSecond ? GROWTH * lineBytesPerSecond : lineBytesPerSecond;
+        }
         return lineBytesPerSecond == 0 ? measured : (lineBytesPerSecond + measured) / 2;
     }
 
