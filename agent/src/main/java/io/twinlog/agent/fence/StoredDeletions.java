@@ -4,8 +4,11 @@ import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.log.Attachments;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.sync.Deletion;
+import io.twinlog.core.sync.Outlasting;
 import java.util.Collection;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -50,5 +53,17 @@ public final class StoredDeletions {
                 .flatMap(link -> of(view, link).stream().filter(each -> each.decided() && each.countsIn(link)))
                 .map(Deletion::topic)
                 .collect(Collectors.toSet());
+    }
+
+    /** By topic, where a decided deletion has left any. */
+    public static Map<UUID, Outlasting> outlasting(LinkView view, Link link) {
+        Map<UUID, Outlasting> all = new TreeMap<>();
+        for (Deletion each : of(view, link)) {
+            Outlasting open = each.outlasting();
+            if (open != null && each.countsIn(link)) {
+                all.put(each.topic(), open);
+            }
+        }
+        return all;
     }
 }

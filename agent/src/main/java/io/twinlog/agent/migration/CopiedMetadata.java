@@ -51,6 +51,14 @@ final class CopiedMetadata {
         SourceLayout layout = source.layout().only(before.spec().choice()::coversTopic);
         Map<String, SourceSettings> settings =
                 SourceSettings.read(source, layout.topics().keySet());
+        // Such a fence may be that of a cut-over which a restore has made this cluster forget.
+        List<String> fenced = settings.entrySet().stream()
+                .filter(topic -> before.copies(topic.getKey()))
+                .flatMap(topic -> SourceFence.earlier(topic.getKey(), topic.getValue()).stream())
+                .toList();
+        if (!fenced.isEmpty()) {
+            return new Result(before, fenced, false);
+        }
         Map<String, Migration.Topic> topics = members(before, layout, settings, problems);
         Migration now = topics.equals(before.topics()) ? before : before.withTopics(topics);
         MigratedAccess.Plan access = acls.plan(now);
@@ -59,7 +67,7 @@ final class CopiedMetadata {
         }
         // Before the copies, which could be read by anyone meanwhile.
         problems.addAll(acls.apply(now, access));
-        List<TopicSpec> differing = differing(now, layout, settings, problems);
+        List<TopicSpec> differing = differing(now, layout, settings);
         if (!differing.isEmpty()) {
             intake.change(new MigrationStore.MakeCopies(now.at(), differing))
                     .forEach((topic, why) -> problems.add("This cluster refuses the copy of " + topic + ": " + why));
@@ -132,8 +140,7 @@ final class CopiedMetadata {
         return Set.copyOf(byCertainty.getOrDefault(true, List.of()));
     }
 
-    private List<TopicSpec> differing(
-            Migration migration, SourceLayout layout, Map<String, SourceSettings> settings, List<String> problems) {
+    private List<TopicSpec> differing(Migration migration, SourceLayout layout, Map<String, SourceSettings> settings) {
         Catalog catalog = intake.catalog(migration::copies);
         Map<String, TopicSpec> local = catalog.byName();
         List<TopicSpec> differing = new ArrayList<>();
@@ -143,15 +150,14 @@ final class CopiedMetadata {
             if (copy == null || !layout.has(topic.name(), copy)) {
                 continue;
             }
-            Optional<String> fenced = SourceFence.earlier(topic.name(), theirs);
-            fenced.ifPresent(problems::add);
+
             TopicSpec wanted = new TopicSpec(
                     topic.name(),
                     copy.localId(),
                     topic.partitions().size(),
                     topic.replicationFactor(),
                     theirs.forCopy(catalog).settings());
-            if (fenced.isEmpty() && !isLike(local.get(topic.name()), wanted)) {
+            if (!isLike(local.get(topic.name()), wanted)) {
                 differing.add(wanted);
             }
         }

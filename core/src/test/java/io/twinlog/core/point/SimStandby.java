@@ -72,6 +72,10 @@ final class SimStandby {
         clock.within(1500, () -> old.retired = true);
     }
 
+    CompletableFuture<?> firstPoint() {
+        return driver.follower.firstPoint();
+    }
+
     Duration pointAge() {
         return Objects.requireNonNull(progress().age());
     }

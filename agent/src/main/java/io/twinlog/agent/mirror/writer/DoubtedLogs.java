@@ -6,6 +6,7 @@ import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.broker.Unconfirmed;
 import io.twinlog.agent.call.Access;
 import io.twinlog.agent.log.Leader;
+import io.twinlog.agent.log.LocalMarks;
 import io.twinlog.agent.log.Logs;
 import io.twinlog.core.Call;
 import io.twinlog.core.NoAnswer;
@@ -16,6 +17,7 @@ import io.twinlog.core.link.Link;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Position;
 import io.twinlog.core.link.Shadow;
+import io.twinlog.core.mirror.Lineage;
 import io.twinlog.core.mirror.Standing;
 import io.twinlog.core.mirror.Standing.Kind;
 import java.util.List;
@@ -65,7 +67,7 @@ public final class DoubtedLogs implements Doubts {
     @Override
     public boolean isInDoubt(Link link, PartitionId id) {
         // The lease that confirms a link may name a stamp that it lacks, so this comes first.
-        return unconfirmed.includes(link) || standings.closes(link, id) || restores.isClosed(link, id);
+        return unconfirmed.includes(link) || standings.closes(link, id) || restores.writer.isClosed(link, id);
     }
 
     @Override
@@ -83,7 +85,7 @@ public final class DoubtedLogs implements Doubts {
     }
 
     boolean isAnyInDoubt() {
-        return unconfirmed.includesAny() || standings.isAnyClosed() || restores.isAnyClosed();
+        return unconfirmed.includesAny() || standings.isAnyClosed() || restores.writer.isAnyClosed();
     }
 
     /** Before Kafka makes this broker the leader, or tells it of a new ISR. */
@@ -94,9 +96,12 @@ public final class DoubtedLogs implements Doubts {
             return;
         }
         PartitionId id = WrittenLogs.id(view, name).orElseThrow();
+        // Kafka's flag can outlast its election, so it counts only beside a controller that notes none.
+        boolean allowed = (suspect || view.protocol() < ProtocolVersion.SIXTH)
+                && UncleanSettings.isAllowedInMetadata(view, name.topic()).orElse(false);
         for (Link link : isSpoken(view) ? WrittenLogs.linksOf(view, name.topic()) : List.<Link>of()) {
             uncleanEpochs.put(id, state.leaderEpoch);
-            if (UncleanSettings.allows(broker, view, name.topic()) && !standings.closes(link, id)) {
+            if (allowed && !standings.closes(link, id)) {
                 standings.add(link, Standing.atElection(id, state.leaderEpoch, Kind.CHOSEN));
             } else if (suspect && mayHaveBeenCopied(view, link)) {
                 standings.add(link, Standing.atElection(id, state.leaderEpoch, Kind.DOUBTED));
@@ -132,9 +137,7 @@ public final class DoubtedLogs implements Doubts {
         PartitionId id = LinkView.id(log);
         for (Link link : WrittenLogs.linksOf(broker.view(), log.topicPartition().topic())) {
             Standing last = standings.of(link, id);
-            boolean chosen = UncleanSettings.allows(
-                            broker, broker.view(), log.topicPartition().topic())
-                    || (last != null && (!suspect || last.leaderEpoch() >= localEpoch));
+            boolean chosen = last != null && (!suspect || last.leaderEpoch() >= localEpoch);
             if (!chosen || standings.closes(link, id)) {
                 LOG.warn("{} ends below the cut of link {}, and serves it nothing", log.topicPartition(), link.name());
                 standings.add(link, Standing.after(last, id, localEpoch, Kind.SHORT, localEpoch));
@@ -168,10 +171,30 @@ public final class DoubtedLogs implements Doubts {
             standings.add(link, Standing.after(last, id, leader.localEpoch(), Kind.CHOSEN, last.lostBelow()));
             last = standings.of(link, id);
         }
-        // A log that had closed before the setting was turned on awaits a word for its own loss.
-        boolean enabled = UncleanSettings.allows(broker, view, leader.name().topic()) && !standings.closes(link, id);
-        int chosen = enabled ? Integer.MAX_VALUE : last == null ? Integer.MIN_VALUE : last.droppableBelow();
+        if (last != null && last.kind() == Kind.CHOSEN) {
+            standings.add(link, sinceChoice(last, leader));
+            last = standings.of(link, id);
+        }
+        int chosen = last == null ? Integer.MIN_VALUE : last.droppableBelow();
         return new Claim(last != null && last.closes(), Math.max(chosen, outdatedBelow(view, link, id)));
+    }
+
+    /** A word is for one loss. In an idle log, epochs would not tell a later one from it. */
+    private static Standing sinceChoice(Standing chosen, Leader leader) {
+        Lineage lineage = Logs.lineage(leader.log());
+        Position place = chosen.chosenWith();
+        if (place == null) {
+            return chosen.with(
+                    lineage.position(Math.min(LocalMarks.of(leader.log()), lineage.endOf(chosen.lostBelow() - 1))));
+        }
+        return hasLostAgain(lineage, place)
+                ? Standing.after(chosen, chosen.partition(), leader.localEpoch(), Kind.DOUBTED, 0)
+                : chosen;
+    }
+
+    private static boolean hasLostAgain(Lineage lineage, Position place) {
+        return lineage.end() < place.offset()
+                || (place.leaderEpoch() >= 0 && lineage.endOf(place.leaderEpoch()) < place.offset());
     }
 
     /** A promotion writes the link's transactional IDs anew, so their log's earlier bands hold nothing of them. */
