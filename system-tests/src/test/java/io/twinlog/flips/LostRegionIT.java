@@ -52,7 +52,12 @@ class LostRegionIT {
     @BeforeAll
     static void start() {
         sandbox = Sandbox.up(
-                dir, SandboxOptions.asynchronous().brokers(1).combined().withoutLink().agentSetting("link.id", "none"));
+                dir,
+                SandboxOptions.asynchronous()
+                        .brokers(1)
+                        .combined()
+                        .withoutLink()
+                        .agentSetting("link.id", "none"));
         on(EAST).createTopic(1, 1);
         on(EAST).awaitAccepted();
         sandbox.backup(EAST);

@@ -1,7 +1,5 @@
 package io.twinlog.agent.protocol;
 
-import java.util.List;
-
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Health;
 import io.twinlog.agent.broker.LinkView;
@@ -13,8 +11,8 @@ import io.twinlog.core.link.Link;
 import io.twinlog.core.link.NameFilter;
 import io.twinlog.core.report.Problem;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
@@ -69,7 +67,10 @@ final class MissedTopics {
     private void trade(Link link) {
         UUID id = link.spec().id();
         broker.network()
-                .call(new Address.Witness(link.spec().witness()), LinkedTopics.of(link, broker.clusterId(), broker.links()), TIMEOUT)
+                .call(
+                        new Address.Witness(link.spec().witness()),
+                        LinkedTopics.of(link, broker.clusterId(), broker.links()),
+                        TIMEOUT)
                 .whenComplete((word, failure) -> {
                     if (failure == null
                             && unproven.contains(id)
@@ -96,14 +97,15 @@ final class MissedTopics {
     }
 
     private boolean mayHaveGained(Link link, String topic) {
-        return asking.contains(link.spec().id())
-                || missed(link).stream().anyMatch(topics -> topics.matches(topic));
+        return asking.contains(link.spec().id()) || missed(link).stream().anyMatch(topics -> topics.matches(topic));
     }
 
     private List<NameFilter> missed(Link link) {
         LinkedTopics word = later.get(link.spec().id());
         LinkView view = broker.view();
-        return word == null ? List.of() : word.missedBy(link, view.links(), view.serving().ignored());
+        return word == null
+                ? List.of()
+                : word.missedBy(link, view.links(), view.serving().ignored());
     }
 
     private void report(Link link, Health.Report report) {

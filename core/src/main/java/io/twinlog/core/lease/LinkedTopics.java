@@ -1,16 +1,13 @@
 package io.twinlog.core.lease;
 
-import java.util.UUID;
-
-import java.util.Set;
-
-import java.util.List;
-
 import io.twinlog.core.Call;
 import io.twinlog.core.call.LeaseCalls.Seat;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.NameFilter;
+import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.UUID;
 
 /**
  * To a link's witness: the topics of all links between its clusters. The answer is the other cluster's last such word, or this one
@@ -21,7 +18,8 @@ public record LinkedTopics(Seat seat, String clusterId, int generation, List<Sel
     public record Selection(UUID link, int revision, NameFilter topics) {
         private boolean isKnownTo(Link own) {
             return own.spec().id().equals(link)
-                    && (own.state().agreement().revision() >= revision || topics.isWithin(own.spec().topics()));
+                    && (own.state().agreement().revision() >= revision
+                            || topics.isWithin(own.spec().topics()));
         }
     }
 
@@ -33,7 +31,10 @@ public record LinkedTopics(Seat seat, String clusterId, int generation, List<Sel
     public static LinkedTopics of(Link link, String clusterId, List<Link> all) {
         List<Selection> selections = all.stream()
                 .filter(each -> each.spec().peerClusterId().equals(link.spec().peerClusterId()))
-                .map(each -> new Selection(each.spec().id(), each.state().agreement().revision(), each.spec().topics()))
+                .map(each -> new Selection(
+                        each.spec().id(),
+                        each.state().agreement().revision(),
+                        each.spec().topics()))
                 .toList();
         return new LinkedTopics(Seat.of(link), clusterId, link.generation(), selections);
     }
