@@ -1,7 +1,7 @@
 # A transaction stays open on the standby after the writer elects a half-copied replica
 
-IDs: logs3-8
-State: open
+IDs: logs3-8, 0.5.0 K85
+State: fixed
 Found by: a model running the log simulation on fresh seeds (4079516)
 
 ## How it showed
@@ -15,17 +15,13 @@ records had been, and ended before the marker. The standby still had the records
 
 ## Fix
 
-None has been tried. The standby could copy a log again when it truncates for a source whose gaps rely on records beyond its end. `kafka-transactions.sh abort` on the new writer should end the transaction.
+The writer now says how far its gaps may rely on later records. A standby that truncates below that, with a transaction open there, copies the log again.
+[The standby being the last replica](../last-replica.md) had not ended it, since the standby follows an election that someone enabled or ordered.
 
 ## Test
 
-`LogSimulationTest` expects the seed to fail.
+`LogSimulationTest` has the seed, which fails with the fix taken out. It was not staged on real processes.
 
 ## Cost
 
-None.
-
-## Since 0.5.0
-
-[The standby is the last replica](../last-replica.md) does not end it: the replica was out of sync, so only an election that someone enabled or ordered can choose it, and the standby follows those.
-The seed still fails.
+The copy is then as torn as the writer's log, and cannot be opened until it is whole.

@@ -188,6 +188,8 @@ class MirroringIT {
                 .as("the standby leaves recent records alone")
                 .isGreaterThan(HOLD.toMillis());
 
+        // The marker will be written again, and a second cleaning would hide what came back.
+        east.configure(topic, "min.compaction.lag.ms", "3600000");
         sandbox.stop("east/102");
         Files.delete(Path.of(east.broker(102).logDirs().get(0), missing));
         sandbox.start("east/103");
