@@ -1,6 +1,5 @@
 package io.twinlog.agent.groups;
 
-import io.twinlog.core.groups.ShareOffsets;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.fence.UnlinkedGroups;
 import io.twinlog.agent.groups.coordinator.Coordinator;
@@ -9,9 +8,9 @@ import io.twinlog.agent.groups.coordinator.Subscriptions;
 import io.twinlog.core.call.Done;
 import io.twinlog.core.groups.GroupAccess;
 import io.twinlog.core.groups.Note;
+import io.twinlog.core.groups.ShareOffsets;
 import java.util.ArrayList;
 import java.util.List;
-import org.apache.kafka.common.message.ShareGroupHeartbeatRequestData;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 import org.apache.kafka.server.authorizer.AuthorizableRequestContext;
 
@@ -30,9 +29,8 @@ final class OwnMembers {
         boolean follows = shard.follows(client);
         boolean unlinked = !follows && shard.isUnlinked(group, Subscriptions.askedFor(request));
         broker.service(UnlinkedGroups.class).note(group, unlinked);
-        Coordinator coordinator = unlinked || marks(shard, group, follows).isEmpty()
-                ? null
-                : coordinators.of(shard.link(), group);
+        Coordinator coordinator =
+                unlinked || marks(shard, group, follows).isEmpty() ? null : coordinators.of(shard.link(), group);
         if (coordinator != null) {
             // The present operation is Kafka's, and may refuse the member. This one follows it.
             coordinator.submitIfNeeded((later, records) -> {
@@ -50,7 +48,11 @@ final class OwnMembers {
         List<CoordinatorRecord> records = new ArrayList<>();
         if (follows && shard.takesNotes()) {
             claim(shard, group, true, records);
-        } else if (!follows && shard.access() == GroupAccess.COPIES && !shard.isLocal(group) && !shard.isCopy(group) && !shard.isCopy(ShareOffsets.holder(group))) {
+        } else if (!follows
+                && shard.access() == GroupAccess.COPIES
+                && !shard.isLocal(group)
+                && !shard.isCopy(group)
+                && !shard.isCopy(ShareOffsets.holder(group))) {
             records.add(shard.markingLocal(group));
         }
         return records;

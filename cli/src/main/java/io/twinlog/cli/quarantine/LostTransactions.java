@@ -228,7 +228,7 @@ final class LostTransactions {
             return unsavedPart(
                     unit,
                     holder.flip(unit.key.link(), FlipReport.Kind.FAILOVER, unit.key.generation())
-.or(() -> holder.flip(unit.key.link(), FlipReport.Kind.SWITCHOVER, unit.key.generation()))
+                            .or(() -> holder.flip(unit.key.link(), FlipReport.Kind.SWITCHOVER, unit.key.generation()))
                             .map(Event::report)
                             .orElse(null));
         }

@@ -1,8 +1,5 @@
 package io.twinlog.agent.groups.share;
 
-import io.twinlog.core.link.EpochBands;
-import io.twinlog.core.link.Cuts;
-import java.util.Set;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.call.Access;
 import io.twinlog.agent.groups.coordinator.Coordinator;
@@ -20,6 +17,8 @@ import io.twinlog.core.groups.Note;
 import io.twinlog.core.groups.ShareOffsets;
 import io.twinlog.core.groups.ShareState;
 import io.twinlog.core.groups.Slot;
+import io.twinlog.core.link.Cuts;
+import io.twinlog.core.link.EpochBands;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Position;
 import io.twinlog.core.link.Positions;
@@ -29,6 +28,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.kafka.common.internals.Topic;
 import org.apache.kafka.common.message.AlterShareGroupOffsetsRequestData;
@@ -55,7 +55,11 @@ final class ShareResets {
      * @param uncut the offsets in partitions that are still closed
      * @param slots where the group may have gone on as the standby's own
      */
-    private record Crossed(Map<Slot, Commit> cut, Map<Slot, Commit> uncut, Map<PartitionId, ShareState> states, Map<PartitionId, Slot> slots) {}
+    private record Crossed(
+            Map<Slot, Commit> cut,
+            Map<Slot, Commit> uncut,
+            Map<PartitionId, ShareState> states,
+            Map<PartitionId, Slot> slots) {}
 
     ShareResets(Broker broker) {
         this.broker = broker;
@@ -105,7 +109,12 @@ final class ShareResets {
             }
             crossed.cut()
                     .forEach((slot, start) -> ShareNotes.write(
-                            shard, name, slot, start.topicId(), own.getOrDefault(slot, ShareNotes.read(shard, name, slot, start)), records));
+                            shard,
+                            name,
+                            slot,
+                            start.topicId(),
+                            own.getOrDefault(slot, ShareNotes.read(shard, name, slot, start)),
+                            records));
             return Done.DONE;
         });
     }
@@ -123,7 +132,8 @@ final class ShareResets {
         Set<PartitionId> used = ShareGroups.await(StoredStarts.usedSince(
                 CoordinatorInternals.persister(broker), name, slots.keySet(), EpochBands.firstEpoch(generation)));
         Map<Slot, ShareState> own = new HashMap<>();
-        ShareGroups.await(StoredStarts.readWhole(broker, name, used)).forEach((id, state) -> own.put(slots.get(id), state));
+        ShareGroups.await(StoredStarts.readWhole(broker, name, used))
+                .forEach((id, state) -> own.put(slots.get(id), state));
         return own;
     }
 
@@ -192,7 +202,8 @@ final class ShareResets {
     }
 
     private static Crossed crossed(Shard shard, String holder) {
-        Crossed crossed = new Crossed(new HashMap<>(), new HashMap<>(), new HashMap<>(), ownSlots(shard, ShareOffsets.owner(holder)));
+        Crossed crossed = new Crossed(
+                new HashMap<>(), new HashMap<>(), new HashMap<>(), ownSlots(shard, ShareOffsets.owner(holder)));
         shard.offsets(holder).forEach((slot, stored) -> {
             Commit cut = StoredOffsets.served(shard, holder, slot);
             if (cut != null) {

@@ -1,6 +1,5 @@
 package io.twinlog.agent.groups.share;
 
-import java.util.Set;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.groups.coordinator.CoordinatorInternals;
@@ -12,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
@@ -50,10 +50,11 @@ final class StoredStarts {
     /** Those whose state a leader of this epoch, or a later one, has read or written. */
     static CompletableFuture<Set<PartitionId>> usedSince(
             Persister persister, String group, Collection<PartitionId> partitions, int leaderEpoch) {
-        return summarize(persister, group, partitions).thenApply(all -> all.entrySet().stream()
-                .filter(each -> each.getValue().leaderEpoch() >= leaderEpoch)
-                .map(Map.Entry::getKey)
-                .collect(Collectors.toSet()));
+        return summarize(persister, group, partitions)
+                .thenApply(all -> all.entrySet().stream()
+                        .filter(each -> each.getValue().leaderEpoch() >= leaderEpoch)
+                        .map(Map.Entry::getKey)
+                        .collect(Collectors.toSet()));
     }
 
     /** As {@link #read}, with what lies beyond each. */

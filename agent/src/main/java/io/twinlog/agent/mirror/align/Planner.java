@@ -1,6 +1,5 @@
 package io.twinlog.agent.mirror.align;
 
-import io.twinlog.agent.mirror.writer.DoubtedLogs;
 import io.twinlog.agent.log.InheritedGaps;
 import io.twinlog.agent.log.Leader;
 import io.twinlog.agent.log.UndoneCommits;
@@ -8,6 +7,7 @@ import io.twinlog.agent.mirror.copy.Copy;
 import io.twinlog.agent.mirror.copy.Plan;
 import io.twinlog.agent.mirror.copy.Sources;
 import io.twinlog.agent.mirror.replicas.Refills;
+import io.twinlog.agent.mirror.writer.DoubtedLogs;
 import io.twinlog.agent.mirror.writer.SourceLogs;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.mirror.Alignment;

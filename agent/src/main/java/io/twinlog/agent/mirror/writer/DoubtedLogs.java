@@ -1,11 +1,11 @@
 package io.twinlog.agent.mirror.writer;
 
-import io.twinlog.agent.log.InheritedGaps;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Doubts;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.broker.Unconfirmed;
 import io.twinlog.agent.call.Access;
+import io.twinlog.agent.log.InheritedGaps;
 import io.twinlog.agent.log.Leader;
 import io.twinlog.agent.log.LocalMarks;
 import io.twinlog.agent.log.Logs;
@@ -177,7 +177,10 @@ public final class DoubtedLogs implements Doubts {
             last = standings.of(link, id);
         }
         int chosen = last == null ? Integer.MIN_VALUE : last.droppableBelow();
-        return new Claim(last != null && last.closes(), Math.max(chosen, outdatedBelow(view, link, id)), broker.service(InheritedGaps.class).below(leader.log()));
+        return new Claim(
+                last != null && last.closes(),
+                Math.max(chosen, outdatedBelow(view, link, id)),
+                broker.service(InheritedGaps.class).below(leader.log()));
     }
 
     /** A word is for one loss. In an idle log, epochs would not tell a later one from it. */
