@@ -63,7 +63,11 @@ def check():
                 p.clients, "none", lambda c: c.assign([TopicPartition("queue", 0, 0)]), **named_so
             ).seen
         seeker = Polling(p.clients, "seeker", lambda c: c.subscribe(["t"]), "busy", **settings)
-        known = Polling(p.clients, "known", lambda c: c.subscribe(["t"]), "busy", **settings, **{"client.id": "known"})
+        # A refused commit would tell it of its dismissal.
+        quiet = {"client.id": "known", "enable.auto.commit": False}
+        known = Polling(p.clients, "known", lambda c: c.subscribe(["t"]), "busy", **settings, **quiet)
+        until(lambda: len(known.seen) == 5, "the other that seeks reads", 120)
+        known.consumer.commit(asynchronous=False)
         groups = [*members, "seeker", "known"]
         until(lambda: all(stored(p.west, group, "t") == 5 for group in groups), "the commits on the standby", 180)
         for group in ("behind", "unnamed", *namesakes):
