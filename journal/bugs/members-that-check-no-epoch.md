@@ -23,8 +23,12 @@ A model testing this fix left out the client IDs, and 6 and 11 of 16 members beg
 A leader can tell them apart after all. A member that has joined again resumes at or below the cut, and one that has not fetches past it. So under a shared ID only a connection that has fetched at or below the cut goes on.
 The coordinator also counts a group's namesakes, where the first to join stood for all.
 
+With three brokers a side, 2 of 16 members then still began at offset 0. A broker publishes its new view before it tells its components, and the fetches that wait for the opening are let in within 2 ms.
+`OldPositions` had yet to hear of the failover, and so had `StaleDeletions`. Both now look at the view for each request (`NoticedFailovers`).
+In a build that widened that moment to 700 ms, 11 of 16 failed before this and none after.
+
 **Cost:** a sound consumer that begins past the cut, under the client ID and on the topic of a dead member, waits for that member's session.
 
 ## Test
 
-`cases/groups/members_without_epochs.py`, which fails on 0.5.0, and `namesakes_without_epochs.py`, which was the expected failure.
+`cases/groups/members_without_epochs.py`, which fails on 0.5.0, and `namesakes_without_epochs.py`, which was the expected failure. `OldPositionsTest` has the early request.

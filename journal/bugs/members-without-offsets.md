@@ -42,7 +42,7 @@ For five minutes every group without a note now starts just before the loss wind
 ## Test
 
 `cases/groups/members_without_offsets.py` and `start_behind_the_records.py`, `by-hand/leader_away_at_the_loss.py`, `EarlierEndsTest`, `OwedResetsTest`, `NoteTest` and `ClampTest`.
-`degraded_link_fails_over.py` has K18, and `unknown_starts.py` K19.
+`degraded_link_fails_over.py` has K18, and `unknown_starts.py` K19. `by-hand/lost_group_comes_late.py` is expected to fail.
 
 ## Cost
 

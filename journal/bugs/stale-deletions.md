@@ -38,7 +38,7 @@ The other passes a client's second, different deletion, but one that deletes wit
 ## Test
 
 `cases/groups/degraded_link_fails_over.py`, which failed for this before the fix, and `cases/producers/stale_requests.py`. The tester's Streams application made all 1,000 results, in one run.
-`by-hand/late_deletion.py` has the five minutes, with a restart, and `StaleDeletionsTest` the rules.
+`by-hand/late_deletion.py` has the five minutes, with a restart, and `StaleDeletionsTest` the rules. `cases/flips/limits_of_a_lossy_failover.py` is expected to fail after the next flip.
 
 ## Cost
 

@@ -1,17 +1,29 @@
 """Stages what a lossy failover takes back besides records. It is expected to fail, with each of these."""
 
+from contextlib import suppress
+
+from confluent_kafka import KafkaException
 from confluent_kafka.admin import AclBinding, AclBindingFilter
 
 from books import cut_off_what_follows, transact, values
-from lib import admin, main, need, pair, until
+from lib import admin, main, named, need, pair, until, write
 from linking import AUTHORIZER
+from logs import commit, trim
+from polling import stored
 
 GRANT = ("TOPIC", "plain", "LITERAL", "User:clerk", "*", "READ", "ALLOW")
 LIMITS = ["a grant is back", "a topic is back", "a commit lacks its cause"]
+LIMITS += ["a stale commit passes after the next flip", "so does a stale deletion"]
 
 
 def has_grant(client):
     return client.describe_acls(AclBindingFilter(*GRANT)).result(30)
+
+
+def passes(request):
+    with suppress(KafkaException):
+        request()
+        return True
 
 
 def check():
@@ -20,6 +32,9 @@ def check():
         east, west = admin(p.east), admin(p.west)
         next(iter(east.create_acls([AclBinding(*GRANT)]).values())).result(30)
         until(lambda: has_grant(west), "the grant crosses")
+        write(p.east, "plain", named("r", 0, 10))
+        commit(p.east, "away", "plain", 2)
+        until(lambda: stored(p.west, "away", "plain") == 2, "the commit crosses")
         cut_off_what_follows(p, "cause")
         transact(p.east, "told-by-other-means", ["effect"], ["shipped"])
         until(lambda: values(p.west, "effect"), "the later commit is covered")
@@ -36,6 +51,10 @@ def check():
             "deleted" in west.list_topics(timeout=30).topics,
             values(p.west, "effect") and not values(p.west, "cause"),
         )
+        p.command("rejoin", p.east)
+        p.command("switchover", p.east)
+        following = p.layout["clusters"]["east"]["clients"]
+        seen += (passes(lambda: commit(following, "away", "plain", 5)), passes(lambda: trim(following, "plain", 10)))
         found = [limit for limit, shows in zip(LIMITS, seen) if shows]
         need(not found, ", ".join(found))
         return "nothing was taken back"

@@ -18,7 +18,7 @@ from logs import commit, extent
 from polling import Polling, finish, stored
 from relays import Relay
 from synchronous import await_zero_loss
-from wire import Wire, compact
+from wire import Wire, compact, text
 
 ORDERS, NEW = named("order", 0, 100), named("new", 0, 50)
 UNKNOWN_MEMBER, BAND = 25, 1 << 20
@@ -71,6 +71,8 @@ def judge_deletion(p):
 def judge_old_java(p, new_epoch):
     wire, group, member = Wire(p.west, software="apache-kafka-java"), compact("busy"), compact("m" * 22)
     wire.release = "4.2.0"
+    wire.coordinate(10, 0, text("busy"), 0)
+    wire.move(f"{wire.address[0]}:{int.from_bytes(wire.answer[-4:], 'big')}")
 
     def beat(epoch):
         subscription = struct.pack(">ihi", epoch, 0, 300_000) + b"\x02" + compact("orders") + b"\0\0\x01\0"

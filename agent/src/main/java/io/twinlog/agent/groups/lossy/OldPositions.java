@@ -23,7 +23,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -50,8 +49,6 @@ public final class OldPositions implements Component {
 
     private static final int MAX_REMEMBERED = 200_000;
 
-    private record Promotion(UUID link, int generation) {}
-
     /** @param away empty if a coordinator has yet to answer */
     private record Look(CompletableFuture<Optional<Away>> away, long nanos) {}
 
@@ -68,7 +65,7 @@ public final class OldPositions implements Component {
     private final Broker broker;
     private final Set<Request> admitted = ConcurrentHashMap.newKeySet();
     private final Recent<Reading, Boolean> cameFromCut = new Recent<>(MAX_REMEMBERED);
-    private volatile @Nullable Long promotedNanos;
+    private final NoticedFailovers failovers;
     private @Nullable Look latest;
     private Map<Integer, Away> lastAnswers = new ConcurrentHashMap<>();
 
@@ -77,35 +74,34 @@ public final class OldPositions implements Component {
 
     public OldPositions(Broker broker) {
         this.broker = broker;
+        failovers = new NoticedFailovers(broker, this::forget);
         broker.requests().before(ApiKeys.FETCH, this::fetching);
         broker.requests().before(ApiKeys.OFFSET_FOR_LEADER_EPOCH, this::checking);
     }
 
     @Override
-    public synchronized void beforeMetadata(LinkView previous, LinkView view) {
-        if (!failovers(previous).containsAll(failovers(view))) {
-            latest = null;
-            lastAnswers = new ConcurrentHashMap<>();
-            known = null;
-            promotedNanos = System.nanoTime();
-        }
+    public void beforeMetadata(LinkView previous, LinkView view) {
+        failovers.notice();
     }
 
-    private static Set<Promotion> failovers(LinkView view) {
-        return view.links().stream()
-                .filter(link -> view.cuts(link).filter(Cuts::lossy).isPresent())
-                .map(link -> new Promotion(link.spec().id(), link.generation()))
-                .collect(Collectors.toSet());
+    private synchronized void forget() {
+        latest = null;
+        lastAnswers = new ConcurrentHashMap<>();
+        known = null;
     }
 
     private boolean isWatched(Request request) {
-        return promotedNanos != null && !admitted.remove(request) && justFailedOver();
+        return !admitted.remove(request) && justFailedOver();
     }
 
     /** Whether this broker has learnt of a failover in the last five minutes. */
     boolean justFailedOver() {
-        Long since = promotedNanos;
-        return since != null && System.nanoTime() - since < TimeUnit.MILLISECONDS.toNanos(Notes.WINDOW_MS);
+        for (long since : failovers.allNanos()) {
+            if (System.nanoTime() - since < TimeUnit.MILLISECONDS.toNanos(Notes.WINDOW_MS)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private boolean fetching(Request request) {

@@ -19,7 +19,6 @@ import io.twinlog.core.groups.Note;
 import io.twinlog.core.groups.ShareOffsets;
 import io.twinlog.core.groups.Slot;
 import io.twinlog.core.groups.Start;
-import io.twinlog.core.link.Cuts;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.Position;
 import io.twinlog.core.producers.Recent;
@@ -32,7 +31,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.kafka.common.TopicPartition;
@@ -96,10 +94,8 @@ public final class StaleDeletions implements Component {
 
     record Doubt(Deletion deletion, String reason) {}
 
-    private record Promotion(UUID link, int generation) {}
-
     private final Broker broker;
-    private final Map<Promotion, Long> noticedNanos = new ConcurrentHashMap<>();
+    private final NoticedFailovers failovers;
     private final Set<Request> admitted = ConcurrentHashMap.newKeySet();
     private final Listeners listeners;
 
@@ -110,9 +106,10 @@ public final class StaleDeletions implements Component {
 
     public StaleDeletions(Broker broker) {
         this.broker = broker;
+        failovers = new NoticedFailovers(broker, refusedNanos::clear);
         listeners = new Listeners(broker);
         broker.requests().before(ApiKeys.LIST_OFFSETS, request -> {
-            if (!noticedNanos.isEmpty()) {
+            if (!failovers.allNanos().isEmpty()) {
                 informed.put(request.context().connectionId, true);
             }
             return false;
@@ -132,21 +129,12 @@ public final class StaleDeletions implements Component {
 
     @Override
     public void beforeMetadata(LinkView previous, LinkView view) {
-        List<Promotion> lossy = view.links().stream()
-                .filter(link -> view.cuts(link).filter(Cuts::lossy).isPresent())
-                .map(StaleDeletions::promotion)
-                .toList();
-        lossy.forEach(failover -> noticedNanos.putIfAbsent(failover, System.nanoTime()));
-        noticedNanos.keySet().retainAll(lossy);
-    }
-
-    private static Promotion promotion(Link link) {
-        return new Promotion(link.spec().id(), link.generation());
+        failovers.notice();
     }
 
     private boolean intercept(Request request) {
         LinkView view = broker.view();
-        if (admitted.remove(request) || noticedNanos.isEmpty()) {
+        if (admitted.remove(request) || failovers.allNanos().isEmpty()) {
             return false;
         }
         List<Deletion> doubted = doubted(request, view);
@@ -181,7 +169,7 @@ public final class StaleDeletions implements Component {
         List<Deletion> doubted = new ArrayList<>();
         for (var topic : request.body(DeleteRecordsRequest.class).data().topics()) {
             Link link = view.linkOfTopic(topic.name());
-            Long since = link == null ? null : noticedNanos.get(promotion(link));
+            Long since = link == null ? null : failovers.nanos(link);
             boolean recent = since != null && System.nanoTime() - since < GroupMark.Failover.RECENT.toNanos();
             boolean byStreams = since != null
                     && topic.name().endsWith("-repartition")
@@ -333,7 +321,7 @@ public final class StaleDeletions implements Component {
                 .sorted()
                 .limit(MAX_NAMED)
                 .toList();
-        if (!names.isEmpty() && noticedNanos.containsKey(promotion(link))) {
+        if (!names.isEmpty() && failovers.nanos(link) != null) {
             report.problems()
                     .add(
                             new Problem(

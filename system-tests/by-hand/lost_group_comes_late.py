@@ -1,0 +1,33 @@
+"""A `latest` group begins on a degraded link, and is lost with its region. It is started again over five minutes after the
+failover, and should skip nothing that was written since."""
+
+import time
+
+from lib import main, missing, named, need, pair, write
+from polling import Polling, finish
+
+WINDOW = 300
+
+
+def read_to_the_end(servers):
+    member = Polling(servers, "late", lambda c: c.subscribe(["t"]))
+    finish(servers, "t", [member.seen])
+    return member.seen
+
+
+def check():
+    with pair("--combined") as p:
+        p.topics(t=1)
+        p.settle()
+        p.lag()
+        read_to_the_end(p.east)
+        p.act("kill", "east")
+        p.command("failover", p.west, "--accept-loss")
+        new = named("new", 0, 50)
+        write(p.west, "t", new)
+        time.sleep(WINDOW + 5)
+        need(not (gone := missing(new, read_to_the_end(p.west))), gone)
+        return "nothing skipped"
+
+
+main(check, known="50 of 50 skipped")
