@@ -13,6 +13,7 @@ import io.twinlog.core.sync.AccessScope;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -107,6 +108,14 @@ final class PermissionGuard {
         List<LinkSpec> written = narrowed.written();
         long now = System.currentTimeMillis();
         return change -> note(change, covering.apply(change), written, now);
+    }
+
+    /** For the same: a link that would carry a change to its writer, since this cluster holds the lease of none that covers it. */
+    Function<Permission, Optional<Link>> unleased() {
+        return covering(List.of())
+                .andThen(links -> links.stream().anyMatch(leases::holds)
+                        ? Optional.empty()
+                        : links.stream().findFirst());
     }
 
     private List<ApiMessageAndVersion> stamped(Command command, String principal, List<ApiMessageAndVersion> records) {

@@ -30,6 +30,7 @@ final class JournalSection<T> {
 
     private @Nullable LogTail tail;
     private long lastReadBeganNanos;
+    private long readBelow;
 
     JournalSection(Broker broker, OwnTopic topic, String prefix, Class<T> type) {
         this.broker = broker;
@@ -49,6 +50,13 @@ final class JournalSection<T> {
     /** @param name the key without the prefix */
     Optional<T> get(String name) {
         return ask(() -> Optional.ofNullable(values.get(prefix + name)));
+    }
+
+    /** Stores a value unless another comes first, even one that is removed again. Returns what stands. */
+    Optional<T> putFirst(String name, T value) {
+        ask(() -> Optional.of(readBelow).filter(end -> !values.containsKey(prefix + name)))
+                .ifPresent(end -> topic.append(0, new LogCalls.Entry(prefix + name, Packet.write(value), end)));
+        return get(name);
     }
 
     private <R> R ask(Supplier<R> question) {
@@ -85,6 +93,7 @@ final class JournalSection<T> {
             }
             chunk.batches().forEach(batch -> batch.forEach(this::apply));
             more = !chunk.atEnd();
+            readBelow = chunk.nextOffset();
         }
         tail = reading;
         lastReadBeganNanos = began;

@@ -38,7 +38,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class ReplayProducer implements AutoCloseable {
     private static final long TIMEOUT_MS = 10_000;
-    private static final long SLOWEST_BYTES_A_MS = 2_000;
+
+    /** A partition takes five batches of 16 KB in each round trip to a synchronous standby, which may be far away. */
+    private static final long SLOWEST_BYTES_A_MS = 200;
+
+    /** So that no record of a large transaction waits out its delivery timeout. */
+    private static final int QUEUED_BYTES = 4 << 20;
+
     private static final Duration SENDING = Duration.ofSeconds(2);
 
     /** What a transaction still has to send when it stops taking records. A quota holds up each further request for longer. */
@@ -52,6 +58,7 @@ final class ReplayProducer implements AutoCloseable {
     private static final long SIGNAL_POLL_MS = 50;
 
     private final KafkaProducer<byte[], byte[]> producer;
+    private final ExactHeaders headers = new ExactHeaders();
     private final boolean compresses;
     private final Thread onSignal = new Thread(this::stop, "abort-replay");
     private volatile boolean stopping;
@@ -74,7 +81,7 @@ final class ReplayProducer implements AutoCloseable {
         settings.put(ProducerConfig.BUFFER_MEMORY_CONFIG, Long.MAX_VALUE / 2);
         settings.put(ProducerConfig.METRICS_SAMPLE_WINDOW_MS_CONFIG, 1_000);
         compresses = codec != CompressionType.NONE;
-        producer = new KafkaProducer<>(settings, new ByteArraySerializer(), new ByteArraySerializer());
+        producer = new KafkaProducer<>(settings, new ByteArraySerializer(), headers);
         throttle = producer.metrics().values().stream()
                 .filter(metric -> metric.metricName().name().equals("produce-throttle-time-max"))
                 .findAny()
@@ -121,7 +128,10 @@ final class ReplayProducer implements AutoCloseable {
         producer.beginTransaction();
         try {
             do {
-                groups.get(sent++).forEach(sending::send);
+                for (var record : groups.get(sent++)) {
+                    sending.send(record);
+                    sending.awaitAtMost(QUEUED_BYTES);
+                }
                 sending.awaitAtMost(WINDOW_BYTES);
             } while (sent < groups.size()
                     && !stopping
@@ -160,6 +170,7 @@ final class ReplayProducer implements AutoCloseable {
             long bytes = Math.max(1, Copies.bytes(record));
             count(bytes);
             try {
+                headers.expect(record.headers());
                 producer.send(record, (place, error) -> {
                     if (error == null) {
                         stored.add(place);
