@@ -1,9 +1,10 @@
 """A share group only ever reads west, through a direct listener. Switchovers must not set it back to where it stood when west
-last wrote."""
+last wrote. A member that then joins it on the standby must fail `check`."""
 
 from coordinators import ONE_LOG
 from lib import Java, main, need, pair, until, write
 from queues import SETTINGS
+from restores import await_problem
 from synchronous import await_zero_loss
 
 
@@ -34,6 +35,9 @@ def check():
         consume(p, "second")
         switch_to(p, p.west)
         consume(p, "third")
+        await_zero_loss(p)
+        Java(p, "stray", "ShareReader", p.east, "t")
+        await_problem(p.east, "group_live_on_standby", "queue")
         return "nothing came again"
 
 

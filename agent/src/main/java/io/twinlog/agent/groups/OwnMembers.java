@@ -1,5 +1,7 @@
 package io.twinlog.agent.groups;
 
+import org.apache.kafka.common.message.ShareGroupHeartbeatRequestData;
+import io.twinlog.agent.groups.coordinator.StandbyShareMembers;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.fence.UnlinkedGroups;
 import io.twinlog.agent.groups.coordinator.Coordinator;
@@ -22,6 +24,7 @@ final class OwnMembers {
     OwnMembers(Broker broker, Coordinator.Finder coordinators) {
         this.broker = broker;
         this.coordinators = coordinators;
+        broker.provide(StandbyShareMembers.class, new StandbyShareMembers());
     }
 
     /** Returns whether the link has no say in this request. */
@@ -29,6 +32,9 @@ final class OwnMembers {
         boolean follows = shard.follows(client);
         boolean unlinked = !follows && shard.isUnlinked(group, Subscriptions.askedFor(request));
         broker.service(UnlinkedGroups.class).note(group, unlinked);
+        if (request instanceof ShareGroupHeartbeatRequestData && !follows && shard.access() == GroupAccess.COPIES) {
+            broker.service(StandbyShareMembers.class).heard(shard.link(), group);
+        }
         Coordinator coordinator =
                 unlinked || marks(shard, group, follows).isEmpty() ? null : coordinators.of(shard.link(), group);
         if (coordinator != null) {

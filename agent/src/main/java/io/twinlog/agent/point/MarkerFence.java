@@ -94,7 +94,8 @@ final class MarkerFence {
                     if (error == Errors.NONE && link != null && !isLedAndOpen(link, partition)) {
                         error = Errors.NOT_LEADER_OR_FOLLOWER;
                     }
-                    if (error != Errors.NONE || (link != null && isRepeat(marker, partition))) {
+                    boolean mayBeLinked = link != null || (Coordinator.isOffsets(partition) && !view.links().isEmpty());
+                    if (error != Errors.NONE || (mayBeLinked && Clients.sendsMarkers(request.context()) && isRepeat(marker, partition))) {
                         refused.computeIfAbsent(marker.producerId(), id -> new HashMap<>())
                                 .put(partition, error);
                     }
@@ -144,16 +145,16 @@ final class MarkerFence {
     }
 
     /**
-     * Whether the producer has gone on here since this marker's transaction ended. A failover can keep that, and lose the
+     * Whether the producer has gone on here since this marker's transaction ended. A failover or a loss can keep that, and lose the
      * coordinator's record of the end. Kafka would refuse the marker, and the coordinator never try again.
      */
     private boolean isRepeat(WritableTxnMarker marker, TopicPartition partition) {
-        var log = broker.server().replicaManager().localLog(partition);
-        if (log.isEmpty() || !MarkerRequests.endOneEpoch(List.of(marker))) {
+        var log = broker.server().replicaManager().onlinePartition(partition).flatMap(Partition::leaderLogIfLocal);
+        if (log.isEmpty()) {
             return false;
         }
         synchronized (Internals.lock(log.get())) {
-            return log.get().hasOngoingTransaction(marker.producerId(), marker.producerEpoch())
+            return (MarkerRequests.endOneEpoch(List.of(marker)) && log.get().hasOngoingTransaction(marker.producerId(), marker.producerEpoch()))
                     || log.get()
                             .producerStateManager()
                             .lastEntry(marker.producerId())

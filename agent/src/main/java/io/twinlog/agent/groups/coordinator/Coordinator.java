@@ -89,6 +89,10 @@ public final class Coordinator {
         return broker.view().abortsOpen(now);
     }
 
+    public boolean hasShareMembersOnStandby(Shard shard, String group) {
+        return broker.service(StandbyShareMembers.class).areIn(shard, group);
+    }
+
     public int protocol() {
         return broker.view().protocol();
     }

@@ -1,5 +1,6 @@
 package io.twinlog.agent.groups.standby;
 
+import io.twinlog.core.groups.ShareOffsets;
 import io.twinlog.agent.groups.coordinator.Coordinator;
 import io.twinlog.agent.groups.coordinator.OpenOffsets;
 import io.twinlog.agent.groups.coordinator.Shard;
@@ -149,7 +150,7 @@ public final class Following {
         replacedFor = link.spec();
         wroteNanos = System.nanoTime();
         skipped = outcome.skipped();
-        conflicts = outcome.live().stream().filter(ledger::has).sorted().toList();
+        conflicts = outcome.live().stream().filter(ledger::has).map(ShareOffsets::owner).distinct().sorted().toList();
     }
 
     /** After a switchover its own offsets are one, and it may be failed over to. After a failover they count lost records. */
@@ -190,6 +191,11 @@ public final class Following {
         again.addAll(live);
         live.removeIf(name -> shard.isUnlinked(name, Stream.empty())
                 && (!read.containsKey(name) || shard.isUnlinked(read.get(name))));
+        // The writer has a share group under its holder's name.
+        live.addAll(live.stream()
+                .filter(name -> coordinator.hasShareMembersOnStandby(shard, name))
+                .map(ShareOffsets::holder)
+                .toList());
         return new Outcome(again, live);
     }
 
