@@ -1,5 +1,6 @@
 package io.twinlog.agent.producers;
 
+import java.util.Collections;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Doubts;
 import io.twinlog.agent.broker.Health;
@@ -67,6 +68,9 @@ public final class LostMarkers {
 
     /** Between looks for a late word on one that hangs. */
     private static final Duration HANGING_PAUSE = Duration.ofSeconds(5);
+
+    /** Each question reads the log again. */
+    private static final Duration ASKING_PAUSE = Duration.ofSeconds(1);
 
     private final Broker broker;
     private final FateQuestions questions;
@@ -180,7 +184,11 @@ public final class LostMarkers {
 
     private int lossEpoch(TopicPartition partition) {
         LinkView view = broker.view();
-        return view.links().isEmpty() || view.protocol() < ProtocolVersion.SIXTH
+        // No sweep would end a hold in a topic that has left its link.
+        boolean swept = partition.topic().equals(Shadow.OFFSETS.sourceTopic())
+                ? !view.links().isEmpty()
+                : view.linkOfTopic(partition.topic()) != null;
+        return !swept || view.protocol() < ProtocolVersion.SIXTH
                 ? -1
                 : broker.service(Doubts.class).lossEpoch(partition);
     }
@@ -215,7 +223,9 @@ public final class LostMarkers {
     void sweep() {
         try {
             find();
-            List<Suspect> due = suspects.values().stream().filter(this::isDue).toList();
+            List<Suspect> due = new ArrayList<>(suspects.values().stream().filter(this::isDue).toList());
+            // One that always fails must not always come first.
+            Collections.shuffle(due);
             ask(due.stream().filter(suspect -> suspect.fates.isEmpty()).toList());
             Map<Link, List<Suspect>> unclear = new HashMap<>();
             for (Suspect suspect : due) {
@@ -292,7 +302,10 @@ public final class LostMarkers {
                         suspect -> suspect.leader, Collectors.mapping(suspect -> suspect.open, Collectors.toList())))
                 .forEach((leader, open) -> parts.addAll(OpenParts.read(broker.view(), leader.log(), open)));
         Map<AbortedTransaction, Set<Fate>> answers = questions.ask(parts);
-        unasked.forEach(suspect -> suspect.fates = answers.getOrDefault(suspect.open, Set.of()));
+        for (Suspect suspect : unasked) {
+            suspect.fates = answers.getOrDefault(suspect.open, Set.of());
+            suspect.dueNanos = System.nanoTime() + (suspect.fates.isEmpty() ? ASKING_PAUSE.toNanos() : 0);
+        }
     }
 
     /** Acts on its coordinator's answer, and returns whether that was enough. */
