@@ -36,4 +36,4 @@ def check():
         return f"the last producer went on {waited:.1f} s after the writer"
 
 
-main(check, known="after the writer", race=True)
+main(check)

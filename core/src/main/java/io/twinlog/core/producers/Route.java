@@ -13,8 +13,6 @@ public enum Route {
     PEER,
     /** This cluster is being promoted: clients are told its leaders already, and wait at them. */
     OPENING,
-    /** This cluster has just handed over: clients are sent ahead, to wait at the other's leaders. */
-    PEER_OPENING,
     /** No writer is known, but one is expected here or there: clients wait for a while. */
     WAITING,
     /** This cluster may have been replaced without hearing of it, so it must let its clients go. */
@@ -29,10 +27,11 @@ public enum Route {
     }
 
     /**
+     * Nobody is sent to a cluster before it writes, since a client would stay there if it fell silent and the link came back.
+     *
      * @param peerWrites the generation that the other cluster was just seen to write; -1 if none
-     * @param justFenced whether this cluster was fenced a moment ago, and the other one still answers
      */
-    public static Route of(LinkState local, Lease lease, int peerWrites, boolean justFenced) {
+    public static Route of(LinkState local, Lease lease, int peerWrites) {
         Phase phase = local.phase();
         if (phase.takesWrites() && lease == Lease.HELD) {
             return HERE;
@@ -44,14 +43,13 @@ public enum Route {
             case WRITING, DRAINING -> lease == Lease.LOST ? AWAY : WAITING;
             case FENCED -> PAUSED;
             case DEPOSED -> AWAY;
-            case REJOINING -> justFenced ? PEER_OPENING : WAITING;
-            case FOLLOWING -> WAITING;
+            case REJOINING, FOLLOWING -> WAITING;
             case PROMOTING -> OPENING;
         };
     }
 
     public boolean leadsToPeer() {
-        return this == PEER || this == PEER_OPENING;
+        return this == PEER;
     }
 
     public boolean servesReads() {

@@ -14,7 +14,7 @@ class RouteTest {
     private static final int GENERATION = 5;
 
     private static Route route(Phase phase, Lease lease, int peerWrites) {
-        return Route.of(new LinkState(1, phase, GENERATION), lease, peerWrites, false);
+        return Route.of(new LinkState(1, phase, GENERATION), lease, peerWrites);
     }
 
     @Property(seed = "1")
@@ -35,12 +35,9 @@ class RouteTest {
         assertThat(route(Phase.PROMOTING, Lease.LOST, GENERATION)).isEqualTo(Route.OPENING);
     }
 
-    /** A client that has seen the other cluster's epochs cannot come back to a writer that reopens. */
     @Property(seed = "1")
-    void clientsAreSentAheadOnlyOnceTheWriterHasHandedOver(@ForAll Phase phase, @ForAll Lease lease) {
-        assertThat(Route.of(new LinkState(1, phase, GENERATION), lease, -1, true)
-                        .leadsToPeer())
-                .isEqualTo(phase == Phase.REJOINING);
+    void noClientIsSentToAClusterThatDoesNotWriteYet(@ForAll Phase phase, @ForAll Lease lease) {
+        assertThat(route(phase, lease, -1).leadsToPeer()).isFalse();
     }
 
     @Test
