@@ -1,5 +1,9 @@
 package io.twinlog.core.sim;
 
+import io.twinlog.core.call.SetFailoverPolicy;
+
+import io.twinlog.core.call.Operator;
+
 import io.twinlog.core.link.Link;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -79,6 +83,20 @@ final class Faults {
                 long end = until(cluster.id + " is frozen");
                 cluster.brokers.forEach(broker -> broker.pausedUntil = end);
             }
+        }
+    }
+
+    /** One broker has only its controller's leases, and misses that they were shortened. The link is armed, and fails over at once. */
+    void armBesideALongLease(SimCluster disarmed) {
+        if (!world.calm && world.clock.millis() < World.STORM_MILLIS - 15_000 && world.random.nextInt(4) == 0) {
+            SimBroker apart = disarmed.brokers.get(2);
+            world.clock.after(1500, () -> {
+                apart.confinedUntil = world.clock.millis() + 12_000;
+                apart.laggingUntil = apart.confinedUntil;
+                world.operator.send(disarmed, new SetFailoverPolicy(null, null, null, 2000L));
+            });
+            world.clock.after(7000, () -> world.operator.send(disarmed, new Operator.ArmLink(null)));
+            world.clock.after(7500, () -> world.operator.failover(disarmed.peer()));
         }
     }
 

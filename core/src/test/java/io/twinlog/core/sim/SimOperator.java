@@ -199,7 +199,7 @@ final class SimOperator {
         flip(cluster, Kind.SWITCHOVER, world.pick(300, 1500, 6000, 30_000), false);
     }
 
-    private void failover(SimCluster cluster) {
+    void failover(SimCluster cluster) {
         if (world.weakened(Weakening.WITNESS_SEALED_FIRST)
                 && cluster.link() != null
                 && cluster.link().state().promotable()) {
@@ -263,7 +263,7 @@ final class SimOperator {
         }
     }
 
-    private void send(SimCluster cluster, Call<?> command) {
+    void send(SimCluster cluster, Call<?> command) {
         world.network.enter(cluster, command, (answer, failure) -> {
             world.note(() -> cluster.id + " answers " + command + ": "
                     + (failure == null
