@@ -34,3 +34,13 @@ The protocol's simulation has no topics. `DeletionSimulationTest` drives the rea
 ## Cost
 
 A deletion takes two more changes of the metadata, and one more confirmation. With `--degrade-after never` and no standby, it frees no disk until the standby is back. While a node of the writer runs 0.5.0, the earlier path is used.
+
+## Leads that a run refuted
+
+Each ran once, with one broker a side, and is not in the suite.
+
+| Lead | What happened |
+|---|---|
+| A switchover between a decision and the deletion's end | Of 21 deletions sent during one, four were decided before the fence and ended after it. They were gone on both clusters, each with a kept copy. The rest were refused. The eight of those that were read had their records and offsets |
+| Offsets go by a topic's name, so a successor's commit could replace the old topic's | A degraded link deleted a topic and made it again, and then failed over. The old topic came back without its successor's offset. It had lost its own too, since the tombstones had crossed |
+| An added topic or group is level before it is copied | The writer was killed once the standby showed `zero-loss` after the join. All 20,000 records and the offset were there |

@@ -65,7 +65,7 @@ class StoredFormatsTest {
             entry("access", "agent.permissions.LocalAccess$Ledger"),
             entry("spares", "agent.follow.Spares"),
             entry("safe-offsets", "core.beat.SafeOffsets"),
-            entry("held", "agent.mirror.writer.Restores$Held"),
+            entry("held", "agent.mirror.writer.RestoredWriter$Held"),
             entry("rewinds", "agent.mirror.align.ReaderRewinds$Stored"),
             entry("lost-marks", "agent.mirror.copy.LostMarks$Stored"),
             entry("dropped", "agent.mirror.lossy.DroppedSuffixes$Stored"),

@@ -22,7 +22,7 @@ import io.twinlog.core.report.Event;
 import io.twinlog.core.report.Suffix;
 import io.twinlog.core.sync.Digest;
 import io.twinlog.core.sync.Names;
-import io.twinlog.core.sync.Outlasting;
+import io.twinlog.core.call.Outlasting;
 import io.twinlog.core.sync.Successors;
 import io.twinlog.core.sync.TopicSpec;
 import java.time.Duration;

@@ -14,7 +14,7 @@ import io.twinlog.core.store.Json;
 import io.twinlog.core.sync.Deletion;
 import io.twinlog.core.sync.DeletionSteps;
 import io.twinlog.core.sync.Leaving;
-import io.twinlog.core.sync.Outlasting;
+import io.twinlog.core.call.Outlasting;
 import io.twinlog.core.sync.TopicSpec;
 import java.time.Duration;
 import java.util.ArrayList;

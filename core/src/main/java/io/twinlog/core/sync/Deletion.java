@@ -1,4 +1,5 @@
 package io.twinlog.core.sync;
+import io.twinlog.core.call.Outlasting;
 
 import io.twinlog.core.call.LocalCluster;
 import io.twinlog.core.link.Link;

@@ -1,4 +1,5 @@
 package io.twinlog.core.sync;
+import io.twinlog.core.call.Outlasting;
 
 import java.time.Duration;
 import java.util.ArrayList;

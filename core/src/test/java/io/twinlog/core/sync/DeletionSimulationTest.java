@@ -1,4 +1,5 @@
 package io.twinlog.core.sync;
+import io.twinlog.core.call.Outlasting;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

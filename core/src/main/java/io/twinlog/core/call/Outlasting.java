@@ -1,4 +1,4 @@
-package io.twinlog.core.sync;
+package io.twinlog.core.call;
 
 import java.util.Collection;
 import java.util.List;
