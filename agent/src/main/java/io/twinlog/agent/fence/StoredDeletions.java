@@ -2,9 +2,9 @@ package io.twinlog.agent.fence;
 
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.log.Attachments;
+import io.twinlog.core.call.Outlasting;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.sync.Deletion;
-import io.twinlog.core.call.Outlasting;
 import java.util.Collection;
 import java.util.Map;
 import java.util.Set;

@@ -4,7 +4,6 @@ import io.twinlog.core.Call;
 import io.twinlog.core.link.Internal;
 import io.twinlog.core.link.Mark;
 import io.twinlog.core.report.Suffix;
-import io.twinlog.core.call.Outlasting;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;

@@ -1,7 +1,7 @@
 package io.twinlog.core.sync;
-import io.twinlog.core.call.Outlasting;
 
 import io.twinlog.core.call.LocalCluster;
+import io.twinlog.core.call.Outlasting;
 import io.twinlog.core.link.Link;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;

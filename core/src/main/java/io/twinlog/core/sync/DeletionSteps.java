@@ -1,6 +1,6 @@
 package io.twinlog.core.sync;
-import io.twinlog.core.call.Outlasting;
 
+import io.twinlog.core.call.Outlasting;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;

@@ -1,9 +1,9 @@
 package io.twinlog.core.sync;
-import io.twinlog.core.call.Outlasting;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.core.NoAnswer;
+import io.twinlog.core.call.Outlasting;
 import io.twinlog.core.link.Mark;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.point.Marks;
