@@ -1,9 +1,7 @@
 package io.twinlog.core.sim;
 
-import io.twinlog.core.call.SetFailoverPolicy;
-
 import io.twinlog.core.call.Operator;
-
+import io.twinlog.core.call.SetFailoverPolicy;
 import io.twinlog.core.link.Link;
 import java.util.ArrayList;
 import java.util.Collections;

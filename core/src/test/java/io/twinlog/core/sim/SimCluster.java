@@ -234,7 +234,10 @@ final class SimCluster {
                         next.state().disarmed() ? Weakening.DISARMS_WITHOUT_CONSENT : Weakening.ARMS_AT_ONCE)) {
             Link hasty = forced(next, Phase.WRITING, next.state().disarmed() ? Arming.SOLO : Arming.ARMED, null);
             return new Store.CommitLink(
-                    commit.expected(), pinnedAs(next, hasty), commit.attachments(), next.state().ticket());
+                    commit.expected(),
+                    pinnedAs(next, hasty),
+                    commit.attachments(),
+                    next.state().ticket());
         }
         if (world.weakened(Weakening.CHANGE_IGNORES_NEVER)
                 && next != null
@@ -305,7 +308,9 @@ final class SimCluster {
             world.promises.stored(this, before, image);
             world.forgetting.stored(this, before, image);
             world.faults.onTransition();
-            if (next != null && next.state().disarmed() && !before.link().state().disarmed()) {
+            if (next != null
+                    && next.state().disarmed()
+                    && !before.link().state().disarmed()) {
                 world.faults.armBesideALongLease(this);
             }
             if (next != null && next.state().hold() != null) {
@@ -354,7 +359,23 @@ final class SimCluster {
     /** Settling a new pin would outlast the writer's leases, and so make up for the weakened rule. */
     private static Link pinnedAs(Link pinned, Link forced) {
         LinkState state = forced.state();
-        return new Link(forced.spec(), new LinkState(state.version(), state.phase(), state.generation(), state.term(), state.arming(), state.agreement(),
-                state.order(), state.change(), false, null, null, state.protection(), null, pinned.state().pin(), state.disarmed()));
+        return new Link(
+                forced.spec(),
+                new LinkState(
+                        state.version(),
+                        state.phase(),
+                        state.generation(),
+                        state.term(),
+                        state.arming(),
+                        state.agreement(),
+                        state.order(),
+                        state.change(),
+                        false,
+                        null,
+                        null,
+                        state.protection(),
+                        null,
+                        pinned.state().pin(),
+                        state.disarmed()));
     }
 }
