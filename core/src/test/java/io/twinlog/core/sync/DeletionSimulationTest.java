@@ -3,6 +3,7 @@ package io.twinlog.core.sync;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.core.NoAnswer;
+import io.twinlog.core.call.Outlasting;
 import io.twinlog.core.link.Mark;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.point.Marks;
