@@ -1,11 +1,10 @@
 package io.twinlog.agent.groups;
 
-import org.apache.kafka.common.message.ShareGroupHeartbeatRequestData;
-import io.twinlog.agent.groups.coordinator.StandbyShareMembers;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.fence.UnlinkedGroups;
 import io.twinlog.agent.groups.coordinator.Coordinator;
 import io.twinlog.agent.groups.coordinator.Shard;
+import io.twinlog.agent.groups.coordinator.StandbyShareMembers;
 import io.twinlog.agent.groups.coordinator.Subscriptions;
 import io.twinlog.core.call.Done;
 import io.twinlog.core.groups.GroupAccess;
@@ -13,6 +12,7 @@ import io.twinlog.core.groups.Note;
 import io.twinlog.core.groups.ShareOffsets;
 import java.util.ArrayList;
 import java.util.List;
+import org.apache.kafka.common.message.ShareGroupHeartbeatRequestData;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 import org.apache.kafka.server.authorizer.AuthorizableRequestContext;
 

@@ -94,8 +94,13 @@ final class MarkerFence {
                     if (error == Errors.NONE && link != null && !isLedAndOpen(link, partition)) {
                         error = Errors.NOT_LEADER_OR_FOLLOWER;
                     }
-                    boolean mayBeLinked = link != null || (Coordinator.isOffsets(partition) && !view.links().isEmpty());
-                    if (error != Errors.NONE || (mayBeLinked && Clients.sendsMarkers(request.context()) && isRepeat(marker, partition))) {
+                    boolean mayBeLinked = link != null
+                            || (Coordinator.isOffsets(partition)
+                                    && !view.links().isEmpty());
+                    if (error != Errors.NONE
+                            || (mayBeLinked
+                                    && Clients.sendsMarkers(request.context())
+                                    && isRepeat(marker, partition))) {
                         refused.computeIfAbsent(marker.producerId(), id -> new HashMap<>())
                                 .put(partition, error);
                     }
@@ -154,7 +159,8 @@ final class MarkerFence {
             return false;
         }
         synchronized (Internals.lock(log.get())) {
-            return (MarkerRequests.endOneEpoch(List.of(marker)) && log.get().hasOngoingTransaction(marker.producerId(), marker.producerEpoch()))
+            return (MarkerRequests.endOneEpoch(List.of(marker))
+                            && log.get().hasOngoingTransaction(marker.producerId(), marker.producerEpoch()))
                     || log.get()
                             .producerStateManager()
                             .lastEntry(marker.producerId())

@@ -1,6 +1,5 @@
 package io.twinlog.agent.producers;
 
-import java.util.Collections;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Doubts;
 import io.twinlog.agent.broker.Health;
@@ -26,6 +25,7 @@ import io.twinlog.core.report.Problem;
 import io.twinlog.core.sync.Names;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -223,7 +223,8 @@ public final class LostMarkers {
     void sweep() {
         try {
             find();
-            List<Suspect> due = new ArrayList<>(suspects.values().stream().filter(this::isDue).toList());
+            List<Suspect> due = new ArrayList<>(
+                    suspects.values().stream().filter(this::isDue).toList());
             // One that always fails must not always come first.
             Collections.shuffle(due);
             ask(due.stream().filter(suspect -> suspect.fates.isEmpty()).toList());

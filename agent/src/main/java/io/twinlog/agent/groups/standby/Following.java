@@ -1,6 +1,5 @@
 package io.twinlog.agent.groups.standby;
 
-import io.twinlog.core.groups.ShareOffsets;
 import io.twinlog.agent.groups.coordinator.Coordinator;
 import io.twinlog.agent.groups.coordinator.OpenOffsets;
 import io.twinlog.agent.groups.coordinator.Shard;
@@ -8,6 +7,7 @@ import io.twinlog.core.NoAnswer;
 import io.twinlog.core.groups.GroupAccess;
 import io.twinlog.core.groups.GroupLedger;
 import io.twinlog.core.groups.GroupMark;
+import io.twinlog.core.groups.ShareOffsets;
 import io.twinlog.core.groups.WriterGroup;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkSpec;
@@ -150,7 +150,12 @@ public final class Following {
         replacedFor = link.spec();
         wroteNanos = System.nanoTime();
         skipped = outcome.skipped();
-        conflicts = outcome.live().stream().filter(ledger::has).map(ShareOffsets::owner).distinct().sorted().toList();
+        conflicts = outcome.live().stream()
+                .filter(ledger::has)
+                .map(ShareOffsets::owner)
+                .distinct()
+                .sorted()
+                .toList();
     }
 
     /** After a switchover its own offsets are one, and it may be failed over to. After a failover they count lost records. */
