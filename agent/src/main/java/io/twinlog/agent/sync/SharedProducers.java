@@ -1,5 +1,6 @@
 package io.twinlog.agent.sync;
 
+import io.twinlog.agent.broker.Writes;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Clients;
 import io.twinlog.agent.broker.LinkView;
@@ -38,7 +39,6 @@ import scala.jdk.javaapi.CollectionConverters;
  */
 final class SharedProducers {
     private static final Duration SWEEP_PAUSE = Duration.ofSeconds(30);
-    private static final int PRODUCER_ID_OFFSET = 43;
 
     private final Broker broker;
     private final LocalMetadata metadata;
@@ -131,7 +131,7 @@ final class SharedProducers {
     private boolean note(Request request) {
         String connection = request.context().connectionId();
         if (!connections.containsKey(connection)) {
-            long id = producerId((ProduceRequest) request.body());
+            long id = Writes.producerId((ProduceRequest) request.body());
             if (ProducerIdRanges.isShared(id) && !mayWrite(request)) {
                 return false;
             }
@@ -169,18 +169,6 @@ final class SharedProducers {
                                 .authorize(request.context(), AclOperation.WRITE, ResourceType.TOPIC, topic));
     }
 
-    private static long producerId(ProduceRequest request) {
-        for (var topic : request.data().topicData()) {
-            for (var partition : topic.partitionData()) {
-                if (partition.records() instanceof MemoryRecords records
-                        && records.sizeInBytes() >= DefaultRecordBatch.RECORD_BATCH_OVERHEAD) {
-                    // Read in place: a malformed batch is for Kafka to refuse.
-                    return records.buffer().getLong(records.buffer().position() + PRODUCER_ID_OFFSET);
-                }
-            }
-        }
-        return RecordBatch.NO_PRODUCER_ID;
-    }
 
     private void forgetClosed() {
         if (connections.isEmpty()) {
