@@ -29,4 +29,3 @@ A super user sees neither effect. The names then stay closed, and the cut-over w
 
 - The destination's own wide ACLs apply to migrated names too, as to any new topic.
 - A transactional ID without ACLs, and a name that is made later, follow the destination's default.
-- An ACL on one transactional ID crosses even if the destination uses that ID itself.

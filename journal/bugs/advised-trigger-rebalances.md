@@ -1,7 +1,7 @@
 # The manual's own setting made groups rebalance at a lossless failover
 
 IDs: history-3
-State: the advice is mended; open for a trigger that is shorter than the outage
+State: the advice is mended; open for a trigger that is shorter than the outage, as on stock Kafka
 Found by: a model checking clients' records under faults
 
 ## How it showed
@@ -14,7 +14,10 @@ Java's timer runs until a Metadata request succeeds, and a failover takes longer
 
 ## Fix
 
-The manual gives consumers 30 s, and no code changed. Producers and admin clients keep 2 s. So does the drill, whose workload a second reader would not have eased. Shorter waits in the broker were not tried, since no answer can succeed before there is a writer.
+The manual gives consumers 30 s, and no code changed. Producers and admin clients keep 2 s. So does the drill, whose workload a second reader would not have eased. [Stock Kafka does the same](../clients-on-stock-kafka.md) when no broker answers for longer than the trigger.
+
+A cure was built and dropped: a standby without a writer answered a waiting member's Metadata from its last view, which resets the timer. With a trigger of 15 s and a failover after 17 s, 0 and then 3 of 8 members lost their partitions, against 8 without it.
+The client queues a look-up of its coordinator at each poll, the standby holds each for 3 s, and the Metadata request waits behind a dozen. Still to try: answer those queued look-ups at once. No cure can help a trigger that fires before the client has left a silent broker.
 
 **Cost:** among many silent brokers a consumer may now take 30 s to leave. That was not measured. A failover that comes over 30 s late still rebalances such a group. The published figures for a silent region were taken with the old setting.
 

@@ -1,7 +1,7 @@
 # One cluster's administrator got the other's password
 
 IDs: field-4, 0.5.0 K162
-State: partly fixed
+State: fixed for ACLs; a deleted user is named, and a new password is not
 Found by: a model testing permissions and following listeners
 
 ## How it showed
@@ -20,7 +20,17 @@ Only `ClusterAction` by name kept a principal from crossing.
 
 `cases/permissions/what_does_not_cross.py`, which fails on 0.3.0.
 
-## Cost
+## Its revocations
 
-Nothing of such a principal crosses any more, its revocations included. That is open, and `revocation_of_a_mighty_user.py` is its expected failure.
-Nothing tells such an application from a cluster's brokers, whom a revocation from afar could stop.
+Nothing of such a principal crossed any more, so a flip gave an application its revoked access back. The standby now takes the writer's denials and revoked grants for it, and no grant (`MergePlan.restricted`).
+
+| Option | Why not |
+|---|---|
+| Mirror all of its ACLs | An upgrade would widen access, and the standby would refuse its own administrator's grants |
+| Let the standby's revocations cross too | Nothing refuses a tool that prunes them there |
+| Delete its user too | Brokers may log in by it. `check` fails instead, until the operator has deleted it |
+
+Super users stay out, and so do the logins by which the clusters call each other, since the mirror needs their grants.
+A model testing this found three flaws, by reading. A new driver did not know those logins, so it now waits for the other cluster's first call. A revocation from 0.5.0 removed a later grant, so such a one is only named.
+And `check` now names a grant that the writer has made again.
+`revocation_of_a_mighty_user.py` fails without this. Left: its password and its rights on the cluster are each cluster's own, and nothing compares them.

@@ -22,7 +22,7 @@ Nor does an ACL that reaches a link which the other cluster writes: its placehol
 Two other ways were thought through, and not built. A failing `check` would have left the topic open. A list of closed names for the standby's authorizer would have ended with the link, or with the agent.
 
 For the two that get none, `check` now fails (`standby-opens`). The writer offers the placeholders that it withholds, which name no principal, and the standby names those
-whose names no ACL of its own closes. In the other direction `standby-closes` names a wildcard on transactional IDs, on a cluster that writes no link (`standby_closes_transactional_ids.py`), but no prefix or single ID: nothing says which of the standby's are its own applications'.
+whose names no ACL of its own closes. In the other direction `standby-closes` names a wildcard on transactional IDs, on a cluster that writes no link (`standby_closes_transactional_ids.py`). Any other ACL on them may be for the standby's own applications, so it is named only if the writer's coordinators have such an ID (`UsedIds`).
 
 ## Test
 

@@ -1,7 +1,7 @@
 # An exactly-once Connect source failed for good at a quick failover
 
-IDs: cli2-4, bflip3-2
-State: fixed; open for workers with another `client.id` or a heartbeat interval over 3 s, and now and then while the old writer is up
+IDs: cli2-4, bflip3-2, 0.5.0 K82
+State: fixed; open for tasks with their own `client.id` or `transactional.id`, and for a heartbeat interval over 10 s
 Found by: a model testing clients and connectors
 
 ## How it showed
@@ -22,15 +22,15 @@ their heartbeats meanwhile (`ConnectTasks`).
 The first attempt hid the coordinator from every Connect cluster for ten seconds after a failover. The workers' sessions ran out too, so the leader held their tasks back
 for `scheduled.rebalance.max.delay.ms`, five minutes.
 
-Only the default client IDs show a broker that a client is a task or a worker, and it is not told a worker's heartbeat interval. For other workers, the failover's runbook says to restart failed tasks.
+In 1 of 28 failovers of a live writer, a default worker found its coordinator all through the 10 s. Probably the old writer named it. Both clusters now hide it, by replacing the answer.
+If the task has not come back 30 s later, they do so once more, for 30 s. A worker is no longer told by its client ID: the group's coordinator confirms that the group is Connect's, and it is hidden from everybody.
 
-In 1 of 28 failovers of a live writer, a default worker found its coordinator all through the 10 s, and its tasks stayed FAILED. Probably the old writer named it, since only the new one's brokers hide it.
-Left to try: hide it there too, and look again afterwards. By reading, that must replace the answer, since a following listener gives its own before `ConnectTasks` sees the request.
+Only a task's default IDs tell a broker its group, and it is not told a worker's heartbeat interval. For other tasks, the failover's runbook says to restart them.
 
 ## Test
 
-`cases/producers/connect_source.py` requires the task to go on, unless its worker kept finding the coordinator. It is then expected to fail for a worker with its own `client.id`.
+`cases/producers/connect_source.py` has idle tasks at a lossy failover. `connect_source_in_a_transaction.py` has a lossless one, and a worker with its own ID and 9 s between heartbeats. Neither forces the old writer's answer.
 
 ## Cost
 
-Every task of that Connect cluster restarts, about 15 s after the first one has failed, and pauses for some seconds.
+Every task of that Connect cluster restarts, about 15 s after the first one has failed, and pauses for some seconds. If the failed task is removed meanwhile, the others pause a second time, for 30 s.

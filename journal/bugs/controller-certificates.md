@@ -1,21 +1,25 @@
-# `check` does not warn of a controller listener's certificate
+# `check` did not warn of a controller listener's certificate
 
-IDs: none
-State: open
+IDs: 0.5.0 K72
+State: fixed
 Found by: a model reading the readiness checks
 
 ## How it showed
 
-By reading only. `certificate-expires` covers the listeners that a broker registers, `peer.*`, `witness.*` and the witness.
+`certificate-expires` covered the listeners that a broker registers, `peer.*`, `witness.*` and the witness.
 
 ## Cause
 
-No broker registers a controller listener, and nobody asks the controllers.
+No broker registers a controller listener, and nobody asked the controllers.
 
 ## Fix
 
-None. A call by which the driver asks each controller for its certificates was written, but never run, and is left out.
+The driver makes a TLS handshake with each voter every 30 s. A call that returns the key store was written earlier, and never run; it would show the file and not what is presented.
 
 ## Test
 
-None.
+`cases/permissions/controller_certificate.py`.
+
+## Left
+
+A certificate that had expired before this driver first looked fails the handshake, and is not named. Nor is one that a broker has only for dialling controllers.

@@ -13,7 +13,7 @@ Found by: a model testing failovers on separate machines, and the refused 0.4.0
 | A pair, failed over | 3 | 24 |
 | One cluster of stock Kafka, where a fourth broker takes over | 9 | 32 |
 
-A new client that first tries a silent standby waits alike. That, and transactional producers at 2 x 48, were not run again.
+A new client that first tries a silent standby waits alike. That, and transactional producers at 2 x 48, were not run again. Transactional producers [stay on stock Kafka too](../clients-on-stock-kafka.md).
 
 ## Cause
 

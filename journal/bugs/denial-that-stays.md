@@ -14,7 +14,7 @@ A principal had `All` on both clusters, and on the writer a denial for a linked 
 
 ## Fix
 
-It names denials too, unless the link excludes the principal. They still do not cross: a denial for one cluster's administrator or brokers could stop the other's.
+It names denials too, unless the link excludes the principal. Since 0.5.1 the writer's denials also cross, so this is for one that the standby has deleted.
 
 ## Test
 

@@ -18,7 +18,7 @@ Before the fence, the login asks for one topic name of each kind that the source
 
 ## Test
 
-`cases/migration/hidden_from_the_login.py`.
+`cases/migration/hidden_from_the_login.py`. Its check for this fails on 0.5.0 when it is run by itself.
 
 ## Cost
 

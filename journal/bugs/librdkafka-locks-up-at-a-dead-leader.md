@@ -1,5 +1,6 @@
 # A librdkafka consumer locks up if its new leader dies at once
 
+IDs: 0.5.0 K114, 0.5.0 K92
 State: open, as on stock Kafka
 Found by: killing the new writer under load, 50 ms after a switchover
 
@@ -27,9 +28,17 @@ A switchover moves every leader at once, so a death just after it exposes every 
 
 ## Fix
 
-None in a broker. It could go on listing the dead IDs, but the checks would then wait out their 60 s in every such consumer, to spare one in fifty. That was not tried.
+None. Two cures were built, for 20 s after a cluster takes its clients back, and both were dropped. Each row is one run, with 150 consumers of 64 partitions whose new leader refused connections and then died.
+
+| The dead cluster's IDs | Consumers that stopped |
+|---|---|
+| Leave the list, as today | 1 |
+| Stay, with a live broker's address | 13 |
+| Stay, with their own addresses | 2 |
+
+No stacks were taken. By the source, any failure of that broker's connection also hands its partitions to their new leader, so leaving the list is probably not needed for the deadlock.
 No record is lost or skipped. A group gives the member's partitions to the others after its session, and the process must be restarted.
 
 ## Test
 
-`by-hand/reader_of_a_dead_leader.py` is an expected failure, on stock Kafka.
+`by-hand/reader_of_a_dead_leader.py` is an expected failure on stock Kafka, and `readers_at_a_take_back.py` on a pair.

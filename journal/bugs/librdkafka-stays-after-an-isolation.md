@@ -1,7 +1,7 @@
 # A few transactional librdkafka producers stand still after an isolated writer's failover
 
 IDs: apps-6
-State: open
+State: fixed
 Found by: a model testing clients and connectors
 
 ## How it showed
@@ -10,12 +10,19 @@ Found by: a model testing clients and connectors
 
 ## Cause
 
-Not traced. The client had just dropped the old writer's brokers, which the Metadata answers no longer list. Not tried on stock Kafka.
+The logs of two such producers showed them waiting for their group's old coordinator, which had left the list of brokers. The client looks for another only when some connection opens or closes.
+By its source it forgets that coordinator at every error but "loading", and that is the error with which the isolated writer withdrew its answer to their offsets.
 
 ## Fix
 
-The hope was that [hanging up on requests for topics](old-writer-teaches-its-topics.md) would cure it. It did not: in three runs with that change, 0, 1 and 1 of 100 stood in `send_offsets_to_transaction`. Still to try: list the old writer's IDs to librdkafka for some seconds more.
+On a following listener, librdkafka is told `COORDINATOR_NOT_AVAILABLE` instead, for a transaction's offsets only.
+
+The first hope was that [hanging up on requests for topics](old-writer-teaches-its-topics.md) would cure it. In three runs with that change, 0, 1 and 1 of 100 still stood in `send_offsets_to_transaction`, and 2 in a fourth.
 
 ## Test
 
-`by-hand/librdkafka_leaves_an_isolated_writer.py`, an expected failure. It is a race, and too costly for the build.
+`cases/clients/withdrawn_offsets.py` requires the error. `by-hand/librdkafka_leaves_an_isolated_writer.py` is the race itself; with the fix, all 100 went on in each of three runs.
+
+## Cost
+
+One more look-up for each such retry.

@@ -1,7 +1,7 @@
 # A migration keeps nothing of what its source loses, and missed later commits
 
 IDs: 0.5.0 K62
-State: partly fixed
+State: fixed
 Found by: a model reading the migration's code
 
 ## How it showed
@@ -14,8 +14,13 @@ A migration has no quarantine, since that belongs to a link. Only records were w
 
 ## Fix
 
-The cut-over stores a digest of each unfenced group's offsets, and `migrate status` names those that have changed. The dropped records are still not kept. Stopping the copy instead was not built: it needs a command with which the operator accepts the loss.
+The cut-over stores a digest of each unfenced group's offsets, and `migrate status` names those that have changed. The copy's leader saves what it drops in its log directory, as segments that Kafka ignores, and `migrate status` names them (`DroppedRecords`). A topic that starts again keeps its segments by hard links.
+Stopping the copy instead would break the promise that it follows the source, and needs a command with which the operator accepts the loss.
 
 ## Test
 
-`cases/migration/hidden_from_the_login.py` for the groups. `source_loses_records.py` is the expected failure.
+`cases/migration/hidden_from_the_login.py` for the groups, and `source_loses_records.py`.
+
+## Cost
+
+The files stay until an operator deletes them, and are on one disk only. A source that was restored costs a second copy of each log that differs.

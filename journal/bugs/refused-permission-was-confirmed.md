@@ -18,7 +18,7 @@ Each merge keeps, by link, what it could not apply. While there is any, the stan
 
 ## Test
 
-`cases/permissions/refused_denial.py`.
+`cases/permissions/refused_denial.py`, and `unknown_group_setting.py` for a group's settings.
 
 ## Cost
 

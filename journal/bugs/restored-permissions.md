@@ -1,6 +1,6 @@
 # A restored cluster honours revoked users and grants
 
-IDs: K77, 0.5.0 K66, 0.5.0 K67
+IDs: K77, 0.5.0 K64, 0.5.0 K65, 0.5.0 K66, 0.5.0 K67
 State: partly fixed
 Found by: a model testing release 0.3.0 by reading its code and journal
 
@@ -21,16 +21,19 @@ A direct listener beside unlinked topics must stay open through an ordinary rest
 A restored writer opened the logs that the standby found unchanged, and the revocations came back by themselves. That was taken for a race of one round trip, and a first case with 9,000 revocations never lost it.
 But a writer that cannot log in to the standby served a revoked user for as long as that lasted. The standby now has the writer merge its permissions before it confirms any log.
 
-A standby's backup from its last two stamps, or from behind a cut line, still passes for new. Brokers with copied files could refuse the witness's word; that has not been tried.
-So does any backup of the standby if the writer is restored too and the witness then restarts, since nobody remembers a later stamp. The protocol's simulation reached that [at seed 2231](../only-a-named-cause-degrades.md#checks).
+A standby's backup from its last two stamps, or from behind a cut line, passed for new. So did any backup if the writer was restored too and the witness then restarted, which the simulation reached [at seed 2231](../only-a-named-cause-degrades.md#checks).
+A broker whose files are copies now refuses the witness's word. That alone would miss a volume's snapshot, so a standby's brokers also raise the pulse that a writer's do, and take the word only if their disks have the last one.
+The simulation has no disks' pulses, and this rule is not in it. Left: a snapshot from the last second, or any once the witness has restarted.
+
+A broker that is not confirmed also hangs up on a request that describes a linked group. It still lists the names of topics and groups, and describes topics: a short list would be a wrong answer, and none would stop the unlinked applications.
 
 ## Test
 
 `cases/permissions/restored_standby_grants.py`. It also requires that the revocation applies again once the line is back.
 `restored_standby_logins.py` has the hang-up; without it the revoked user listed the topic.
-`restored_writer_grants.py` has the writer. `recent_backup_of_a_standby.py` is the expected failure.
+`restored_writer_grants.py` has the writer. `recent_backup_of_a_standby.py` has a snapshot and a copy; without the fixes each served the denied user, and described the group.
 
 ## Cost
 
-A standby that restarts as a whole, out of reach of both the writer and a witness that has heard the writer, cannot be read until a failover.
+A standby that restarts as a whole, out of reach of both the writer and a witness that has heard the writer, cannot be read until a failover. Nor can one whose files were moved, or that lost its last pulses with its power, while the writer is away.
 A restored writer stays closed until it can dial the standby.

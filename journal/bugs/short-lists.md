@@ -17,7 +17,7 @@ A broker that did not write answered with an empty share, as the writer's broker
 Only a standby that has served nobody for five seconds gives an empty share, and only to a client that is told of both clusters (`Listings`). Others get `NOT_COORDINATOR`.
 librdkafka lists from old metadata, so a connection on which it was served is closed.
 
-The tester's control gave one short list of groups at a broker's restart too, which was not traced. The tester also saw `listTransactions` throw "Unexpected key set". By the client's source it does so whenever a broker hangs up on that call. That was not run on stock Kafka.
+The tester's control gave one short list of groups at a broker's restart too, which was not traced. The tester also saw `listTransactions` throw "Unexpected key set". By the client's source it does so whenever a broker hangs up on that call. [Stock Kafka does the same](../clients-on-stock-kafka.md) when a broker stops.
 
 ## Test
 

@@ -1,7 +1,7 @@
 # Streams is slow to leave a silent region, or shuts down, with the manual's settings
 
-IDs: cli3-4
-State: open
+IDs: cli3-4, 0.5.0 K118
+State: open; not seen at a lossless failover [with today's settings](../clients-on-stock-kafka.md)
 Found by: a model testing clients and connectors
 
 ## How it showed
@@ -11,7 +11,7 @@ Streams 3.9.1 often had no result after 190 s; that was not traced.
 
 ## Cause
 
-By their logs both are in the client; there was no control on stock Kafka. The assignor calls `describeTopics`, and the admin client sleeps on its silent socket until the call's deadline of 60 s, whatever its request timeout.
+By their logs both are in the client; one control on stock Kafka showed neither. The assignor calls `describeTopics`, and the admin client sleeps on its silent socket until the call's deadline of 60 s, whatever its request timeout.
 And the 2 s trigger can empty the main consumer's metadata while it assigns.
 
 ## Fix

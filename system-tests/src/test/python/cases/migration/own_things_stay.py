@@ -44,6 +44,7 @@ def check():
             {
                 "what was only copied outlasts the source's": followed,
                 "an own group's commit is erased": new.committed("audit", "orders") == 2,
+                "an offset that the source lacks is not named": soon(lambda: "audit" in str(new.migrate("status")), 20),
                 "the operator's ACLs are gone": set(MOVED) <= new.acls(),
                 "an own producer is locked out": pays(own),
                 "an ACL that does not cross is not named": "LITERAL billing" in str(said),

@@ -49,6 +49,8 @@ def check():
             "a grant crossed": NEW not in acls(west),
             "the standby's deletion reached the writer": PRUNED in acls(east),
         }
+        finish(east.create_acls([acl(text) for text in GRANTS]))
+        checks["a grant that is made again is not named"] = soon(lambda: "User:mirror ALLOW" in checked(p.west)[1])
         revoke(east, DENIAL)
         checks["the standby keeps a lifted denial"] = soon(lambda: DENIAL not in acls(west))
 

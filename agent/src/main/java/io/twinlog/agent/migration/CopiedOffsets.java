@@ -47,10 +47,9 @@ final class CopiedOffsets {
                 }
             }
         });
-        onlyHere = source.keySet().stream()
-                .filter(group -> !concerned.containsKey(group))
-                .toList();
-        Set<String> live = new HashSet<>(local.spread(migration, concerned, gone, renew));
+        LocalOffsets.Untaken untaken = local.spread(migration, concerned, gone, renew);
+        onlyHere = source.keySet().stream().filter(group -> !concerned.containsKey(group) || untaken.beyond().contains(group)).toList();
+        Set<String> live = untaken.live();
         gone.keySet().removeAll(live);
         gone.forEach((group, offsets) -> copied.computeIfPresent(group, (same, known) -> {
             offsets.forEach(offset -> known.remove(offset.name()));
@@ -65,6 +64,6 @@ final class CopiedOffsets {
         return Stream.of(onlyHere)
                 .filter(groups -> !groups.isEmpty())
                 .map(groups ->
-                        "Only this cluster has offsets of " + Names.some(groups) + " for the copies, and they stay.");
+                        "These groups have offsets for the copies that the source lacks, and those stay unless you delete them here: " + Names.some(groups) + ".");
     }
 }

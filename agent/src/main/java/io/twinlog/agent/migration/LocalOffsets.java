@@ -1,5 +1,6 @@
 package io.twinlog.agent.migration;
 
+import java.util.stream.Stream;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.call.Access;
@@ -66,10 +67,21 @@ final class LocalOffsets {
             Map<String, List<GroupOffset>> groups,
             boolean renew,
             @Nullable Map<String, List<GroupOffset>> gone)
-            implements Call<Untaken> {}
+            implements Call<Untaken> {
+        List<GroupOffset> goneOf(String group) {
+            return gone == null ? List.of() : gone.getOrDefault(group, List.of());
+        }
+    }
 
-    /** @param live the groups that were left alone, since they have members here */
-    record Untaken(Set<String> live) {}
+    /**
+     * @param live the groups that were left alone, since they have members here
+     * @param beyond those that keep an offset for a copy which the source lacks
+     */
+    record Untaken(Set<String> live, Set<String> beyond) {
+        Untaken {
+            beyond = Objects.requireNonNullElse(beyond, Set.of());
+        }
+    }
 
     /** Its answer has, as migrated, the groups with an offset for one of these topics, whoever committed it. */
     record SortGroups(Set<Integer> logs, Set<String> topics) implements Call<MigratedAccess.Split> {}
@@ -83,23 +95,25 @@ final class LocalOffsets {
         });
     }
 
-    /** On the driver. Blocks, and returns the groups that have members here. */
-    Set<String> spread(
+    /** On the driver. Blocks. */
+ Untaken spread(
             Migration migration,
             Map<String, List<GroupOffset>> groups,
             Map<String, List<GroupOffset>> gone,
             boolean renew) {
         long offset = broker.view().image().offset();
-        return onCoordinators(logs -> {
-                    Map<String, List<GroupOffset>> its = new TreeMap<>(groups);
+        Untaken all = new Untaken(new HashSet<>(), new HashSet<>());
+ onCoordinators(logs -> { Map<String, List<GroupOffset>> its = new TreeMap<>(groups);
                     its.keySet().removeIf(group -> !logs.contains(coordinator().partitionFor(group)));
                     Map<String, List<GroupOffset>> itsGone = new TreeMap<>(gone);
                     itsGone.keySet().retainAll(its.keySet());
                     return new TakeOffsets(migration.at(), offset, logs, its, renew, itsGone);
                 })
-                .stream()
-                .flatMap(untaken -> untaken.live().stream())
-                .collect(Collectors.toSet());
+                .forEach(some -> {
+            all.live().addAll(some.live());
+            all.beyond().addAll(some.beyond());
+        });
+        return all;
     }
 
     /** On the driver. Blocks, and returns all of this cluster's groups. */
@@ -201,15 +215,21 @@ final class LocalOffsets {
         if (call.gone() == null) {
             live.removeIf(group -> call.groups().getOrDefault(group, List.of()).isEmpty());
         }
-        return new Untaken(live);
+        present.entrySet().removeIf(group -> !keepsMore(migration, call, group.getKey(), group.getValue().join()));
+        return new Untaken(live, present.keySet());
+    }
+
+    private static boolean keepsMore(Migration migration, TakeOffsets call, String group, List<GroupOffset> present) {
+        Set<TopicPartition> known = Stream.concat(call.groups().getOrDefault(group, List.of()).stream(), call.goneOf(group).stream())
+                .map(GroupOffset::name)
+                .collect(Collectors.toSet());
+        return present.stream().anyMatch(offset -> migration.copies(offset.topic()) && !known.contains(offset.name()));
     }
 
     private CompletableFuture<Void> match(
             Migration migration, TakeOffsets call, String group, Set<GroupOffset> present) {
         List<GroupOffset> wanted = call.groups().getOrDefault(group, List.of());
-        Set<TopicPartition> removed = Objects.requireNonNullElse(call.gone(), Map.<String, List<GroupOffset>>of())
-                .getOrDefault(group, List.of())
-                .stream()
+        Set<TopicPartition> removed = call.goneOf(group).stream()
                 .map(GroupOffset::name)
                 .collect(Collectors.toSet());
         List<GroupOffset> changed = wanted.stream()

@@ -1,5 +1,6 @@
 package io.twinlog.core.permissions;
 
+import java.util.function.Predicate;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.sync.AccessEntry;
 import io.twinlog.core.sync.AccessScope;
@@ -95,8 +96,9 @@ public final class MergePlan {
         }
         String peer = carrying.get(0).spec().peerClusterId();
         boolean follows = carrying.stream().anyMatch(this::mirrors);
-        // The last two are an old writer's change, and this cluster's own from before a restore.
-        boolean byWriter = follows
+        // A grant goes only by a revocation that is on its way, or this cluster's own from before a restore. An older one
+        // may have come before the grant, which has no stamp.
+        boolean byWriter = (follows && ours.entry().denies())
                 || theirs.stamp().pending()
                 || theirs.stamp()
                         .lastChanger()
@@ -106,8 +108,8 @@ public final class MergePlan {
         return byWriter && (ours.entry().denies() || !next.exists()) ? next : kept;
     }
 
-    /** What the writer has revoked of such a principal, and only an operator may here, since brokers may log in by it. */
-    public List<Permission> usersDeletedOnWriter(
+    /** What the writer has deleted of such a principal, and only an operator may here: a user, or a grant of unknown age. */
+ public List<Permission> deletedOnWriter(
             Map<String, Permission> local, Map<String, Permission> peer, Set<String> nodes) {
         Set<String> granted = local.values().stream()
                 .filter(acl -> acl.kind() == AccessEntry.Kind.ACL
@@ -117,17 +119,21 @@ public final class MergePlan {
                         && !restricting(acl.entry()).isEmpty())
                 .map(acl -> acl.key().get(0))
                 .collect(Collectors.toSet());
-        return peer.entrySet().stream()
-                .filter(theirs -> theirs.getValue().kind() == AccessEntry.Kind.SCRAM
-                        && !theirs.getValue().exists())
-                .flatMap(theirs -> Stream.ofNullable(local.get(theirs.getKey())))
-                .filter(ours -> ours.exists() && covering(ours.entry()).isEmpty())
-                .filter(ours -> {
-                    String user = "User:" + ours.key().get(0);
-                    return (!nodes.contains(user) || granted.contains(user))
-                            && within(untouchable, ours.entry()).stream().anyMatch(this::mirrors);
-                })
-                .toList();
+        Predicate<String> isApplication = user -> !nodes.contains(user) || granted.contains(user);
+        List<Permission> left = new ArrayList<>();
+        peer.forEach((fingerprint, theirs) -> {
+            Permission ours = local.get(fingerprint);
+            if (theirs.exists() || !theirs.restricts() || ours == null || !ours.exists() || !covering(ours.entry()).isEmpty()) {
+                return;
+            }
+            boolean missed = ours.kind() == AccessEntry.Kind.SCRAM
+                    ? isApplication.test("User:" + ours.key().get(0))
+                    : !theirs.stamp().pending() && !ours.stamp().includes(theirs.stamp());
+            if (missed && within(untouchable, ours.entry()).stream().anyMatch(this::mirrors)) {
+                left.add(ours);
+            }
+        });
+        return left;
     }
 
     /** What the writer has never had, or lost before it was linked. */
@@ -148,7 +154,14 @@ public final class MergePlan {
      */
     public List<Permission> onlyOnWriter(
             Map<String, Permission> local, Map<String, Permission> peer, Set<String> nodes) {
-        MergePlan wider = new MergePlan(links, nodes, peerWrites, ledger);
+        Set<String> unnamed = new HashSet<>(nodes);
+        // A revocation has crossed for these, and a grant that undid it would not.
+        local.values().stream()
+                .filter(ours -> ours.kind() == AccessEntry.Kind.ACL && !ours.exists())
+                .map(ours -> ours.key().get(0))
+                .filter(principal -> !untouchable.contains(principal))
+                .forEach(unnamed::remove);
+        MergePlan wider = new MergePlan(links, unnamed, peerWrites, ledger);
         return peer.entrySet().stream()
                 .filter(theirs -> !local.containsKey(theirs.getKey())
                         || !local.get(theirs.getKey()).exists())

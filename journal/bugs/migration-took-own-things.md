@@ -1,0 +1,29 @@
+# A migration erased the destination's own commits, removed its ACLs, and closed its transactional ID
+
+IDs: secure-1, secure-2, secure-3
+State: fixed
+Found by: a model testing migrations and security
+
+## How it showed
+
+- A group that only the destination had committed on a copy. Two seconds later the offset was gone, and it skipped 50 of 50 records.
+- An operator made ACLs on the destination, and deleted them on the source. They vanished on both.
+- The source's ACL on a transactional ID locked out the destination's producer of that name.
+
+## Cause
+
+Whatever the source lacked counted as deleted there. Kafka stores nothing for an ACL that exists, so the operator's kept the migration's ID. Every single transactional ID counted as the migration's.
+
+## Fix
+
+- The driver deletes only the offsets that it has copied (`CopiedOffsets`). Refusing such commits would have broken applications that check a copy.
+- The controller notes each ACL that a client repeats (`AdoptedAcls`). A new ID would have lifted it for a moment.
+- An ACL on an ID that this cluster's coordinators have does not cross, and is named. The two producers could not share a cluster anyway.
+
+## Test
+
+`cases/migration/own_things_stay.py`, which fails in all three ways without the fixes.
+
+## Cost
+
+An offset that the source deletes while the driver changes stays on the destination. `migrate status` names each group with an offset that the source lacks. Storing what was copied would close that.
