@@ -165,13 +165,22 @@ final class QuarantineStore implements Quarantine {
                     attempts.remove(attemptKey);
                     throw new NoAnswer(source + " was truncated while it was saved");
                 }
-                index.put(INDEX + id, copied);
+                enter(copied);
             }
         }
         earlier.filter(saved -> !saved.equals(saved.droppedIn(link)))
                 .ifPresent(saved -> index.put(INDEX + id, saved.droppedIn(link)));
         attempts.remove(attemptKey);
         return range;
+    }
+
+    /** Another broker may have saved the range meanwhile, and it may have been replayed or purged. */
+    private void enter(Saved own) {
+        ranges.putFirst(own.id(), own)
+                .filter(stands -> !stands.pieces().stream()
+                        .findFirst()
+                        .equals(own.pieces().stream().findFirst()))
+                .ifPresent(other -> removePieces(own));
     }
 
     /** Blocks. Returns the range's ID. */
@@ -189,21 +198,19 @@ final class QuarantineStore implements Quarantine {
             byte[] value = Packet.write(new Piece(id, tail.range().topic(), part));
             offsets.add(pieces.append(storePartition, new LogCalls.Entry(key + "/" + offsets.size(), value)));
         }
-        index.put(
-                INDEX + id,
-                new Saved(
-                        id,
-                        link.name(),
-                        link.generation(),
-                        System.currentTimeMillis(),
-                        tail.topicId(),
-                        tail.range(),
-                        tail.records(),
-                        batches.length,
-                        storePartition,
-                        offsets,
-                        null,
-                        Quarantined.Transactions.OF_A_TAIL));
+        enter(new Saved(
+                id,
+                link.name(),
+                link.generation(),
+                System.currentTimeMillis(),
+                tail.topicId(),
+                tail.range(),
+                tail.records(),
+                batches.length,
+                storePartition,
+                offsets,
+                null,
+                Quarantined.Transactions.OF_A_TAIL));
         return id;
     }
 
@@ -215,25 +222,9 @@ final class QuarantineStore implements Quarantine {
         }
         int storePartition = Math.floorMod(id.hashCode(), pieces.partitions());
         Quarantined.Transactions saved = parts.save(id, cut.suffixEnd(), pieces, storePartition);
-        // Another leader may have saved it meanwhile, and a replay have begun.
-        if (ranges.get(id).isEmpty()) {
-            long now = System.currentTimeMillis();
-            index.put(
-                    INDEX + id,
-                    new Saved(
-                            id,
-                            link.name(),
-                            link.generation(),
-                            now,
-                            topicId,
-                            cut,
-                            0,
-                            0,
-                            storePartition,
-                            List.of(),
-                            null,
-                            saved));
-        }
+        long now = System.currentTimeMillis();
+        enter(new Saved(
+                id, link.name(), link.generation(), now, topicId, cut, 0, 0, storePartition, List.of(), null, saved));
     }
 
     private void store(HeldRanges.Held range, HeldFiles.Contents contents) {
@@ -243,24 +234,20 @@ final class QuarantineStore implements Quarantine {
                 range.key().toString(),
                 absent -> new Attempt(range.id(), pieces, memory, storePartition, suffix.suffixStart()));
         attempt.copy(suffix.topic(), contents);
-        // Another holder may have been asked meanwhile.
-        if (ranges.get(range.id()).isEmpty()) {
-            index.put(
-                    INDEX + range.id(),
-                    new Saved(
-                            range.id(),
-                            range.link(),
-                            range.generation(),
-                            System.currentTimeMillis(),
-                            range.topicId(),
-                            suffix,
-                            attempt.records,
-                            attempt.bytes,
-                            storePartition,
-                            attempt.offsets,
-                            null,
-                            null));
-        }
+
+        enter(new Saved(
+                range.id(),
+                range.link(),
+                range.generation(),
+                System.currentTimeMillis(),
+                range.topicId(),
+                suffix,
+                attempt.records,
+                attempt.bytes,
+                storePartition,
+                attempt.offsets,
+                null,
+                null));
         attempts.remove(range.key().toString());
     }
 
@@ -407,12 +394,7 @@ final class QuarantineStore implements Quarantine {
         }
         events.purged(doomed, caller);
         for (Saved saved : doomed) {
-            Optional<String> attempt = saved.pieces().stream()
-                    .findFirst()
-                    .flatMap(first -> stored(saved.storePartition(), first))
-                    // A power failure under an earlier release may have given the offset to another range.
-                    .filter(record -> piece(record).savedId().equals(saved.id()))
-                    .map(record -> Utils.utf8(record.key()).split("/", 2)[0]);
+
             Quarantined.Transactions parts = saved.transactions();
             if (parts != null && !parts.committers().isEmpty()) {
                 index.put(
@@ -421,12 +403,23 @@ final class QuarantineStore implements Quarantine {
             }
             index.remove(INDEX + saved.id());
             leftovers.purged(saved);
-            attempt.ifPresent(key -> removePieces(saved, key, saved.pieces().size()));
-            if (parts != null) {
-                removePieces(saved, parts.key(), parts.pieces().size());
-            }
+            removePieces(saved);
         }
         return new Listing(doomed);
+    }
+
+    private void removePieces(Saved saved) {
+        saved.pieces().stream()
+                .findFirst()
+                .flatMap(first -> stored(saved.storePartition(), first))
+                // A power failure under an earlier release may have given the offset to another range.
+                .filter(record -> piece(record).savedId().equals(saved.id()))
+                .map(record -> Utils.utf8(record.key()).split("/", 2)[0])
+                .ifPresent(key -> removePieces(saved, key, saved.pieces().size()));
+        Quarantined.Transactions parts = saved.transactions();
+        if (parts != null) {
+            removePieces(saved, parts.key(), parts.pieces().size());
+        }
     }
 
     private void removePieces(Saved saved, String key, int count) {

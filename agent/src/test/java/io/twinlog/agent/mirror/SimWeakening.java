@@ -68,10 +68,12 @@ enum SimWeakening {
     DEPOSED_WRITER_COMPACTS("Cleaning.mayBeDeposed"),
     NEW_COPY_ALLOWS_COMPACTION("Cleaning.mayPutBack"),
     COPY_GOES_ON_WITH_ANOTHER_LEADER("CompactedFollowers.mayMissMarker"),
+    PRODUCERS_CLOCK_HIDES_A_MARKER("!CompactedFollowers.hasBrokersTime"),
     OLD_TIMESTAMPS_EMPTY_A_REPLICA("CompactedFollowers.isRecent"),
     DELETED_RECORDS_STAY_UNCOMPARED("Attacher.dropDeleted"),
     ABSENT_REPLICA_OUTLIVES_A_RESTORE("Aligner.distrustAbsent"),
     LATER_GAP_PASSES_FOR_AN_OLD_ONE("Copy.mayMeetNewGaps"),
+    TORN_SOURCE_LEAVES_A_TRANSACTION_OPEN("Planner.leavesOpenWhatTheSourceLacks"),
     SHORT_COPY_IS_PUT_BACK("!Cutter.wouldOpen"),
     A_HOLE_HIDES_A_RESTORE("SharedPrefixes.unvouched");
 

@@ -35,6 +35,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.apache.kafka.storage.internals.log.LogSegment;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
@@ -53,6 +54,7 @@ public final class Cleaning {
     private final Map<UUID, Holds> holds = new ConcurrentHashMap<>();
 
     private volatile Predicate<String> hasUncrossedSettings = topic -> false;
+    private volatile ToLongFunction<UnifiedLog> retainedFrom = log -> Long.MAX_VALUE;
 
     /** To each broker of the writer: the standby keeps these partitions up to here, whatever happens. */
     record AllowCleaning(UUID link, int generation, Positions below) implements Call<Done> {}
@@ -72,6 +74,11 @@ public final class Cleaning {
     /** Nothing of such a topic expires or is compacted, since that would cross ahead of the settings. */
     public void holdWhile(Predicate<String> hasUncrossedSettings) {
         this.hasUncrossedSettings = hasUncrossedSettings;
+    }
+
+    /** Nothing of a log expires from that offset on. */
+    public void retainFrom(ToLongFunction<UnifiedLog> offset) {
+        retainedFrom = offset;
     }
 
     /** The offset from which a local log must not be compacted. */
@@ -261,12 +268,16 @@ public final class Cleaning {
         return hasUncrossedSettings.test(log.topicPartition().topic()) || AbortedParts.areUnsaved(broker, link, log);
     }
 
-    /** Of the segments that retention would delete, those whose records are deleted already. */
-    public static List<LogSegment> belowStart(UnifiedLog log, List<LogSegment> expired) {
+    /** Of the segments that retention would delete, those that may go. Any may whose records are deleted already. */
+    public List<LogSegment> deletable(UnifiedLog log, List<LogSegment> expired) {
+        long below = Math.max(log.logStartOffset(), mayExpire(log) ? retainedFrom.applyAsLong(log) : 0);
+        if (below == Long.MAX_VALUE) {
+            return expired;
+        }
         List<LogSegment> deletable = new ArrayList<>();
         List<LogSegment> all = expired.isEmpty() ? expired : log.logSegments();
         for (int i = 0; i < expired.size(); i++) {
-            if ((i + 1 < all.size() ? all.get(i + 1).baseOffset() : log.logEndOffset()) <= log.logStartOffset()) {
+            if ((i + 1 < all.size() ? all.get(i + 1).baseOffset() : log.logEndOffset()) <= below) {
                 deletable.add(expired.get(i));
             }
         }
