@@ -1,6 +1,6 @@
 # One cluster's administrator got the other's password
 
-IDs: field-4, 0.5.0 K162
+IDs: field-4, 0.5.0 K162, guards-1, guards-2, guards-3
 State: fixed for ACLs; a deleted user is named, and a new password is not
 Found by: a model testing permissions and following listeners
 
@@ -31,6 +31,6 @@ Nothing of such a principal crossed any more, so a flip gave an application its 
 | Delete its user too | Brokers may log in by it. `check` fails instead, until the operator has deleted it |
 
 Super users stay out, and so do the logins by which the clusters call each other, since the mirror needs their grants.
-A model testing this found three flaws, by reading. A new driver did not know those logins, so it now waits for the other cluster's first call. A revocation from 0.5.0 removed a later grant, so such a one is only named.
+A model testing this found three flaws in its first form (`MergePlanTest`). A new driver did not know those logins, so it now waits for the other cluster's first call. A revocation from 0.5.0 removed a later grant, so such a one is only named.
 And `check` now names a grant that the writer has made again.
 `revocation_of_a_mighty_user.py` fails without this. Left: its password and its rights on the cluster are each cluster's own, and nothing compares them.

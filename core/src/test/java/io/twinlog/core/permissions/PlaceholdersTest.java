@@ -87,7 +87,7 @@ class PlaceholdersTest {
         return Map.of(grant.entry().fingerprint(), grant);
     }
 
-    private static Link link(String name, Phase phase) {
+    static Link link(String name, Phase phase) {
         NameFilter names = new NameFilter(List.of(name + "\\..*"), List.of());
         return Fixtures.link(
                 new LinkSpec(
