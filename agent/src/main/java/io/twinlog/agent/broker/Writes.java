@@ -1,9 +1,10 @@
 package io.twinlog.agent.broker;
 
-import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
+import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.requests.ProduceRequest;
+
 /** Looks into a client's write before Kafka has checked it. */
 public final class Writes {
     private static final int PRODUCER_ID_OFFSET = 43;

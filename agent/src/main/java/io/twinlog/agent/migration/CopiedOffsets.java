@@ -48,7 +48,10 @@ final class CopiedOffsets {
             }
         });
         LocalOffsets.Untaken untaken = local.spread(migration, concerned, gone, renew);
-        onlyHere = source.keySet().stream().filter(group -> !concerned.containsKey(group) || untaken.beyond().contains(group)).toList();
+        onlyHere = source.keySet().stream()
+                .filter(group ->
+                        !concerned.containsKey(group) || untaken.beyond().contains(group))
+                .toList();
         Set<String> live = untaken.live();
         gone.keySet().removeAll(live);
         gone.forEach((group, offsets) -> copied.computeIfPresent(group, (same, known) -> {
@@ -64,6 +67,7 @@ final class CopiedOffsets {
         return Stream.of(onlyHere)
                 .filter(groups -> !groups.isEmpty())
                 .map(groups ->
-                        "These groups have offsets for the copies that the source lacks, and those stay unless you delete them here: " + Names.some(groups) + ".");
+                        "These groups have offsets for the copies that the source lacks, and those stay unless you delete them here: "
+                                + Names.some(groups) + ".");
     }
 }

@@ -1,6 +1,5 @@
 package io.twinlog.agent.migration;
 
-import java.util.stream.Stream;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.call.Access;
@@ -26,6 +25,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.kafka.common.GroupState;
 import org.apache.kafka.common.GroupType;
 import org.apache.kafka.common.TopicPartition;
@@ -96,23 +96,24 @@ final class LocalOffsets {
     }
 
     /** On the driver. Blocks. */
- Untaken spread(
+    Untaken spread(
             Migration migration,
             Map<String, List<GroupOffset>> groups,
             Map<String, List<GroupOffset>> gone,
             boolean renew) {
         long offset = broker.view().image().offset();
         Untaken all = new Untaken(new HashSet<>(), new HashSet<>());
- onCoordinators(logs -> { Map<String, List<GroupOffset>> its = new TreeMap<>(groups);
+        onCoordinators(logs -> {
+                    Map<String, List<GroupOffset>> its = new TreeMap<>(groups);
                     its.keySet().removeIf(group -> !logs.contains(coordinator().partitionFor(group)));
                     Map<String, List<GroupOffset>> itsGone = new TreeMap<>(gone);
                     itsGone.keySet().retainAll(its.keySet());
                     return new TakeOffsets(migration.at(), offset, logs, its, renew, itsGone);
                 })
                 .forEach(some -> {
-            all.live().addAll(some.live());
-            all.beyond().addAll(some.beyond());
-        });
+                    all.live().addAll(some.live());
+                    all.beyond().addAll(some.beyond());
+                });
         return all;
     }
 
@@ -215,12 +216,15 @@ final class LocalOffsets {
         if (call.gone() == null) {
             live.removeIf(group -> call.groups().getOrDefault(group, List.of()).isEmpty());
         }
-        present.entrySet().removeIf(group -> !keepsMore(migration, call, group.getKey(), group.getValue().join()));
+        present.entrySet()
+                .removeIf(group -> !keepsMore(
+                        migration, call, group.getKey(), group.getValue().join()));
         return new Untaken(live, present.keySet());
     }
 
     private static boolean keepsMore(Migration migration, TakeOffsets call, String group, List<GroupOffset> present) {
-        Set<TopicPartition> known = Stream.concat(call.groups().getOrDefault(group, List.of()).stream(), call.goneOf(group).stream())
+        Set<TopicPartition> known = Stream.concat(
+                        call.groups().getOrDefault(group, List.of()).stream(), call.goneOf(group).stream())
                 .map(GroupOffset::name)
                 .collect(Collectors.toSet());
         return present.stream().anyMatch(offset -> migration.copies(offset.topic()) && !known.contains(offset.name()));
@@ -229,9 +233,8 @@ final class LocalOffsets {
     private CompletableFuture<Void> match(
             Migration migration, TakeOffsets call, String group, Set<GroupOffset> present) {
         List<GroupOffset> wanted = call.groups().getOrDefault(group, List.of());
-        Set<TopicPartition> removed = call.goneOf(group).stream()
-                .map(GroupOffset::name)
-                .collect(Collectors.toSet());
+        Set<TopicPartition> removed =
+                call.goneOf(group).stream().map(GroupOffset::name).collect(Collectors.toSet());
         List<GroupOffset> changed = wanted.stream()
                 .filter(offset -> call.renew() || !present.contains(offset))
                 .toList();

@@ -1,9 +1,9 @@
 package io.twinlog.agent.sync;
 
-import io.twinlog.agent.broker.Writes;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Clients;
 import io.twinlog.agent.broker.LinkView;
+import io.twinlog.agent.broker.Writes;
 import io.twinlog.agent.call.Access;
 import io.twinlog.agent.controller.ControllerCalls;
 import io.twinlog.agent.fence.Acknowledgements;
@@ -22,9 +22,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.internals.Topic;
 import org.apache.kafka.common.protocol.ApiKeys;
-import org.apache.kafka.common.record.internal.DefaultRecordBatch;
-import org.apache.kafka.common.record.internal.MemoryRecords;
-import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.InitProducerIdResponse;
 import org.apache.kafka.common.requests.ProduceRequest;
@@ -168,7 +165,6 @@ final class SharedProducers {
                                 .authHelper()
                                 .authorize(request.context(), AclOperation.WRITE, ResourceType.TOPIC, topic));
     }
-
 
     private void forgetClosed() {
         if (connections.isEmpty()) {

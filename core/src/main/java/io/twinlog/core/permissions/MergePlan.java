@@ -1,6 +1,5 @@
 package io.twinlog.core.permissions;
 
-import java.util.function.Predicate;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.sync.AccessEntry;
 import io.twinlog.core.sync.AccessScope;
@@ -11,8 +10,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /** What a cluster must change to agree with the other one, over all of the links between them. */
 public final class MergePlan {
@@ -96,7 +95,8 @@ public final class MergePlan {
         }
         String peer = carrying.get(0).spec().peerClusterId();
         boolean follows = carrying.stream().anyMatch(this::mirrors);
-        // A grant goes only by a revocation that is on its way, or this cluster's own from before a restore. An older one
+        // A grant goes only by a revocation that is on its way, or this cluster's own from before a restore. An older
+        // one
         // may have come before the grant, which has no stamp.
         boolean byWriter = (follows && ours.entry().denies())
                 || theirs.stamp().pending()
@@ -109,7 +109,7 @@ public final class MergePlan {
     }
 
     /** What the writer has deleted of such a principal, and only an operator may here: a user, or a grant of unknown age. */
- public List<Permission> deletedOnWriter(
+    public List<Permission> deletedOnWriter(
             Map<String, Permission> local, Map<String, Permission> peer, Set<String> nodes) {
         Set<String> granted = local.values().stream()
                 .filter(acl -> acl.kind() == AccessEntry.Kind.ACL
@@ -123,7 +123,11 @@ public final class MergePlan {
         List<Permission> left = new ArrayList<>();
         peer.forEach((fingerprint, theirs) -> {
             Permission ours = local.get(fingerprint);
-            if (theirs.exists() || !theirs.restricts() || ours == null || !ours.exists() || !covering(ours.entry()).isEmpty()) {
+            if (theirs.exists()
+                    || !theirs.restricts()
+                    || ours == null
+                    || !ours.exists()
+                    || !covering(ours.entry()).isEmpty()) {
                 return;
             }
             boolean missed = ours.kind() == AccessEntry.Kind.SCRAM

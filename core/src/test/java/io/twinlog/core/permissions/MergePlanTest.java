@@ -1,12 +1,12 @@
 package io.twinlog.core.permissions;
 
-import java.util.List;
-import io.twinlog.core.sync.AccessEntry;
-import java.util.Set;
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.core.link.Phase;
+import io.twinlog.core.sync.AccessEntry;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -29,7 +29,10 @@ class MergePlanTest {
         MergePlan plan = new MergePlan(
                 List.of(PlaceholdersTest.link("eu", phase)), STAYING, Set.of("User:login"), Set.of("eu"), Set.of());
         var grant = new Permission(
-                AccessEntry.Kind.ACL, List.of(principal, "ALLOW", "READ", "TOPIC", "LITERAL", "eu.pay", "*"), "", Stamp.NONE);
+                AccessEntry.Kind.ACL,
+                List.of(principal, "ALLOW", "READ", "TOPIC", "LITERAL", "eu.pay", "*"),
+                "",
+                Stamp.NONE);
         String fingerprint = grant.entry().fingerprint();
         var local = Map.of(fingerprint, grant);
         var peer = Map.of(fingerprint, grant.with(null, Stamp.NONE.after(Map.of(revokedBy, 1L), pending)));
