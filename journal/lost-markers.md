@@ -26,7 +26,10 @@ Where both logs reach back to the epoch's start or to a pause, that is a count, 
 
 The standby's note of a dropped commit marker decides the rest. It is not used after an accepted restore, which gives up the commit's other parts and its decision.
 
-## A wrong guess
+## Wrong guesses
+
+That every earlier transaction has left a marker in the log. A model testing the fix saw that a topic which was made again breaks the count, so that an open transaction passed for an earlier commit.
+The count now begins anew at a gap in the producer's sequence numbers, at a marker that may itself have been written again, and in the offsets log at each election.
 
 That a late marker is harmless to the standby. Its finder of recovery points matches markers to commits by counting, and would have given this one to the producer's next commit. That was seen by reading.
 It now leaves any marker that ends records from before an election to a round.
@@ -40,6 +43,8 @@ A commit that straddles any election or switchover joins the recovery point only
 
 - A version 1 transaction without the standby's note is unproven if its coordinator's log has been compacted since, or if transactions of both outcomes fit.
   If its producer has no other under way there, it stays open and fails `check`. Kafka's tool can only abort it. Otherwise it shares that one's outcome, and the history names it.
+- So is a busy version 1 producer's last transaction, if the coordinator's log may have lost its end too.
+- An earlier transaction that only added the partition, and whose marker is gone, still shifts the count.
 - The standby notes no dropped markers of offsets.
 - A loss that neither the disks nor Kafka's election show is found only when the standby compares. The producer may have written by then.
 - A writer that has no standby yet stores no doubt, so a second election before the repair ends the hold.

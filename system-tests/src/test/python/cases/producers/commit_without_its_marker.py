@@ -10,7 +10,7 @@ from pathlib import Path
 
 from books import come_back, lost
 from coordinators import ONE_LOG
-from lib import main, need, pair, read, until
+from lib import admin, main, need, pair, read, until
 from markers import Unmarked, batches, segment
 from nodes import checked
 from pipelines import stable_offset
@@ -29,6 +29,16 @@ def aborted_in(p):
     return sorted(each["topic"] for event in events(p, "failover") for each in event["report"]["aborted_transactions"])
 
 
+def begin_in_a_new_topic(p, name):
+    """The producer's earlier commit has gone with an earlier topic of that name."""
+    p.topics(**{name: 1})
+    payer, east = Payer(p.east, name, 1, name).pay(), admin(p.east)
+    need(payer.add("later") == 0, "inconclusive: the commit was not completed")
+    east.delete_topics([name])[name].result(60)
+    p.topics(**{name: 1})
+    until(lambda: payer.add(name) == payer.produce(name, 1) == 0, "a record in the new topic")
+
+
 def lose_markers(p):
     """Returns the commits, of which the last two have offsets."""
     idle, busy, added, aborted, live = (Unmarked(p, name, 1) for name in ("idle", "busy", "added", "aborted", "live"))
@@ -43,6 +53,7 @@ def lose_markers(p):
     added.add("added")
     for one in (*joined, aborted):
         one.add("later")
+    begin_in_a_new_topic(p, "remade")
 
     p.lag()
     for one in unsent:
@@ -76,7 +87,7 @@ def through_a_failover(p):
 
     until(lambda: all(high_watermark(p.west, one.name) > 1 for one in commits), "their markers")
     wrong = [tear for one in commits for tear in one.tears(p.west)]
-    for topic, due in (("aborted", ["r1"]), ("live", ["r0"])):
+    for topic, due in (("aborted", ["r1"]), ("live", ["r0"]), ("remade", [])):
         if (shown := read(p.west, topic)) != due:
             wrong.append(f"{topic} shows {shown}")
     for one in commits[-2:]:
@@ -84,10 +95,10 @@ def through_a_failover(p):
             wrong.append(f"{one.name} committed offset 1, and its group has {offset}")
     need(not wrong, "; ".join(wrong))
     # A slow coordinator's answers join the report after the opening.
-    until(lambda: aborted_in(p) == ["joined1", "joined2", "later", "live"], "a report of the open transactions alone")
+    until(lambda: aborted_in(p) == ["joined1", "joined2", "later", "live", "remade"], "a report of the open transactions alone")
     come_back(p, "east")
     _, saved = lost(p, "west")
-    need(saved["unacknowledged"] == 4, f"the quarantine has other than the four aborted records: {saved}")
+    need(saved["unacknowledged"] == 5, f"the quarantine has other than the five aborted records: {saved}")
 
 
 def abort_by_hand(servers, payer, topic):

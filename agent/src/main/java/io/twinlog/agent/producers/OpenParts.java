@@ -1,5 +1,6 @@
 package io.twinlog.agent.producers;
 
+import io.twinlog.core.link.Internal;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.log.Batches;
 import io.twinlog.agent.log.Logs;
@@ -24,23 +25,53 @@ final class OpenParts {
     private final Map<Long, Trail> byProducer = new HashMap<>();
     private long sinceMs = Career.WHOLE;
     private long nextOffset;
+    private int leaderEpoch;
+
+    /** Its records have a broker's time, and no sequence numbers. */
+    private final boolean isOffsets;
 
     private static final class Trail {
         final AbortedTransaction open;
         final Deque<OpenPart.Marker> markers = new ArrayDeque<>();
         long droppedMs = Career.WHOLE;
-        boolean hasRecords;
+        int nextSequence;
+
+        /** Of its first record since its last marker; -1 if there is none. */
+        int leaderEpoch = -1;
 
         Trail(AbortedTransaction open) {
             this.open = open;
         }
+
+        /** Earlier transactions may have left no marker here, as in a topic that was made again. */
+        void forget() {
+            markers.clear();
+            droppedMs = Career.NOT_YET;
+        }
+
+        void mark(RecordBatch marker) {
+            if (leaderEpoch >= 0 && leaderEpoch < marker.partitionLeaderEpoch()) {
+                // It may have been written again, long after its transaction.
+                markers.clear();
+                droppedMs = marker.maxTimestamp();
+            } else {
+                droppedMs = Math.min(droppedMs, marker.maxTimestamp());
+                markers.add(new OpenPart.Marker(marker.maxTimestamp(), leaderEpoch >= 0));
+            }
+            leaderEpoch = -1;
+            if (markers.size() > MAX_MARKERS) {
+                droppedMs = markers.remove().timeMs();
+            }
+        }
     }
 
-    private OpenParts() {}
+    private OpenParts(boolean isOffsets) {
+        this.isOffsets = isOffsets;
+    }
 
     /** Blocks. */
     static List<OpenPart> read(LinkView view, UnifiedLog log, List<AbortedTransaction> open) {
-        OpenParts reader = new OpenParts();
+        OpenParts reader = new OpenParts(Internal.isInternal(log.topicPartition().topic()));
         open.forEach(one -> reader.byProducer.put(one.producerId(), new Trail(one)));
         LongSummaryStatistics firsts =
                 open.stream().mapToLong(AbortedTransaction::firstOffset).summaryStatistics();
@@ -60,27 +91,31 @@ final class OpenParts {
     }
 
     private void visit(RecordBatch batch) {
-        if (Logs.holeEnd(batch) > nextOffset) {
+        if (Logs.holeEnd(batch) > nextOffset || (isOffsets && batch.partitionLeaderEpoch() > leaderEpoch)) {
             sinceMs = Career.NOT_YET;
-            byProducer.values().forEach(trail -> trail.markers.clear());
+            byProducer.values().stream()
+                    .filter(trail -> batch.baseOffset() <= trail.open.firstOffset())
+                    .forEach(trail -> trail.markers.clear());
         }
         nextOffset = batch.nextOffset();
-        // Only a marker has a broker's time.
-        if (batch.isControlBatch() && sinceMs == Career.NOT_YET) {
+        leaderEpoch = batch.partitionLeaderEpoch();
+        if ((batch.isControlBatch() || isOffsets) && sinceMs == Career.NOT_YET) {
             sinceMs = batch.maxTimestamp();
         }
         Trail trail = byProducer.get(batch.producerId());
         if (trail == null
-                || batch.baseOffset() >= trail.open.firstOffset()
+                || batch.baseOffset() > trail.open.firstOffset()
                 || batch.producerEpoch() != trail.open.producerEpoch()) {
             return;
         }
         if (batch.isControlBatch()) {
-            trail.markers.add(new OpenPart.Marker(batch.maxTimestamp(), trail.hasRecords));
+            trail.mark(batch);
+            return;
         }
-        trail.hasRecords = !batch.isControlBatch();
-        if (trail.markers.size() > MAX_MARKERS) {
-            trail.droppedMs = trail.markers.remove().timeMs();
+        if (!isOffsets && batch.baseSequence() != trail.nextSequence) {
+            trail.forget();
         }
+        trail.nextSequence = batch.lastSequence() + 1;
+        trail.leaderEpoch = trail.leaderEpoch < 0 ? leaderEpoch : trail.leaderEpoch;
     }
 }

@@ -195,7 +195,8 @@ class LogSimulationTest {
     @ParameterizedTest
     @CsvSource({"4061998, converges", "4074768, last-copy-kept"})
     void knownIssueAnEmptiedReplicaLeavesNoCopy(long seed, String promise) throws Exception {
-        assertThat(run(SimWeakening.NONE, seed))
+        // That fix only turns the first seed's schedule away from this fault.
+        assertThat(run(SimWeakening.TORN_SOURCE_LEAVES_A_TRANSACTION_OPEN, seed))
                 .hasValueSatisfying(failure -> assertThat(failure).startsWith(promise));
     }
 
