@@ -15,6 +15,7 @@ from markers import Unmarked, batches, segment
 from nodes import checked
 from pipelines import stable_offset
 from restores import accept_loss, await_problem
+from settling import Payer
 from synchronous import await_zero_loss, high_watermark, make_synchronous
 from wire import NOT_LEADER, Wire, compact
 
