@@ -39,6 +39,6 @@ One call for each coordinator, if a deleted topic does not come to rest. Until s
 No outcome is guessed. A transaction is still listed as partial:
 
 - in the standby's copy, if the link was not waiting for the standby at the deletion. The writer's copy has the commit;
-- in the new writer's copy after a lossy failover, which may have aborted it;
+- in either copy after a lossy failover, which may have aborted it. The first form forgot the old writer's, as a model testing the fix found;
 - if its coordinator or its partition had no leader at the decision;
 - if it aborted.

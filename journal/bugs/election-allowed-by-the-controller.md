@@ -20,7 +20,7 @@ It used to go by Kafka's flag of an unclean election too. But with one replica t
 
 ## Cost
 
-While a controller runs 0.5.0, an election that only a file allows needs `link accept-restore`.
+While any node of the writer runs 0.5.0, brokers judge as before. The first form did not, and so closed such a log in mid-upgrade; a model testing the fix found that.
 
 ## Test
 

@@ -1,9 +1,11 @@
 """Transactions end after one of their topics has been deleted. Both clusters' kept copies must have their part of a commit,
-also of one that follows a switchover, and need no flag for it. An abort must not pass for its producer's next commit."""
+also of one that follows a switchover, and need no flag for it. An abort must not pass for its producer's next commit.
+Nor may an old writer restore a commit that a lossy failover has aborted."""
 
 from confluent_kafka import Producer
+from confluent_kafka.admin import NewTopic
 
-from lib import QUIET, admin, attempt, main, need, pair, read, until, write
+from lib import QUIET, admin, attempt, create_topic, main, need, pair, read, until, write
 from synchronous import await_zero_loss
 
 ENDINGS = ("committed", "moved", "aborted")
@@ -28,6 +30,21 @@ def restored(cluster, topic):
     write(cluster, name, ["last"])
     until(lambda: "last" in read(cluster, name), "the restored topic")
     return partial, read(cluster, name)[:-1]
+
+
+def check_a_lost_commit(p, payer):
+    west = admin(p.west)
+    create_topic(west, NewTopic("lost", 2, p.brokers))
+    begin(payer, "lost", "receipts")
+    west.delete_topics(["lost"])["lost"].result(60)
+    p.lag()
+    payer.commit_transaction(60)
+    p.act("kill", "west")
+    p.command("failover", p.east, "--accept-loss")
+    p.act("heal", "east")
+    p.act("start", "west")
+    until(lambda: attempt("rejoin", "--bootstrap-server", p.west).returncode == 0, "the rejoin")
+    need(restored(p.west, "lost") == (True, []), "the old writer restores half of a transaction that was aborted")
 
 
 def check():
@@ -57,6 +74,7 @@ def check():
             if (result[1] != [] if key[1] == "aborted" else result != (False, ["paid"]))
         }
         need(not wrong, f"a restored topic lacks its part of a confirmed commit, or shows an abort: {wrong}")
+        check_a_lost_commit(p, payers["moved"])
         return "the commits are whole"
 
 

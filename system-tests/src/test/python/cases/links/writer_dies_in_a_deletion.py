@@ -1,6 +1,9 @@
 """The writer dies in the middle of a topic's deletion, twice, and nobody repeats the request. After each lossless failover
-the topic must be gone, or whole: with its group's offset, and its part of a commit that was confirmed meanwhile."""
+the topic must be gone, or whole: with its group's offset, and its part of a commit that was confirmed meanwhile.
+It then dies in a deletion of records and returns without it, and a switchover must keep those records."""
 
+import signal
+import struct
 import time
 from pathlib import Path
 
@@ -8,10 +11,11 @@ from confluent_kafka import Producer
 from confluent_kafka.admin import NewTopic
 
 from deleting import Deletion, kept_copies, plain_failover, send_signal, topic_names
-from lib import QUIET, admin, attempt, committed, create_topic, main, need, pair, patiently, read, say, until
+from lib import QUIET, admin, attempt, comes_true, committed, create_topic, main, need, pair, patiently, read, say, until
 from linking import commit
-from nodes import nodes
+from nodes import metadata_log, nodes
 from synchronous import Attempt, await_zero_loss, make_synchronous
+from wire import Wire, text
 
 
 def controllers(p, cluster):
@@ -88,6 +92,25 @@ def after_the_standby_has_deleted(p):
     need(offset < 0, f"a new topic of that name begins with the old one's offset, {offset}")
 
 
+def in_a_deletion_of_records(p):
+    """The standby's controller sleeps until the writer is dead, and then stores the new start."""
+    before = read(p.east, "debits")
+    send_signal(controllers(p, "west"), signal.SIGSTOP)
+    body = struct.pack(">i", 1) + text("debits") + struct.pack(">iiqi", 1, 0, 3, 30_000)
+    Attempt(lambda: Wire(p.east).error(21, 1, body, 0))
+    time.sleep(2)
+    send_signal(nodes(p, "east"))
+    send_signal(controllers(p, "west"), signal.SIGCONT)
+    until(lambda: b'"start":{"offset":3' in metadata_log(p, "west"), "the standby stores the start")
+    p.act("kill", "east/101")
+    p.act("start", "east")
+    await_zero_loss(p)
+    need(read(p.east, "debits") == before, "inconclusive: the writer deleted the records")
+    comes_true(lambda: b'"start":{"offset":0' in metadata_log(p, "west"), 30)
+    p.command("switchover", p.west)
+    need(read(p.west, "debits") == before, "a switchover deleted records that the writer still served")
+
+
 def rejoin(p, cluster):
     p.act("start", cluster)
     until(lambda: attempt("rejoin", "--bootstrap-server", getattr(p, cluster)).returncode == 0, "the rejoin")
@@ -101,6 +124,7 @@ def check():
         make_synchronous(p, "never")
         before_the_standby_has_deleted(p)
         after_the_standby_has_deleted(p)
+        in_a_deletion_of_records(p)
         return "the topic was whole after one failover, and gone after the other"
 
 

@@ -11,6 +11,7 @@ import io.twinlog.agent.mirror.align.AddedTopics;
 import io.twinlog.agent.mirror.copy.Homecoming;
 import io.twinlog.agent.mirror.copy.Stalls;
 import io.twinlog.agent.mirror.copy.Tap;
+import io.twinlog.agent.mirror.cut.UnappliedStarts;
 import io.twinlog.agent.mirror.replicas.Assurances;
 import io.twinlog.agent.mirror.replicas.Cleaning;
 import io.twinlog.agent.mirror.writer.EarlierAcceptances;
@@ -63,7 +64,9 @@ final class MirrorChores {
             forEachLink(mirror.shortWriters::ask);
         });
         broker.threads().repeat("stalled-stamps", Restores.EVERY, () -> forEachConfirmedLink(mirror.restores::standIn));
+        UnappliedStarts starts = new UnappliedStarts();
         broker.threads().repeat("lost-marks", Duration.ofSeconds(2), () -> {
+            forEachLink(link -> starts.tidy(link, mirror.copies(link)));
             forEachLink(this::compareClosedAgain);
             forEachLink(link -> mirror.marks.tidy(link, mirror.copies(link)));
         });

@@ -19,6 +19,7 @@ import io.twinlog.core.report.PartitionLag;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
@@ -298,6 +299,15 @@ public final class Copy {
     public boolean isLevelSince(long nanos) {
         Long since = levelSinceNanos;
         return since != null && nanos - since > 0;
+    }
+
+    /** Empty unless the source is answering. */
+    public OptionalLong heardStart() {
+        Tap current = tap;
+        return current != null && current.isLive() && current.feed().isAnswering()
+                ? OptionalLong.of(
+                        Math.max(sourceStart, current.source().log().lineage().start()))
+                : OptionalLong.empty();
     }
 
     public long sourceEnd() {

@@ -15,6 +15,7 @@ import io.twinlog.core.link.Positions;
 import io.twinlog.core.store.Json;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * The log starts that a standby has confirmed before its copies could take them. A copy deletes records only behind the
@@ -88,11 +89,29 @@ public final class ConfirmedStarts {
 
     private static long startOf(LinkView view, Link link, Leader leader) {
         long own = leader.log().logStartOffset();
-        return view.attachment(link.name(), key(leader.id()), Confirmed.class)
+        return stored(view, link, leader)
                 .filter(note ->
                         note.countsIn(view, link) && !Logs.lineage(leader.log()).lacks(note.start()))
                 .map(note -> Math.max(own, note.start().offset()))
                 .orElse(own);
+    }
+
+    static Optional<Confirmed> stored(LinkView view, Link link, Leader leader) {
+        return view.attachment(link.name(), key(leader.id()), Confirmed.class);
+    }
+
+    /** Blocks. One that has been raised meanwhile stays. */
+    static synchronized void lower(Link link, Leader leader, Confirmed note, long start) {
+        Broker broker = leader.broker();
+        if (stored(broker.view(), link, leader).equals(Optional.of(note))) {
+            Confirmed lower = new Confirmed(
+                    note.log(),
+                    note.generation(),
+                    note.restore(),
+                    Logs.lineage(leader.log()).position(start));
+            Attachments.store(broker, link, Map.of(key(leader.id()), Json.write(lower)));
+            broker.service(Restores.class).awaitCommitted();
+        }
     }
 
     private static String key(PartitionId log) {

@@ -97,9 +97,12 @@ public final class DoubtedLogs implements Doubts {
             return;
         }
         PartitionId id = WrittenLogs.id(view, name).orElseThrow();
-        // Kafka's flag can outlast its election, so it counts only beside a controller that notes none.
-        boolean allowed = (suspect || view.protocol() < ProtocolVersion.SIXTH)
-                && UncleanSettings.isAllowedInMetadata(view, name.topic()).orElse(false);
+        // Kafka's flag and this broker's file can mislead, so they count only beside a controller that notes none.
+        boolean allowed = view.protocol() < ProtocolVersion.SIXTH
+                ? UncleanSettings.allows(broker, view, name.topic())
+                : suspect
+                        && UncleanSettings.isAllowedInMetadata(view, name.topic())
+                                .orElse(false);
         for (Link link : isSpoken(view) ? WrittenLogs.linksOf(view, name.topic()) : List.<Link>of()) {
             uncleanEpochs.put(id, state.leaderEpoch);
             if (allowed && !standings.closes(link, id)) {

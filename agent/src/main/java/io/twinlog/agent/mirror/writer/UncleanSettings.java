@@ -54,7 +54,7 @@ public final class UncleanSettings {
         }
     }
 
-    private static boolean allows(Broker broker, LinkView view, String topic) {
+    static boolean allows(Broker broker, LinkView view, String topic) {
         return isAllowedInMetadata(view, topic).orElse(broker.server().config().uncleanLeaderElectionEnable());
     }
 
