@@ -4,6 +4,7 @@ import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.fence.UnlinkedGroups;
 import io.twinlog.agent.groups.coordinator.Coordinator;
 import io.twinlog.agent.groups.coordinator.Shard;
+import io.twinlog.agent.groups.coordinator.StandbyShareMembers;
 import io.twinlog.agent.groups.coordinator.Subscriptions;
 import io.twinlog.core.call.Done;
 import io.twinlog.core.groups.GroupAccess;
@@ -11,6 +12,7 @@ import io.twinlog.core.groups.Note;
 import io.twinlog.core.groups.ShareOffsets;
 import java.util.ArrayList;
 import java.util.List;
+import org.apache.kafka.common.message.ShareGroupHeartbeatRequestData;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 import org.apache.kafka.server.authorizer.AuthorizableRequestContext;
 
@@ -22,6 +24,7 @@ final class OwnMembers {
     OwnMembers(Broker broker, Coordinator.Finder coordinators) {
         this.broker = broker;
         this.coordinators = coordinators;
+        broker.provide(StandbyShareMembers.class, new StandbyShareMembers());
     }
 
     /** Returns whether the link has no say in this request. */
@@ -29,6 +32,9 @@ final class OwnMembers {
         boolean follows = shard.follows(client);
         boolean unlinked = !follows && shard.isUnlinked(group, Subscriptions.askedFor(request));
         broker.service(UnlinkedGroups.class).note(group, unlinked);
+        if (request instanceof ShareGroupHeartbeatRequestData && !follows && shard.access() == GroupAccess.COPIES) {
+            broker.service(StandbyShareMembers.class).heard(shard.link(), group);
+        }
         Coordinator coordinator =
                 unlinked || marks(shard, group, follows).isEmpty() ? null : coordinators.of(shard.link(), group);
         if (coordinator != null) {
