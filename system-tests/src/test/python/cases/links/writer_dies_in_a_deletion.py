@@ -11,7 +11,21 @@ from confluent_kafka import Producer
 from confluent_kafka.admin import NewTopic
 
 from deleting import Deletion, kept_copies, plain_failover, send_signal, topic_names
-from lib import QUIET, admin, attempt, comes_true, committed, create_topic, main, need, pair, patiently, read, say, until
+from lib import (
+    QUIET,
+    admin,
+    attempt,
+    comes_true,
+    committed,
+    create_topic,
+    main,
+    need,
+    pair,
+    patiently,
+    read,
+    say,
+    until,
+)
 from linking import commit
 from nodes import metadata_log, nodes
 from synchronous import Attempt, await_zero_loss, make_synchronous
