@@ -41,7 +41,7 @@ A backup from before a second link closes for its first link too. A former witne
 
 ## Since 0.5.1
 
-`check` fails with `link-id-unset` while a broker's file lacks the setting, or names a deleted link. The install steps and the sandbox set it. `link.id=none` is the operator's word that no such backup exists.
+Once an upgrade has ended, `check` fails with `link-id-unset` while a broker's file lacks the setting, or names a deleted link. The install steps and the sandbox set it. `link.id=none` is the operator's word that no such backup exists.
 `backup_with_link_id.py` tests that. A backup from before a second link [hears of it from the witness](backup-before-a-change-of-topics.md#since-051).
 
 A former witness that neither cluster has reached since the change still grants to a backup. It knows just what a witness knows that was cut off from both while the writer restarted, and that one has promised to grant.

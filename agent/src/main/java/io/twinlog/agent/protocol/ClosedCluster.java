@@ -1,5 +1,7 @@
 package io.twinlog.agent.protocol;
 
+import io.twinlog.core.call.ProtocolVersion;
+
 import io.twinlog.agent.Agent;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Component;
@@ -78,12 +80,13 @@ public final class ClosedCluster implements Component {
         return broker.network().call(Address.CONTROLLER, call, TIMEOUT);
     }
 
+    /** Only a warning during an upgrade, whose steps may wait for a check that passes. */
     private void report(Link link, Health.Report report) {
         if (!Agent.settings().guardsBackups(serving.ignored())) {
             report.problems()
                     .add(new Problem(
                             "link-id-unset",
-                            true,
+                            broker.protocolWith(link) >= ProtocolVersion.SIXTH,
                             "A broker of cluster " + broker.clusterId()
                                     + " has no link.id of a present link, so a backup from before the link would take writes.",
                             "Put link.id=" + link.spec().id()

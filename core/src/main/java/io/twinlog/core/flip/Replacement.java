@@ -1,5 +1,9 @@
 package io.twinlog.core.flip;
 
+import io.twinlog.core.Futures;
+
+import io.twinlog.core.NoAnswer;
+
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.twinlog.core.Refusal;
@@ -58,7 +62,28 @@ final class Replacement {
                 .thenCompose(found -> lacksLink(link, found, call)
                         .thenCompose(lacks -> lacks
                                 ? offer(link, found.spec(), call, orderedBy)
-                                : readdress(link, found.spec(), orderedBy)));
+                                : introduce(found, call, orderedBy).thenCompose(known -> readdress(link, found.spec(), orderedBy))));
+    }
+
+    /** A backup may be from before this cluster was itself installed again. */
+    private CompletableFuture<Done> introduce(Link found, Operator.ReplaceStandby call, String orderedBy) {
+        Link backup = pilots.contacts(found).peer();
+        String id = site.cluster.clusterId();
+        return backup == null || backup.spec().peerClusterId().equals(id)
+                ? completedFuture(Done.DONE)
+                : site.call(Address.peer(found.spec()), new DriverCalls.RenameWriter(found, id, call.writerBootstrap(), orderedBy), Site.LONG);
+    }
+
+    /** On that backup. A replacement raises the revision, so a cluster that was itself replaced cannot come back this way. */
+    CompletableFuture<Done> renameWriter(DriverCalls.RenameWriter call) {
+        Link own = site.link(call.writer().spec().id()).orElseThrow(() -> new NoAnswer("the link is gone"));
+        if (own.spec().peerClusterId().equals(call.clusterId())) {
+            return completedFuture(Done.DONE);
+        }
+        if (own.state().agreement().revision() >= call.writer().state().agreement().revision()) {
+            throw new Refusal("The other cluster has since given link '" + own.name() + "' to cluster " + own.spec().peerClusterId() + ", in place of this one.");
+        }
+        return site.commit(Transitions.renameWriter(own, call)).thenApply(stored -> Done.DONE);
     }
 
     /** A backup that has the link may have been restored at other addresses. */
@@ -122,7 +147,7 @@ final class Replacement {
                                         + "taken over and deleted it. If it is certain to take no writes, run "
                                         + "'twinlog link replace-standby --vouch-peer-dead'.");
                     }
-                    return LinkCreation.fit(site, peers, spec, theirs);
+                    return LinkCreation.fit(site, peers, spec, theirs).exceptionallyCompose(failure -> CompletableFuture.failedFuture(explained(link, failure)));
                 })
                 .thenCompose(fit -> prepare(link, standby, fit, call.producersRestarted()))
                 .thenCompose(prepared -> site.commit(
@@ -130,6 +155,13 @@ final class Replacement {
                                 link, spec, new Change(Change.Kind.CREATE, theirs, witness, orderedBy)),
                         FirstCopy.noted(link, Logbook.note(site, link, "standby-replaced", summary))))
                 .thenCompose(this::awaitStandby);
+    }
+
+    /** A link of the same name that is in the way is one that was deleted after the backup. */
+    private static Throwable explained(Link link, Throwable unfit) {
+        return Futures.cause(unfit) instanceof Refusal && Futures.message(unfit).contains("'" + link.name() + "'")
+                ? new Refusal(Futures.message(unfit) + " If that is an earlier link on a backup, run 'twinlog link delete --vouch-peer-dead' there, and repeat this.")
+                : unfit;
     }
 
     private CompletableFuture<Done> prepare(

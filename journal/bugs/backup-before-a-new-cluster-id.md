@@ -1,0 +1,24 @@
+# A backup did not know the other cluster under its new ID
+
+State: fixed
+IDs: secure-6, secure-7, secure-8
+Found by: a model testing backups and restores
+
+## How it showed
+
+East was backed up, west was installed again under a new ID and took over, and east was restored. `link replace-standby` reported success, and east could never rejoin (secure-6).
+A vouched failover there was accepted while west wrote, and deposed it (secure-7).
+
+A backup from before the link was deleted and made again was refused with advice about listeners (secure-8).
+
+## Cause
+
+The backup went on dialling the old ID, and an answer under another ID counted as silence.
+
+## Fix
+
+`replace-standby` tells such a backup the writer's ID. Vouching is refused while the cluster at the peer's addresses has the link, under whatever ID. The third refusal now also names the way on: delete the earlier link on the backup.
+
+## Test
+
+`cases/links/backup_before_a_new_cluster_id.py`, and `by-hand/backup_of_an_earlier_link.py`.
