@@ -1,7 +1,5 @@
 package io.twinlog.agent.protocol;
 
-import io.twinlog.core.call.ProtocolVersion;
-
 import io.twinlog.agent.Agent;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Component;
@@ -10,6 +8,7 @@ import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.call.Access;
 import io.twinlog.core.Call;
 import io.twinlog.core.call.Address;
+import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.Serving;
 import io.twinlog.core.report.Problem;

@@ -1,11 +1,9 @@
 package io.twinlog.core.flip;
 
-import io.twinlog.core.Futures;
-
-import io.twinlog.core.NoAnswer;
-
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.twinlog.core.Futures;
+import io.twinlog.core.NoAnswer;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Done;
@@ -62,7 +60,8 @@ final class Replacement {
                 .thenCompose(found -> lacksLink(link, found, call)
                         .thenCompose(lacks -> lacks
                                 ? offer(link, found.spec(), call, orderedBy)
-                                : introduce(found, call, orderedBy).thenCompose(known -> readdress(link, found.spec(), orderedBy))));
+                                : introduce(found, call, orderedBy)
+                                        .thenCompose(known -> readdress(link, found.spec(), orderedBy))));
     }
 
     /** A backup may be from before this cluster was itself installed again. */
@@ -71,7 +70,10 @@ final class Replacement {
         String id = site.cluster.clusterId();
         return backup == null || backup.spec().peerClusterId().equals(id)
                 ? completedFuture(Done.DONE)
-                : site.call(Address.peer(found.spec()), new DriverCalls.RenameWriter(found, id, call.writerBootstrap(), orderedBy), Site.LONG);
+                : site.call(
+                        Address.peer(found.spec()),
+                        new DriverCalls.RenameWriter(found, id, call.writerBootstrap(), orderedBy),
+                        Site.LONG);
     }
 
     /** On that backup. A replacement raises the revision, so a cluster that was itself replaced cannot come back this way. */
@@ -80,8 +82,10 @@ final class Replacement {
         if (own.spec().peerClusterId().equals(call.clusterId())) {
             return completedFuture(Done.DONE);
         }
-        if (own.state().agreement().revision() >= call.writer().state().agreement().revision()) {
-            throw new Refusal("The other cluster has since given link '" + own.name() + "' to cluster " + own.spec().peerClusterId() + ", in place of this one.");
+        if (own.state().agreement().revision()
+                >= call.writer().state().agreement().revision()) {
+            throw new Refusal("The other cluster has since given link '" + own.name() + "' to cluster "
+                    + own.spec().peerClusterId() + ", in place of this one.");
         }
         return site.commit(Transitions.renameWriter(own, call)).thenApply(stored -> Done.DONE);
     }
@@ -147,7 +151,8 @@ final class Replacement {
                                         + "taken over and deleted it. If it is certain to take no writes, run "
                                         + "'twinlog link replace-standby --vouch-peer-dead'.");
                     }
-                    return LinkCreation.fit(site, peers, spec, theirs).exceptionallyCompose(failure -> CompletableFuture.failedFuture(explained(link, failure)));
+                    return LinkCreation.fit(site, peers, spec, theirs)
+                            .exceptionallyCompose(failure -> CompletableFuture.failedFuture(explained(link, failure)));
                 })
                 .thenCompose(fit -> prepare(link, standby, fit, call.producersRestarted()))
                 .thenCompose(prepared -> site.commit(
@@ -160,7 +165,9 @@ final class Replacement {
     /** A link of the same name that is in the way is one that was deleted after the backup. */
     private static Throwable explained(Link link, Throwable unfit) {
         return Futures.cause(unfit) instanceof Refusal && Futures.message(unfit).contains("'" + link.name() + "'")
-                ? new Refusal(Futures.message(unfit) + " If that is an earlier link on a backup, run 'twinlog link delete --vouch-peer-dead' there, and repeat this.")
+                ? new Refusal(
+                        Futures.message(unfit)
+                                + " If that is an earlier link on a backup, run 'twinlog link delete --vouch-peer-dead' there, and repeat this.")
                 : unfit;
     }
 
