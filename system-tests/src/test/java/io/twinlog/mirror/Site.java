@@ -3,6 +3,7 @@ package io.twinlog.mirror;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.twinlog.client.KafkaConnection;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.twinlog.Brokers;
 import io.twinlog.lab.sandbox.Node;
@@ -100,8 +101,12 @@ record Site(Sandbox sandbox, String name) {
     }
 
     KafkaConsumer<String, String> consumer(TopicPartition partition) {
+        return consumer(partition, "");
+    }
+
+    private KafkaConsumer<String, String> consumer(TopicPartition partition, String clientId) {
         KafkaConsumer<String, String> consumer = new KafkaConsumer<>(
-                settings(Map.of("isolation.level", "read_committed", "auto.offset.reset", "none")),
+                settings(Map.of("isolation.level", "read_committed", "auto.offset.reset", "none", "client.id", clientId)),
                 new StringDeserializer(),
                 new StringDeserializer());
         consumer.assign(List.of(partition));
@@ -132,7 +137,16 @@ record Site(Sandbox sandbox, String name) {
 
     /** What a read-committed consumer sees. */
     List<String> read(TopicPartition partition) {
-        try (var consumer = consumer(partition)) {
+        return read(partition, "");
+    }
+
+    /** The same on an old writer, which serves only Twinlog's own readers. */
+    List<String> readWithSuffix(TopicPartition partition) {
+        return read(partition, KafkaConnection.CLIENT_ID);
+    }
+
+    private List<String> read(TopicPartition partition, String clientId) {
+        try (var consumer = consumer(partition, clientId)) {
             List<String> records = new ArrayList<>();
             long end = consumer.endOffsets(List.of(partition)).get(partition);
             eventually().until(() -> {
