@@ -47,6 +47,8 @@ For five minutes every group without a note now starts just before the loss wind
 ## Cost
 
 A `latest` group that really is new in those five minutes gets all that has survived or was written since the loss began.
+And any new member that asks for its offsets, and then for the log's end before it fetches, is told that earlier end: 10 for 30, as a model testing the fix found.
+Its question is the same request as a reset to `latest`, and we took the skip for the worse fault.
 A member's first "no offset" waits for a call to each leader and one write. For a moment after a failover, a client with a returning member's principal and client ID is told too low an end. A static member that never commits reads all of its own run again.
 A member whose start is lost also gets the records of up to a second before the loss window, or 4 s if the leader has restarted.
 If the leader was down when the loss began, it gets all since that broker stopped.

@@ -44,7 +44,10 @@ On a following listener, every plain commit without a member is now refused unti
 
 To refuse all such commits would stop sound consumers after every reconnection, for ever. So the doubt is only about an offset that dates from the failover and lies below the cut, and ends with the first commit that is stored.
 Where a group has no offset it lasts five minutes. A refusal is noted, and so outlasts the coordinator and later flips.
-**Left:** a pipeline whose first commit on the new writer comes after the next flip, or after five minutes if all its commits were lost. And one that reads its offsets and does not go back.
+At first only the connection that had read the offsets was believed. A model testing the fix restarted a broker, and a sound consumer was refused 10 of 10 commits.
+So a consumer's fetch of a doubted offset is noted too, with its principal, client ID and address.
+
+**Left:** a pipeline whose first commit on the new writer comes after the next flip, or after five minutes if all its commits were lost. And one that reads its offsets and does not go back, or whose namesake on the same host reads them.
 
 The failover's runbook has the steps that keep these applications right.
 
@@ -56,7 +59,7 @@ The failover's runbook has the steps that keep these applications right.
 
 ## Cost
 
-A running `assign()` consumer that was behind the cut has its commits refused until it is restarted, also if it writes no results. So has a sound one that reconnects between its start and its first commit there. `check` names them.
+A running `assign()` consumer that was behind the cut has its commits refused until it is restarted, also if it writes no results. So has a sound one that does not ask for stable offsets, and reconnects before its first commit there. `check` names them.
 
 One more leader epoch for each partition in which such a consumer has an old buffer, seeks past the cut before it fetches, or closes. After switchovers alone, closing costs one in five minutes at most.
 For five minutes after a failover, or a leader's restart in that generation, so does a Java consumer that starts past the cut from a seek or an offset without an epoch. It waits up to 3 s for that epoch, and so for the controller.

@@ -10,10 +10,10 @@ what a client's request rests on, it takes the safe answer:
 import struct
 import time
 
-from confluent_kafka import KafkaError, KafkaException, TopicPartition
+from confluent_kafka import Consumer, KafkaError, KafkaException, TopicPartition
 from confluent_kafka.admin import OffsetSpec
 
-from lib import Java, admin, main, missing, named, need, pair, patiently, read, until, write
+from lib import QUIET, Java, admin, main, missing, named, need, pair, patiently, read, until, write
 from logs import commit, extent
 from polling import Polling, finish, stored
 from relays import Relay
@@ -68,6 +68,18 @@ def judge_deletion(p):
     return [] if deletes(client) else ["a deletion is refused although its client has listed offsets"]
 
 
+def judge_reconnection(p):
+    """A consumer takes its position on the new writer, and commits on another connection."""
+    settings = {"bootstrap.servers": p.clients, "group.id": "restarted", "client.id": "restarted", **QUIET}
+    first, second = Consumer(settings), Consumer(settings)
+    first.committed([TopicPartition("orders", 0)], 60)
+    try:
+        patiently(lambda: second.commit(offsets=[TopicPartition("orders", 0, 10)], asynchronous=False))
+        return []
+    except KafkaException as refused:
+        return [f"a consumer that has resumed is refused once it reconnects: {refused}"]
+
+
 def judge_old_java(p, new_epoch):
     wire, group, member = Wire(p.west, software="apache-kafka-java"), compact("busy"), compact("m" * 22)
     wire.release = "4.2.0"
@@ -113,6 +125,7 @@ def check():
         write(p.east, "orders", ORDERS, **{"linger.ms": 1000})
         write(p.east, "jobs", named("job", 0, 10))
         write(p.east, "alerts", ["old"])
+        commit(p.east, "restarted", "orders", 5)
         commit(p.east, "auditor", "jobs", 10)
         relays = [Relay(p, "orders", group, "assign") for group in ("known", "unknown")]
         work(relays[:1], 2)
@@ -130,7 +143,7 @@ def check():
         wrong = judge_old_writer(p, "while it is cut off")
         p.act("kill", "east")
 
-        wrong += judge_deletion(p) + judge_old_java(p, report["generation"] * BAND)
+        wrong += judge_deletion(p) + judge_reconnection(p) + judge_old_java(p, report["generation"] * BAND)
         work(relays, 2)
         if answers(relays[0])[-1].startswith("refused"):
             until(lambda: "known, unknown" in problems(p, "group_commits_refused"), "status names the pipelines")

@@ -44,6 +44,8 @@ public record Note(Kind kind, String group, Slot subject) {
         DELIVERED,
         /** A consumer that is no member was refused a commit in this partition, and none has been stored since. */
         REFUSED,
+        /** The consumer whose name has the hash in its offset has taken its position there since the failover. */
+        RESUMED,
         /** In the generation in its offset, all members of this classic group send their heartbeats often. */
         QUICK,
         /** The start that was noted at the time in its offset stands in for an earlier one, which nobody knows. */

@@ -1,5 +1,6 @@
 package io.twinlog.agent.groups.coordinator;
 
+import java.util.Set;
 import io.twinlog.core.groups.Commit;
 import io.twinlog.core.groups.GroupAccess;
 import io.twinlog.core.groups.GroupMark;
@@ -26,6 +27,9 @@ public final class Notes {
     public static final long WINDOW_MS = GroupMark.Failover.RECENT.toMillis();
 
     private static final Note REJOIN = Note.on(Note.Kind.REJOINED, "");
+
+    /** What consumers have made of their records may be lost, and dismissed groups count their generations anew. */
+    private static final Set<Note.Kind> VOID_AFTER_A_LOSS = Set.of(Note.Kind.DELIVERED, Note.Kind.RESUMED, Note.Kind.QUICK);
 
     private final Shard shard;
     private final String holder;
@@ -140,8 +144,7 @@ public final class Notes {
             }
         });
         if (cuts.lossy()) {
-            // The results of delivered records may be lost, and dismissed groups count their generations anew.
-            notes.keySet().removeIf(note -> note.kind() == Note.Kind.DELIVERED || note.kind() == Note.Kind.QUICK);
+            notes.keySet().removeIf(note -> VOID_AFTER_A_LOSS.contains(note.kind()));
             groups.forEach((name, group) -> addMissingStarts(cuts, name, group.kept(), notes));
             notes.replaceAll((note, value) -> note.kind() == Note.Kind.START
                     ? failedOver(cuts, earliest(note, Start.of(value), crossed), groups.get(note.group()))
@@ -195,7 +198,7 @@ public final class Notes {
         return switch (note.kind()) {
             case START -> isNeededStart(note, group, retentionMs);
             case REJOINED -> isRejoinNoted();
-            case AWAITED, LOST_TAIL, CLEARED, REFUSED -> isYoungerThan(note, retentionMs);
+            case AWAITED, LOST_TAIL, CLEARED, REFUSED, RESUMED -> isYoungerThan(note, retentionMs);
             case RETURNED, DELETING -> isYoungerThan(note, WINDOW_MS);
             case DISMISSED -> isYoungerThan(note, Memberships.pollLimitMs(group));
             case BEHIND -> group != null || get(Note.on(Note.Kind.LOST_TAIL, "")) != null;

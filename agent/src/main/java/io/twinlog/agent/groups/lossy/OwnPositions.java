@@ -1,5 +1,8 @@
 package io.twinlog.agent.groups.lossy;
 
+import org.apache.kafka.common.requests.RequestContext;
+import io.twinlog.agent.broker.Clients;
+import java.util.Objects;
 import io.twinlog.agent.groups.coordinator.Admission;
 import io.twinlog.agent.groups.coordinator.CommitRequest;
 import io.twinlog.agent.groups.coordinator.Shard;
@@ -27,9 +30,10 @@ public final class OwnPositions {
     private OwnPositions() {}
 
     /** Whether a client that has not read the group's offsets is refused. It then stays so, through any later flip. */
-    static boolean refuses(Shard shard, CommitRequest request, Returns returns) {
+    static boolean refuses(Shard shard, RequestContext client, CommitRequest request, Returns returns) {
         List<Note> doubted = request.entries().stream()
-                .filter(entry -> mayPassLostResults(shard, request.group(), entry))
+                .filter(entry -> mayPassLostResults(shard, request.group(), entry.slot(), entry.position().offset()))
+                .filter(entry -> !hasResumed(shard, client, request.group(), entry.slot()))
                 .map(entry -> note(request.group(), entry.slot()))
                 .toList();
         if (!doubted.stream().allMatch(note -> shard.notes().isYoungerThan(note, NAMED.toMillis() / 2))) {
@@ -41,8 +45,26 @@ public final class OwnPositions {
         return !doubted.isEmpty();
     }
 
-    private static boolean mayPassLostResults(Shard shard, String group, CommitRequest.Entry entry) {
-        Slot slot = entry.slot();
+    /** A consumer that is no member is given these offsets. Its first commit may come on another connection. */
+    static void resumed(Shard shard, RequestContext client, String group, List<Slot> slots, List<CoordinatorRecord> records) {
+        for (Slot slot : slots) {
+            if (mayPassLostResults(shard, group, slot, Long.MAX_VALUE) && !hasResumed(shard, client, group, slot)) {
+                shard.notes().put(note(group, slot).as(Note.Kind.RESUMED), name(client), records);
+            }
+        }
+    }
+
+    private static boolean hasResumed(Shard shard, RequestContext client, String group, Slot slot) {
+        Commit noted = shard.notes().get(note(group, slot).as(Note.Kind.RESUMED));
+        return noted != null && noted.offset() == name(client);
+    }
+
+    private static long name(RequestContext client) {
+        return Integer.toUnsignedLong(
+                Objects.hash(client.principal.toString(), Clients.id(client), client.clientAddress.getHostAddress()));
+    }
+
+    private static boolean mayPassLostResults(Shard shard, String group, Slot slot, long offset) {
         if (shard.notes().get(note(group, slot)) != null || UnprovenOffsets.holds(shard, group, slot)) {
             return true;
         }
@@ -57,11 +79,11 @@ public final class OwnPositions {
         Commit stored = shard.offset(group, slot);
         if (stored == null) {
             // A group whose every commit is lost looks like a new one, and those must not be doubted for ever.
-            return Math.min(entry.position().offset(), survivorsEnd) > 0 && its.recentFailover() != null;
+            return Math.min(offset, survivorsEnd) > 0 && its.recentFailover() != null;
         }
         return its.precedesMark(group, slot)
                 && stored.offset() < survivorsEnd
-                && entry.position().offset() >= stored.offset();
+                && offset >= stored.offset();
     }
 
     /** For a commit that is stored. */
@@ -69,6 +91,7 @@ public final class OwnPositions {
         List<CoordinatorRecord> records = new ArrayList<>();
         for (CommitRequest.Entry entry : request.entries()) {
             shard.notes().delete(note(request.group(), entry.slot()), records);
+            shard.notes().delete(note(request.group(), entry.slot()).as(Note.Kind.RESUMED), records);
             shard.notes().delete(UnprovenOffsets.note(request.group(), entry.slot()), records);
         }
         records.forEach(admission::alsoWrite);

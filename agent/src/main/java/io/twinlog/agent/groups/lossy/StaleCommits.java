@@ -69,7 +69,7 @@ public final class StaleCommits {
                 && !request.transactional()
                 && shard.follows(client)
                 && !committers.hasRead(shard.link(), connection, request)
-                && OwnPositions.refuses(shard, request, returns)) {
+                && OwnPositions.refuses(shard, client, request, returns)) {
             LOG.info(
                     "Refused group {} a commit that may pass records whose results a failover lost; connection {} must first read the group's offsets",
                     request.group(),

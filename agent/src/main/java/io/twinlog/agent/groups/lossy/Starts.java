@@ -1,5 +1,6 @@
 package io.twinlog.agent.groups.lossy;
 
+import java.util.function.LongPredicate;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Clients;
 import io.twinlog.agent.broker.LinkView;
@@ -105,7 +106,7 @@ public final class Starts {
         if (link == null || !link.phase().writerSide()) {
             return CompletableFuture.completedFuture(Done.DONE);
         }
-        List<Slot> slots = withoutOffset(view, link, answer);
+        List<Slot> slots = answered(view, link, answer, offset -> offset < 0);
         Coordinator coordinator = slots.isEmpty() && view.cuts(link).isEmpty() ? null : coordinators.of(link, group);
         if (coordinator == null) {
             return CompletableFuture.completedFuture(Done.DONE);
@@ -116,6 +117,14 @@ public final class Starts {
                     closed.amend(shard, request, response, answer);
                     Returns.fetchedOffsets(shard, group, asked.memberId(), client.clientId(), records);
                     List<String> ids = Memberships.idsOf(shard.group(group), client.clientId());
+                    // A listing names no partition, or takes offsets that are not stable.
+                    if (ids.isEmpty()
+                            && asked.topics() != null
+                            && request.body(OffsetFetchRequest.class).requireStable()
+                            && shard.follows(request.context())
+                            && shard.takesNotes()) {
+                        OwnPositions.resumed(shard, request.context(), group, answered(view, link, answer, any -> true), records);
+                    }
                     Needs needs = needs(
                             shard,
                             group,
@@ -160,13 +169,13 @@ public final class Starts {
         return byId == null ? topic.name() : byId.name();
     }
 
-    private static List<Slot> withoutOffset(LinkView view, Link link, OffsetFetchResponseGroup answer) {
+    private static List<Slot> answered(LinkView view, Link link, OffsetFetchResponseGroup answer, LongPredicate offsets) {
         List<Slot> slots = new ArrayList<>();
         for (var topic : answer.topics()) {
             String name = name(view, topic);
             for (var partition : topic.partitions()) {
                 if (partition.errorCode() == Errors.NONE.code()
-                        && partition.committedOffset() < 0
+                        && offsets.test(partition.committedOffset())
                         && link.spec().coversTopic(name)) {
                     slots.add(new Slot(name, partition.partitionIndex()));
                 }
