@@ -3,6 +3,7 @@ package io.twinlog.agent.sync;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Clients;
 import io.twinlog.agent.broker.LinkView;
+import io.twinlog.agent.broker.Writes;
 import io.twinlog.agent.call.Access;
 import io.twinlog.agent.controller.ControllerCalls;
 import io.twinlog.agent.fence.Acknowledgements;
@@ -21,9 +22,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.internals.Topic;
 import org.apache.kafka.common.protocol.ApiKeys;
-import org.apache.kafka.common.record.internal.DefaultRecordBatch;
-import org.apache.kafka.common.record.internal.MemoryRecords;
-import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.InitProducerIdResponse;
 import org.apache.kafka.common.requests.ProduceRequest;
@@ -38,7 +36,6 @@ import scala.jdk.javaapi.CollectionConverters;
  */
 final class SharedProducers {
     private static final Duration SWEEP_PAUSE = Duration.ofSeconds(30);
-    private static final int PRODUCER_ID_OFFSET = 43;
 
     private final Broker broker;
     private final LocalMetadata metadata;
@@ -131,7 +128,7 @@ final class SharedProducers {
     private boolean note(Request request) {
         String connection = request.context().connectionId();
         if (!connections.containsKey(connection)) {
-            long id = producerId((ProduceRequest) request.body());
+            long id = Writes.producerId((ProduceRequest) request.body());
             if (ProducerIdRanges.isShared(id) && !mayWrite(request)) {
                 return false;
             }
@@ -167,19 +164,6 @@ final class SharedProducers {
                                 .apis()
                                 .authHelper()
                                 .authorize(request.context(), AclOperation.WRITE, ResourceType.TOPIC, topic));
-    }
-
-    private static long producerId(ProduceRequest request) {
-        for (var topic : request.data().topicData()) {
-            for (var partition : topic.partitionData()) {
-                if (partition.records() instanceof MemoryRecords records
-                        && records.sizeInBytes() >= DefaultRecordBatch.RECORD_BATCH_OVERHEAD) {
-                    // Read in place: a malformed batch is for Kafka to refuse.
-                    return records.buffer().getLong(records.buffer().position() + PRODUCER_ID_OFFSET);
-                }
-            }
-        }
-        return RecordBatch.NO_PRODUCER_ID;
     }
 
     private void forgetClosed() {
