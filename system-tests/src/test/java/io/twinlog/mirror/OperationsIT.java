@@ -269,7 +269,8 @@ class OperationsIT {
         away.forEach(sandbox::stop);
         var rejoin = CompletableFuture.supplyAsync(() -> west.twinlog("rejoin"));
         eventually().until(() -> west.twinlog("status").toString().contains("NOT_ENOUGH_REPLICAS"));
-        partitions.forEach(partition -> assertThat(west.readWithSuffix(partition)).isEqualTo(suffix));
+        partitions.forEach(
+                partition -> assertThat(west.readWithSuffix(partition)).isEqualTo(suffix));
         away.forEach(sandbox::launch);
         away.forEach(sandbox::start);
         west.awaitInSync();

@@ -3,9 +3,9 @@ package io.twinlog.mirror;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import io.twinlog.client.KafkaConnection;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.twinlog.Brokers;
+import io.twinlog.client.KafkaConnection;
 import io.twinlog.lab.sandbox.Node;
 import io.twinlog.lab.sandbox.Sandbox;
 import java.time.Duration;
@@ -106,7 +106,8 @@ record Site(Sandbox sandbox, String name) {
 
     private KafkaConsumer<String, String> consumer(TopicPartition partition, String clientId) {
         KafkaConsumer<String, String> consumer = new KafkaConsumer<>(
-                settings(Map.of("isolation.level", "read_committed", "auto.offset.reset", "none", "client.id", clientId)),
+                settings(Map.of(
+                        "isolation.level", "read_committed", "auto.offset.reset", "none", "client.id", clientId)),
                 new StringDeserializer(),
                 new StringDeserializer());
         consumer.assign(List.of(partition));

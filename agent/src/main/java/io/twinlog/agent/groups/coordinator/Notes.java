@@ -1,6 +1,5 @@
 package io.twinlog.agent.groups.coordinator;
 
-import java.util.Set;
 import io.twinlog.core.groups.Commit;
 import io.twinlog.core.groups.GroupAccess;
 import io.twinlog.core.groups.GroupMark;
@@ -16,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 import org.apache.kafka.coordinator.group.Group;
@@ -29,7 +29,8 @@ public final class Notes {
     private static final Note REJOIN = Note.on(Note.Kind.REJOINED, "");
 
     /** What consumers have made of their records may be lost, and dismissed groups count their generations anew. */
-    private static final Set<Note.Kind> VOID_AFTER_A_LOSS = Set.of(Note.Kind.DELIVERED, Note.Kind.RESUMED, Note.Kind.QUICK);
+    private static final Set<Note.Kind> VOID_AFTER_A_LOSS =
+            Set.of(Note.Kind.DELIVERED, Note.Kind.RESUMED, Note.Kind.QUICK);
 
     private final Shard shard;
     private final String holder;

@@ -1,8 +1,6 @@
 package io.twinlog.agent.groups.lossy;
 
-import org.apache.kafka.common.requests.RequestContext;
 import io.twinlog.agent.broker.Clients;
-import java.util.Objects;
 import io.twinlog.agent.groups.coordinator.Admission;
 import io.twinlog.agent.groups.coordinator.CommitRequest;
 import io.twinlog.agent.groups.coordinator.Shard;
@@ -15,8 +13,10 @@ import io.twinlog.core.link.Position;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.apache.kafka.common.requests.RequestContext;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 
 /**
@@ -32,7 +32,8 @@ public final class OwnPositions {
     /** Whether a client that has not read the group's offsets is refused. It then stays so, through any later flip. */
     static boolean refuses(Shard shard, RequestContext client, CommitRequest request, Returns returns) {
         List<Note> doubted = request.entries().stream()
-                .filter(entry -> mayPassLostResults(shard, request.group(), entry.slot(), entry.position().offset()))
+                .filter(entry -> mayPassLostResults(
+                        shard, request.group(), entry.slot(), entry.position().offset()))
                 .filter(entry -> !hasResumed(shard, client, request.group(), entry.slot()))
                 .map(entry -> note(request.group(), entry.slot()))
                 .toList();
@@ -46,7 +47,8 @@ public final class OwnPositions {
     }
 
     /** A consumer that is no member is given these offsets. Its first commit may come on another connection. */
-    static void resumed(Shard shard, RequestContext client, String group, List<Slot> slots, List<CoordinatorRecord> records) {
+    static void resumed(
+            Shard shard, RequestContext client, String group, List<Slot> slots, List<CoordinatorRecord> records) {
         for (Slot slot : slots) {
             if (mayPassLostResults(shard, group, slot, Long.MAX_VALUE) && !hasResumed(shard, client, group, slot)) {
                 shard.notes().put(note(group, slot).as(Note.Kind.RESUMED), name(client), records);
@@ -81,9 +83,7 @@ public final class OwnPositions {
             // A group whose every commit is lost looks like a new one, and those must not be doubted for ever.
             return Math.min(offset, survivorsEnd) > 0 && its.recentFailover() != null;
         }
-        return its.precedesMark(group, slot)
-                && stored.offset() < survivorsEnd
-                && offset >= stored.offset();
+        return its.precedesMark(group, slot) && stored.offset() < survivorsEnd && offset >= stored.offset();
     }
 
     /** For a commit that is stored. */

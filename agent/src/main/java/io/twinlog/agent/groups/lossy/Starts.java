@@ -1,6 +1,5 @@
 package io.twinlog.agent.groups.lossy;
 
-import java.util.function.LongPredicate;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Clients;
 import io.twinlog.agent.broker.LinkView;
@@ -35,6 +34,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongPredicate;
 import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestGroup;
 import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponseGroup;
 import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponseTopics;
@@ -123,7 +123,8 @@ public final class Starts {
                             && request.body(OffsetFetchRequest.class).requireStable()
                             && shard.follows(request.context())
                             && shard.takesNotes()) {
-                        OwnPositions.resumed(shard, request.context(), group, answered(view, link, answer, any -> true), records);
+                        OwnPositions.resumed(
+                                shard, request.context(), group, answered(view, link, answer, any -> true), records);
                     }
                     Needs needs = needs(
                             shard,
@@ -169,7 +170,8 @@ public final class Starts {
         return byId == null ? topic.name() : byId.name();
     }
 
-    private static List<Slot> answered(LinkView view, Link link, OffsetFetchResponseGroup answer, LongPredicate offsets) {
+    private static List<Slot> answered(
+            LinkView view, Link link, OffsetFetchResponseGroup answer, LongPredicate offsets) {
         List<Slot> slots = new ArrayList<>();
         for (var topic : answer.topics()) {
             String name = name(view, topic);
