@@ -96,7 +96,10 @@ def through_a_failover(p):
             wrong.append(f"{one.name} committed offset 1, and its group has {offset}")
     need(not wrong, "; ".join(wrong))
     # A slow coordinator's answers join the report after the opening.
-    until(lambda: aborted_in(p) == ["joined1", "joined2", "later", "live", "remade"], "a report of the open transactions alone")
+    until(
+        lambda: aborted_in(p) == ["joined1", "joined2", "later", "live", "remade"],
+        "a report of the open transactions alone",
+    )
     come_back(p, "east")
     _, saved = lost(p, "west")
     need(saved["unacknowledged"] == 5, f"the quarantine has other than the five aborted records: {saved}")

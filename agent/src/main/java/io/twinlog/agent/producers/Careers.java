@@ -156,7 +156,9 @@ final class Careers {
 
         private void complete(TransactionalId id, long timeMs) {
             Fate fate = id.state() == State.COMMITTED ? Fate.COMMITTED : Fate.ABORTED;
-            if ((isAlone || (id.epochPerTransaction() && fate == Fate.COMMITTED)) && ended.isEmpty() && (last == null || last.lists(open))) {
+            if ((isAlone || (id.epochPerTransaction() && fate == Fate.COMMITTED))
+                    && ended.isEmpty()
+                    && (last == null || last.lists(open))) {
                 sole = new Career.Transaction(fate, Career.NOT_YET, timeMs);
             } else if (last != null && last.lists(open)) {
                 ended.add(new Career.Transaction(fate, lastMs, timeMs));

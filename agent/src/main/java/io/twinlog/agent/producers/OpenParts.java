@@ -1,9 +1,9 @@
 package io.twinlog.agent.producers;
 
-import io.twinlog.core.link.Internal;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.log.Batches;
 import io.twinlog.agent.log.Logs;
+import io.twinlog.core.link.Internal;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.producers.Career;
 import io.twinlog.core.producers.OpenPart;
@@ -71,7 +71,8 @@ final class OpenParts {
 
     /** Blocks. */
     static List<OpenPart> read(LinkView view, UnifiedLog log, List<AbortedTransaction> open) {
-        OpenParts reader = new OpenParts(Internal.isInternal(log.topicPartition().topic()));
+        OpenParts reader =
+                new OpenParts(Internal.isInternal(log.topicPartition().topic()));
         open.forEach(one -> reader.byProducer.put(one.producerId(), new Trail(one)));
         LongSummaryStatistics firsts =
                 open.stream().mapToLong(AbortedTransaction::firstOffset).summaryStatistics();
