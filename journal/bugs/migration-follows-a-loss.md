@@ -14,12 +14,12 @@ A migration has no quarantine, since that belongs to a link. Only records were w
 
 ## Fix
 
-The cut-over stores a digest of each unfenced group's offsets, and `migrate status` names those that have changed. The copy's leader saves what it drops in its log directory, as segments that Kafka ignores, and `migrate status` names them (`DroppedRecords`). A topic that starts again keeps its segments by hard links.
+The cut-over stores a digest of each unfenced group's offsets, and `migrate status` names those that have changed. The copy's leader saves what it drops in its log directory, as segments that Kafka ignores, and `migrate status` names them (`DroppedRecords`). A topic that starts again keeps its segments by hard links. It does so only once every partition has been compared, since at first one whose broker was still down kept nothing (guards-6).
 Stopping the copy instead would break the promise that it follows the source, and needs a command with which the operator accepts the loss.
 
 ## Test
 
-`cases/migration/hidden_from_the_login.py` for the groups, and `source_loses_records.py`.
+`cases/migration/hidden_from_the_login.py` for the groups, `source_loses_records.py` and `second_partition_not_kept.py`.
 
 ## Cost
 

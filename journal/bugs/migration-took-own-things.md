@@ -1,6 +1,6 @@
 # A migration erased the destination's own commits, removed its ACLs, and closed its transactional ID
 
-IDs: secure-1, secure-2, secure-3
+IDs: secure-1, secure-2, secure-3, guards-5
 State: fixed
 Found by: a model testing migrations and security
 
@@ -16,7 +16,7 @@ Whatever the source lacked counted as deleted there. Kafka stores nothing for an
 
 ## Fix
 
-- The driver deletes only the offsets that it has copied (`CopiedOffsets`). Refusing such commits would have broken applications that check a copy.
+- The driver deletes offsets only of groups that it has copied (`CopiedOffsets`). Going by single offsets kept those that the source deleted while the driver changed, and the group skipped records. Refusing such commits would have broken applications that check a copy.
 - The controller notes each ACL that a client repeats (`AdoptedAcls`). A new ID would have lifted it for a moment.
 - An ACL on an ID that this cluster's coordinators have does not cross, and is named. The two producers could not share a cluster anyway.
 
@@ -26,4 +26,4 @@ Whatever the source lacked counted as deleted there. Kafka stores nothing for an
 
 ## Cost
 
-An offset that the source deletes while the driver changes stays on the destination. `migrate status` names each group with an offset that the source lacks. Storing what was copied would close that.
+A whole group that the source deletes while the driver changes stays on the destination, and `migrate status` names it. Storing the copied groups would close that. A group that both clusters have follows the source.

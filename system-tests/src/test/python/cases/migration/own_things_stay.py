@@ -20,9 +20,19 @@ def pays(producer):
         return False
 
 
+def follows_a_reset(old, new):
+    new.stop()
+    old.admin.delete_consumer_groups(["shop"])["shop"].result(30)
+    old.commit("shop", "refunds", 0)
+    new.start()
+    new.ready()
+    return soon(lambda: new.committed("shop", "refunds") == 0 and new.committed("shop", "orders") < 0, 60)
+
+
 def check():
     with source_and_destination(destination=OPEN) as (old, new):
         old.topic("orders")
+        old.topic("refunds")
         old.write("orders", ["a", "b", "c"])
         old.grant(*MOVED, COPIED, "allow alice write transactional_id billing")
         for group in "shop", "deleted":
@@ -31,7 +41,7 @@ def check():
         own = Producer({**new.login("bob"), "transactional.id": "billing"})
         own.init_transactions(60)
         need(pays(own), "inconclusive: the destination's producer cannot write")
-        said = new.begin(old, "--topics", "orders")
+        said = new.begin(old, "--topics", "orders|refunds")
         until(lambda: new.committed("deleted", "orders") == 1 and COPIED in new.acls(), "offsets and ACLs are copied")
 
         new.commit("audit", "orders", 2)
@@ -47,6 +57,7 @@ def check():
                 "an offset that the source lacks is not named": soon(lambda: "audit" in str(new.migrate("status")), 20),
                 "the operator's ACLs are gone": set(MOVED) <= new.acls(),
                 "an own producer is locked out": pays(own),
+                "an offset that was deleted while the driver was down stays": follows_a_reset(old, new),
                 "an ACL that does not cross is not named": "LITERAL billing" in str(said),
                 "a producer that the cut-over may fence is not named": "among billing" in str(said),
             }

@@ -1,5 +1,7 @@
 package io.twinlog.agent.migration;
 
+import io.twinlog.core.link.PartitionId;
+import org.apache.kafka.common.internals.Topic;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.controller.MigrationStore;
@@ -79,8 +81,9 @@ final class CopiedMetadata {
             Migration migration, SourceLayout layout, Map<String, SourceSettings> settings, List<String> problems) {
         Map<String, Migration.Topic> topics = new TreeMap<>(migration.topics());
         topics.keySet().removeAll(deleted(migration, layout, problems));
-        Set<UUID> spoilt = CopyReport.gather(broker, migration).spoilt();
-        topics.replaceAll((name, topic) -> spoilt.contains(topic.localId()) ? newCopy(topic.sourceId()) : topic);
+        CopyReport copies = CopyReport.gather(broker, migration);
+        topics.replaceAll((name, topic) ->
+                copies.spoilt().contains(topic.localId()) && isCompared(layout.topics().get(name), topic, copies) ? newCopy(topic.sourceId()) : topic);
         for (SourceLayout.Topic topic : layout.topics().values()) {
             if (migration.topics().containsKey(topic.name())) {
                 // One that was made anew keeps its name here throughout, or a reader would have Kafka create it.
@@ -93,6 +96,18 @@ final class CopiedMetadata {
             obstacle.ifPresentOrElse(problems::add, () -> topics.put(topic.name(), newCopy(LinkView.id(topic.id()))));
         }
         return topics;
+    }
+
+    /** A topic starts again only then, since a partition whose leader is away may have lost records too. */
+    private boolean isCompared(SourceLayout.@Nullable Topic theirs, Migration.Topic copy, CopyReport copies) {
+        Map<PartitionId, Inflow.Extent> extents = copies.extents();
+        return theirs != null
+                && theirs.partitions().stream()
+                        .filter(route -> broker.view().partitions(theirs.name()).containsKey(route.name().partition()))
+                        .allMatch(route -> {
+                            Inflow.Extent extent = extents.get(new PartitionId(copy.localId(), route.name().partition()));
+                            return extent != null && extent.isComparedAt(route.leaderEpoch());
+                        });
     }
 
     static String tooMany() {

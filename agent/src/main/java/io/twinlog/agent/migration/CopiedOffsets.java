@@ -12,12 +12,12 @@ import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 
 /**
- * On the driver: the offsets that it has copied. Only those go when the source has none, since this cluster's own groups may
+ * On the driver: the groups that it has copied. Only those lose their offsets when the source has none, since this cluster's own groups may
  * read a copy too. A new driver cannot tell the rest apart, so it keeps and names them.
  */
 final class CopiedOffsets {
     private final LocalOffsets local;
-    private final Map<String, Map<TopicPartition, GroupOffset>> copied = new HashMap<>();
+    private final Set<String> copied = new HashSet<>();
     private volatile List<String> onlyHere = List.of();
 
     CopiedOffsets(LocalOffsets local) {
@@ -33,33 +33,11 @@ final class CopiedOffsets {
 
     /** Blocks, and returns the source's groups that were left alone, since they have members here. */
     Set<String> spread(Migration migration, Map<String, List<GroupOffset>> source, boolean renew) {
-        Map<String, List<GroupOffset>> gone = new HashMap<>();
-        Map<String, List<GroupOffset>> concerned = new HashMap<>();
-        source.forEach((group, offsets) -> {
-            if (!offsets.isEmpty() || copied.containsKey(group)) {
-                Map<TopicPartition, GroupOffset> known = copied.computeIfAbsent(group, first -> new HashMap<>());
-                offsets.forEach(offset -> known.put(offset.name(), offset));
-                Set<GroupOffset> left = new HashSet<>(known.values());
-                offsets.forEach(left::remove);
-                concerned.put(group, offsets);
-                if (!left.isEmpty()) {
-                    gone.put(group, List.copyOf(left));
-                }
-            }
-        });
-        LocalOffsets.Untaken untaken = local.spread(migration, concerned, gone, renew);
-        onlyHere = source.keySet().stream()
-                .filter(group ->
-                        !concerned.containsKey(group) || untaken.beyond().contains(group))
-                .toList();
-        Set<String> live = untaken.live();
-        gone.keySet().removeAll(live);
-        gone.forEach((group, offsets) -> copied.computeIfPresent(group, (same, known) -> {
-            offsets.forEach(offset -> known.remove(offset.name()));
-            return known.isEmpty() ? null : known;
-        }));
-        live.removeIf(group -> source.getOrDefault(group, List.of()).isEmpty());
-        return live;
+        Map<String, List<GroupOffset>> concerned = new HashMap<>(source);
+        concerned.entrySet().removeIf(group -> group.getValue().isEmpty() && !copied.contains(group.getKey()));
+        copied.addAll(concerned.keySet());
+        onlyHere = source.keySet().stream().filter(group -> !concerned.containsKey(group)).toList();
+        return local.spread(migration, concerned, renew);
     }
 
     /** For any thread. */
@@ -67,7 +45,7 @@ final class CopiedOffsets {
         return Stream.of(onlyHere)
                 .filter(groups -> !groups.isEmpty())
                 .map(groups ->
-                        "These groups have offsets for the copies that the source lacks, and those stay unless you delete them here: "
+                        "The source has no offsets of these groups, and those that they have for the copies stay unless you delete them here: "
                                 + Names.some(groups) + ".");
     }
 }

@@ -57,9 +57,17 @@ final class Inflow {
     /**
      * @param held what every in-sync replica has
      * @param stable where the first open transaction begins
-     * @param sourceEpoch that of the source's leader of whose log the copy is known to be a prefix; -1 if of none
+     * @param sourceEpoch that of the source's leader of whose log the copy is known to be a prefix; negative if of none
      */
     record Extent(long start, long held, long stable, long end, int sourceEpoch) {
+        private static final int UNALIGNED = -1;
+        private static final int SPOILT = -2;
+
+        /** Whether it has saved all that the source's leader of this epoch lacks. */
+        boolean isComparedAt(int leaderEpoch) {
+            return sourceEpoch == SPOILT || sourceEpoch >= leaderEpoch;
+        }
+
         boolean reaches(SourceRange source) {
             return sourceEpoch >= source.leaderEpoch() && held >= source.end();
         }
@@ -106,7 +114,7 @@ final class Inflow {
                 leader.followersReach(held) ? held : -1,
                 log.lastStableOffset(),
                 log.logEndOffset(),
-                stage == Stage.FLOWING ? route().leaderEpoch() : -1);
+                stage == Stage.FLOWING ? route().leaderEpoch() : stage == Stage.SPOILT ? Extent.SPOILT : Extent.UNALIGNED);
     }
 
     synchronized Route route() {

@@ -25,7 +25,6 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.apache.kafka.common.GroupState;
 import org.apache.kafka.common.GroupType;
 import org.apache.kafka.common.TopicPartition;
@@ -46,7 +45,6 @@ import org.apache.kafka.common.requests.RequestHeader;
 import org.apache.kafka.common.security.auth.KafkaPrincipal;
 import org.apache.kafka.common.utils.internals.BufferSupplier;
 import org.apache.kafka.coordinator.group.GroupCoordinator;
-import org.jspecify.annotations.Nullable;
 
 /** Makes this cluster's offsets for the migrated topics those of the source. Each broker does the groups that it coordinates. */
 final class LocalOffsets {
@@ -58,30 +56,17 @@ final class LocalOffsets {
      * @param logs the partitions of the offsets topic that the broker must lead
      * @param groups one that is not named is left alone
      * @param renew whether to commit unchanged offsets too, since their retention runs from the commit
-     * @param gone by group, what was copied and the source no longer has. Null before release 0.5.1
      */
     record TakeOffsets(
             Migration.Version at,
             long metadataOffset,
             Set<Integer> logs,
             Map<String, List<GroupOffset>> groups,
-            boolean renew,
-            @Nullable Map<String, List<GroupOffset>> gone)
-            implements Call<Untaken> {
-        List<GroupOffset> goneOf(String group) {
-            return gone == null ? List.of() : gone.getOrDefault(group, List.of());
-        }
-    }
+            boolean renew)
+            implements Call<Untaken> {}
 
-    /**
-     * @param live the groups that were left alone, since they have members here
-     * @param beyond those that keep an offset for a copy which the source lacks
-     */
-    record Untaken(Set<String> live, Set<String> beyond) {
-        Untaken {
-            beyond = Objects.requireNonNullElse(beyond, Set.of());
-        }
-    }
+    /** @param live the groups that were left alone, since they have members here */
+    record Untaken(Set<String> live) {}
 
     /** Its answer has, as migrated, the groups with an offset for one of these topics, whoever committed it. */
     record SortGroups(Set<Integer> logs, Set<String> topics) implements Call<MigratedAccess.Split> {}
@@ -95,26 +80,17 @@ final class LocalOffsets {
         });
     }
 
-    /** On the driver. Blocks. */
-    Untaken spread(
-            Migration migration,
-            Map<String, List<GroupOffset>> groups,
-            Map<String, List<GroupOffset>> gone,
-            boolean renew) {
+    /** On the driver. Blocks, and returns the groups that have members here. */
+    Set<String> spread(Migration migration, Map<String, List<GroupOffset>> groups, boolean renew) {
         long offset = broker.view().image().offset();
-        Untaken all = new Untaken(new HashSet<>(), new HashSet<>());
-        onCoordinators(logs -> {
+        return onCoordinators(logs -> {
                     Map<String, List<GroupOffset>> its = new TreeMap<>(groups);
                     its.keySet().removeIf(group -> !logs.contains(coordinator().partitionFor(group)));
-                    Map<String, List<GroupOffset>> itsGone = new TreeMap<>(gone);
-                    itsGone.keySet().retainAll(its.keySet());
-                    return new TakeOffsets(migration.at(), offset, logs, its, renew, itsGone);
+                    return new TakeOffsets(migration.at(), offset, logs, its, renew);
                 })
-                .forEach(some -> {
-                    all.live().addAll(some.live());
-                    all.beyond().addAll(some.beyond());
-                });
-        return all;
+                .stream()
+                .flatMap(untaken -> untaken.live().stream())
+                .collect(Collectors.toSet());
     }
 
     /** On the driver. Blocks, and returns all of this cluster's groups. */
@@ -212,34 +188,19 @@ final class LocalOffsets {
                         group.getKey(),
                         Set.copyOf(group.getValue().join())))
                 .toList()));
-        live.retainAll(call.groups().keySet());
-        if (call.gone() == null) {
-            live.removeIf(group -> call.groups().getOrDefault(group, List.of()).isEmpty());
-        }
-        present.entrySet()
-                .removeIf(group -> !keepsMore(
-                        migration, call, group.getKey(), group.getValue().join()));
-        return new Untaken(live, present.keySet());
-    }
-
-    private static boolean keepsMore(Migration migration, TakeOffsets call, String group, List<GroupOffset> present) {
-        Set<TopicPartition> known = Stream.concat(
-                        call.groups().getOrDefault(group, List.of()).stream(), call.goneOf(group).stream())
-                .map(GroupOffset::name)
-                .collect(Collectors.toSet());
-        return present.stream().anyMatch(offset -> migration.copies(offset.topic()) && !known.contains(offset.name()));
+        live.removeIf(group -> call.groups().getOrDefault(group, List.of()).isEmpty());
+        return new Untaken(live);
     }
 
     private CompletableFuture<Void> match(
             Migration migration, TakeOffsets call, String group, Set<GroupOffset> present) {
         List<GroupOffset> wanted = call.groups().getOrDefault(group, List.of());
-        Set<TopicPartition> removed =
-                call.goneOf(group).stream().map(GroupOffset::name).collect(Collectors.toSet());
+        Set<TopicPartition> named = wanted.stream().map(GroupOffset::name).collect(Collectors.toSet());
         List<GroupOffset> changed = wanted.stream()
                 .filter(offset -> call.renew() || !present.contains(offset))
                 .toList();
         List<GroupOffset> gone = present.stream()
-                .filter(offset -> migration.copies(offset.topic()) && removed.contains(offset.name()))
+                .filter(offset -> migration.copies(offset.topic()) && !named.contains(offset.name()))
                 .toList();
         return CompletableFuture.allOf(
                 changed.isEmpty() ? CompletableFuture.allOf() : commit(migration, group, changed),
