@@ -147,6 +147,6 @@ Stock Kafka, TLS, three controllers, `kestrel-stock`, a lease of 2 s, a fault in
 ## Left, in order
 
 1. Return to level at a high rate. First find the highest rate at which a default link does.
-2. Tell clients of a region's other brokers once it is back. For five minutes they know only one.
+2. Measure a second region's death again, now that [producers are told of its return](bugs/producers-knew-one-returned-broker.md).
 3. Give `drill fault` the disks' tears and an export, and show the stalled consumers on stock Kafka.
 4. `lost`, the rejoin's fixed 7 s, and the final point with 50,000 partitions.
