@@ -43,7 +43,9 @@ def check():
             say("followed:", comes_true(lambda: holds(f"data/table-{partition}/*.log", "later"), 40))
         until(lambda: holds("data/table-1/*.log", "later"), "the copy follows the source")
         gone = [n for n in (0, 1) if not holds("data/*.dropped.log", f"only-copy-{n}")]
-        need(not gone, f"what partitions {gone} dropped is not kept; status says {new.migrate('status')[1]['problems']}")
+        need(
+            not gone, f"what partitions {gone} dropped is not kept; status says {new.migrate('status')[1]['problems']}"
+        )
         return "both partitions' dropped records are kept"
 
 

@@ -1,11 +1,10 @@
 package io.twinlog.agent.migration;
 
-import io.twinlog.core.link.PartitionId;
-import org.apache.kafka.common.internals.Topic;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.controller.MigrationStore;
 import io.twinlog.agent.sync.Intake;
+import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.migration.MigratedAccess;
 import io.twinlog.core.migration.Migration;
 import io.twinlog.core.sync.Catalog;
@@ -82,8 +81,10 @@ final class CopiedMetadata {
         Map<String, Migration.Topic> topics = new TreeMap<>(migration.topics());
         topics.keySet().removeAll(deleted(migration, layout, problems));
         CopyReport copies = CopyReport.gather(broker, migration);
-        topics.replaceAll((name, topic) ->
-                copies.spoilt().contains(topic.localId()) && isCompared(layout.topics().get(name), topic, copies) ? newCopy(topic.sourceId()) : topic);
+        topics.replaceAll((name, topic) -> copies.spoilt().contains(topic.localId())
+                        && isCompared(layout.topics().get(name), topic, copies)
+                ? newCopy(topic.sourceId())
+                : topic);
         for (SourceLayout.Topic topic : layout.topics().values()) {
             if (migration.topics().containsKey(topic.name())) {
                 // One that was made anew keeps its name here throughout, or a reader would have Kafka create it.
@@ -103,9 +104,12 @@ final class CopiedMetadata {
         Map<PartitionId, Inflow.Extent> extents = copies.extents();
         return theirs != null
                 && theirs.partitions().stream()
-                        .filter(route -> broker.view().partitions(theirs.name()).containsKey(route.name().partition()))
+                        .filter(route -> broker.view()
+                                .partitions(theirs.name())
+                                .containsKey(route.name().partition()))
                         .allMatch(route -> {
-                            Inflow.Extent extent = extents.get(new PartitionId(copy.localId(), route.name().partition()));
+                            Inflow.Extent extent = extents.get(
+                                    new PartitionId(copy.localId(), route.name().partition()));
                             return extent != null && extent.isComparedAt(route.leaderEpoch());
                         });
     }

@@ -9,7 +9,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.apache.kafka.common.TopicPartition;
 
 /**
  * On the driver: the groups that it has copied. Only those lose their offsets when the source has none, since this cluster's own groups may
@@ -36,7 +35,9 @@ final class CopiedOffsets {
         Map<String, List<GroupOffset>> concerned = new HashMap<>(source);
         concerned.entrySet().removeIf(group -> group.getValue().isEmpty() && !copied.contains(group.getKey()));
         copied.addAll(concerned.keySet());
-        onlyHere = source.keySet().stream().filter(group -> !concerned.containsKey(group)).toList();
+        onlyHere = source.keySet().stream()
+                .filter(group -> !concerned.containsKey(group))
+                .toList();
         return local.spread(migration, concerned, renew);
     }
 

@@ -114,7 +114,9 @@ final class Inflow {
                 leader.followersReach(held) ? held : -1,
                 log.lastStableOffset(),
                 log.logEndOffset(),
-                stage == Stage.FLOWING ? route().leaderEpoch() : stage == Stage.SPOILT ? Extent.SPOILT : Extent.UNALIGNED);
+                stage == Stage.FLOWING
+                        ? route().leaderEpoch()
+                        : stage == Stage.SPOILT ? Extent.SPOILT : Extent.UNALIGNED);
     }
 
     synchronized Route route() {
