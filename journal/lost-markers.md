@@ -20,16 +20,23 @@ All were judged by reasoning.
 
 ## Which transaction is it?
 
-Under version 2 the epoch tells. Under version 1 the leader sends the times of the producer's last 64 markers, from the 200,000 offsets before the open records. The coordinator lays them against that epoch's transactions in the partition, in order.
-A marker fits a transaction if it was written between the decision and the completion, give or take a second and whatever the call shows of the two clocks. Every alignment that fits counts, and a marker is written only if all agree.
-Where both logs reach back to the epoch's start or to a pause, that is a count, and exact. `CareerTest` checks on 20,000 seeded histories that the true outcome is never ruled out.
+Under version 2 the epoch tells. Under version 1 it may be any transaction of that epoch which listed the partition. So the coordinator's log proves an outcome only if it has them all, cannot have lost its own end, and they all ended alike.
 
 The standby's note of a dropped commit marker decides the rest. It is not used after an accepted restore, which gives up the commit's other parts and its decision.
 
 ## Wrong guesses
 
-That every earlier transaction has left a marker in the log. A model testing the fix saw that a topic which was made again breaks the count, so that an open transaction passed for an earlier commit.
-The count now begins anew at a gap in the producer's sequence numbers, at a marker that may itself have been written again, and in the offsets log at each election.
+That version 1 transactions could be told apart by laying the producer's earlier markers against the coordinator's log, by count and by time. That passed 20,000 seeded histories and a real unclean election on three brokers.
+A model testing the fix then showed five wrong outcomes in twenty minutes (marks-1 to -5):
+
+| What the model of it had left out | What happened |
+|---|---|
+| An earlier marker is gone too, as in a topic that was made again | After a plain kill an open transaction was committed, or aborted |
+| A marker that was written again has a late time | An aborted transaction was committed at the next loss |
+| Only 64 markers were compared, and a busy producer's times fit several places | It was held for good, although it had only ever committed |
+| A coordinator that lost its end issues an epoch of version 2 twice | A dead instance's part was committed. The decision must now list the partition |
+
+Counting only across unbroken sequence numbers mended the first in part, and missed a transaction that had only added the partition. So the counting is gone, a plain kill sets nothing off, and nobody is held without hope of proof.
 
 That a late marker is harmless to the standby. Its finder of recovery points matches markers to commits by counting, and would have given this one to the producer's next commit. That was seen by reading.
 It now leaves any marker that ends records from before an election to a round.
@@ -41,10 +48,9 @@ A commit that straddles any election or switchover joins the recovery point only
 
 ## Left
 
-- A version 1 transaction without the standby's note is unproven if its coordinator's log has been compacted since, or if transactions of both outcomes fit.
-  If its producer has no other under way there, it stays open and fails `check`. Kafka's tool can only abort it. Otherwise it shares that one's outcome, and the history names it.
-- So is a busy version 1 producer's last transaction, if the coordinator's log may have lost its end too.
-- An earlier transaction that only added the partition, and whose marker is gone, still shifts the count.
-- The standby notes no dropped markers of offsets.
-- A loss that neither the disks nor Kafka's election show is found only when the standby compares. The producer may have written by then.
+- A version 1 marker without the standby's note is not written again if its epoch has had both outcomes in the partition, has a transaction under way there, or began before a flip or a compaction of its coordinator's log.
+  Nor is it after a loss of power, which may have shortened that log too. The history names it, and `check` fails while it hangs. Its producer's next transaction takes it in, and a lossless failover aborts it.
+  `version_1_marker_that_never_crossed.py` is the expected failure.
+- The standby notes no dropped abort markers, and none of offsets.
+- A loss that the disks do not show, and that nobody chose, is found only when the standby compares. The producer may have written by then.
 - A writer that has no standby yet stores no doubt, so a second election before the repair ends the hold.

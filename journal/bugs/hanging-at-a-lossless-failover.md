@@ -1,7 +1,7 @@
 # A lossless failover leaves a hanging transaction open, and may report it as aborted
 
-IDs: 0.5.0 K42, K43, K169
-State: fixed; a commit of which no log has kept proof is named, and not mended
+IDs: 0.5.0 K42, K43, K169, marks-1, marks-2, marks-3, marks-4, marks-5
+State: fixed; open for a version 1 commit whose marker the writer lost before it crossed
 Found by: a model's independent check of 238cfea3
 
 ## How it showed
@@ -34,13 +34,13 @@ If a coordinator is silent, the link opens and the judgement follows.
 ## Markers that the writer itself lost
 
 That left three tears, after an unclean election, `accept-restore`, or the loss of every replica's tail while degraded: a version 1 marker that never crossed, and a producer whose next transaction
-had written or added the partition. The argument that the first had no cure began after the evidence had gone. The writer now [writes such markers again](../lost-markers.md) before their producers can go on.
+had written or added the partition. The writer now [writes such markers again](../lost-markers.md) before their producers can go on, where it has proof. For the first it seldom has.
 
 Offsets that hung used to stay open. `OwnerlessOffsets` now ends them within two sweeps, 15 s apart: with a commit if version 2 shows one, and otherwise with an abort that the history names.
 Their producer can add no offsets in between. If its next transaction came before the first sweep, that takes them in.
 
 ## Test
 
-`cases/producers/hanging_at_a_lossless_failover.py`, and `HangingTransactionsTest` for a silent coordinator. `commit_without_its_marker.py` loses twelve markers of both versions, two of them of offsets.
-Before the writer's repair it showed four torn commits, two lost offsets and an aborted record that became visible.
+`cases/producers/hanging_at_a_lossless_failover.py`, and `HangingTransactionsTest` for a silent coordinator. `commit_without_its_marker.py` loses markers of both versions, one of them of offsets. An earlier form of it showed, before the writer's repair,
+four torn commits, two lost offsets and an aborted record that became visible. `version_1_marker_that_never_crossed.py` is the expected failure.
 A write that meets its own abort marker gets a retriable error; no test stages that race.

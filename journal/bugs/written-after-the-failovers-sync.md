@@ -1,7 +1,7 @@
 # A loss of power just after a lossless failover tore a commit, and stopped share groups
 
 IDs: record-1, record-2
-State: fixed
+State: fixed; open for the offsets of a version 1 commit
 Found by: a model checking records of clients' requests against the promises
 
 ## How it showed
@@ -17,6 +17,7 @@ The failover syncs its logs before it opens. The markers of decided commits come
 The promotion stores which parts its coordinators are about to commit (`Outcomes`), and a leader that has lost such a marker [writes it again](../lost-markers.md). Syncing the markers instead would leave a window.
 Every broker syncs `__share_group_state` before the crossed state counts as in force. Installing again whenever Kafka's state looks old could not tell that from an operator's reset.
 
+The offsets of a version 1 commit have no such proof, and are aborted if their marker is lost.
 A broker that takes over 3 s for that sync is not waited for. What a share group acknowledges later is as safe from a loss of power as in Kafka alone.
 
 ## Test

@@ -8,7 +8,7 @@ from pathlib import Path
 from coordinators import ONE_LOG
 from lib import Java, main, need, pair, read, until, write
 from logs import configure
-from markers import batches, segment
+from markers import batches, reboot, segment
 from nodes import Log, nodes
 from settling import Payer
 from synchronous import await_zero_loss, high_watermark
@@ -55,6 +55,7 @@ def check():
         p.act("kill", "west")
         for topic in ("pay", SHARE_STATE):
             lose_unsynced(p, topic)
+        reboot(p, "west")
         p.act("start", "west")
         need(payer.abort(p.west) == 0, "inconclusive: it cannot abort")
         until(lambda: high_watermark(p.west, "pay") > 1, "a marker")

@@ -14,6 +14,11 @@ def segment(p, cluster, topic):
     return max(glob.glob(f"{nodes(p, cluster)[0]['log_dir']}/{topic}-0/*.log"), key=os.path.getsize)
 
 
+def reboot(p, cluster):
+    """Its killed broker will find that the machine went down with it."""
+    Path(nodes(p, cluster)[0]["log_dir"], "twinlog-boot").write_text("before the loss of power")
+
+
 def batches(file):
     data = Path(file).read_bytes()
     while data:

@@ -1,11 +1,11 @@
 package io.twinlog.agent.producers;
 
+import java.util.EnumSet;
+import java.util.Set;
 import io.twinlog.agent.log.Batches;
 import io.twinlog.agent.log.Logs;
-import io.twinlog.core.producers.Career;
 import io.twinlog.core.producers.Fate;
 import io.twinlog.core.producers.Marking;
-import io.twinlog.core.producers.OpenPart;
 import io.twinlog.core.producers.Outcomes.Epoch;
 import io.twinlog.core.producers.TransactionalId;
 import io.twinlog.core.producers.TransactionalId.State;
@@ -24,10 +24,8 @@ import org.apache.kafka.coordinator.transaction.TransactionLog;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
 import org.jspecify.annotations.Nullable;
 
-/** Reads from one coordinator's log the {@link Career} of each of some open transactions. */
+/** Reads from one coordinator's log what the producers of some open transactions have done in their epochs. */
 final class Careers {
-    private static final int MAX_TRANSACTIONS = 10_000;
-
     private final Map<ByteBuffer, List<Reading>> byKey = new HashMap<>();
     private final Map<AbortedTransaction, Reading> byPart = new HashMap<>();
     private long nextOffset;
@@ -65,28 +63,23 @@ final class Careers {
         }
     }
 
-    /** @param oneLink whether every mark is of a flip of the transaction's own link */
-    Career of(OpenPart open, boolean oneLink, boolean mayLackLast) {
-        Reading read = Objects.requireNonNull(byPart.get(open.transaction()));
-        boolean forgets = oneLink ? read.forgetsSinceFlip : read.forgetsOwn;
-        return read.career(forgets || (open.inherited() && !read.beginsWithIt), mayLackLast);
+    /**
+     * All that one may be; never none. Under version 1 a record does not say which transaction of its epoch it belongs to.
+     *
+     * @param mayLackLast whether there may have been later transactions than the log shows
+     */
+    Set<Fate> of(AbortedTransaction open, boolean mayLackLast) {
+        return Objects.requireNonNull(byPart.get(open)).fates(mayLackLast);
     }
 
     private static final class Reading {
         private final AbortedTransaction open;
-        private final Deque<Career.Transaction> ended = new ArrayDeque<>();
-        private long sinceMs = Career.NOT_YET;
+
+        /** Of the epoch's transactions that listed the partition. */
+        private final Set<Fate> ended = EnumSet.noneOf(Fate.class);
+
+        private boolean whole;
         private long lastOffset = -1;
-        private long lastMs;
-
-        /** Whether transactions of this cluster's own are left out, and whether that goes for any since the last mark. */
-        private boolean forgetsOwn;
-
-        private boolean forgetsSinceFlip;
-
-        /** Whether the first record after those lists the partition, as that of a transaction which a flip brought does. */
-        private boolean beginsWithIt;
-
         private @Nullable Entry last;
 
         /** That of the unfinished transaction's records. Its decision may have the next. */
@@ -95,8 +88,8 @@ final class Careers {
         /** Whether that transaction began under version 2. Kafka's own aborts have the cluster's version. */
         private boolean isAlone;
 
-        /** The only transaction of an epoch of version 2. */
-        private Career.@Nullable Transaction sole;
+        /** Of the only transaction of an epoch of version 2. */
+        private @Nullable Fate sole;
 
         Reading(AbortedTransaction open) {
             this.open = open;
@@ -106,18 +99,14 @@ final class Careers {
             TransactionalId id = entry.id();
             // A flip leaves a mark, and the other cluster's transactions are not in this log.
             if (holeEnd > lastOffset || id.mark() != null) {
-                boolean compacted = holeEnd > Math.max(0, lastOffset);
-                forgetsOwn |= compacted || !ended.isEmpty();
-                forgetsSinceFlip = compacted && id.mark() == null;
-                ended.clear();
-                sinceMs = record.timestamp();
+                whole = false;
                 last = null;
                 writing = null;
             }
             if (precedes(entry)) {
                 ended.clear();
                 sole = null;
-                sinceMs = Career.WHOLE;
+                whole = true;
             }
             if (id.state() == State.OPEN) {
                 writing = new Epoch(id.producerId(), id.producerEpoch());
@@ -129,20 +118,13 @@ final class Careers {
                 isAlone = false;
             }
             if (entry.unfinished() == null) {
-                if (id.state() != State.EMPTY
-                        && id.mark() == null
-                        && Epoch.of(open).equals(writing)) {
-                    complete(id, record.timestamp());
+                if (id.state() != State.EMPTY && id.mark() == null && Epoch.of(open).equals(writing)) {
+                    complete(id);
                 }
                 writing = null;
             }
-            Marking before = last == null ? null : last.id().mark();
-            if (last == null || (before != null && before.retiredBy() != Marking.CARRIED)) {
-                beginsWithIt = entry.lists(open);
-            }
             last = entry;
             lastOffset = record.offset();
-            lastMs = record.timestamp();
         }
 
         private boolean precedes(Entry entry) {
@@ -154,29 +136,29 @@ final class Careers {
                     && (begins || id.producerEpoch() < open.producerEpoch());
         }
 
-        private void complete(TransactionalId id, long timeMs) {
-            Fate fate = id.state() == State.COMMITTED ? Fate.COMMITTED : Fate.ABORTED;
-            if ((isAlone || (id.epochPerTransaction() && fate == Fate.COMMITTED))
-                    && ended.isEmpty()
-                    && (last == null || last.lists(open))) {
-                sole = new Career.Transaction(fate, Career.NOT_YET, timeMs);
-            } else if (last != null && last.lists(open)) {
-                ended.add(new Career.Transaction(fate, lastMs, timeMs));
-            }
-            if (ended.size() > MAX_TRANSACTIONS) {
-                sinceMs = ended.remove().completedMs();
+        private void complete(TransactionalId id) {
+            if (last == null || last.lists(open)) {
+                Fate fate = id.state() == State.COMMITTED ? Fate.COMMITTED : Fate.ABORTED;
+                boolean ownEpoch = isAlone || (id.epochPerTransaction() && fate == Fate.COMMITTED);
+                sole = ownEpoch && ended.isEmpty() ? fate : null;
+                ended.add(fate);
             }
         }
 
-        Career career(boolean mayLackFirst, boolean mayLackLast) {
-            List<Career.Transaction> all = new ArrayList<>(sole == null ? ended : List.of(sole));
+        Set<Fate> fates(boolean mayLackLast) {
+            Set<Fate> fates = EnumSet.copyOf(ended);
             boolean alone = sole != null;
             if (last != null && last.lists(open) && Epoch.of(open).equals(writing)) {
-                alone = isAlone && all.isEmpty();
-                boolean decided = last.id().state() == State.ENDING && !alone;
-                all.add(new Career.Transaction(Fate.UNDER_WAY, decided ? lastMs : Career.NOT_YET, Career.NOT_YET));
+                alone = isAlone && ended.isEmpty();
+                fates.add(Fate.UNDER_WAY);
             }
-            return new Career(all, alone ? Career.WHOLE : sinceMs, mayLackFirst, mayLackLast && !alone);
+            if (!alone && !whole) {
+                fates.add(Fate.FORGOTTEN);
+            }
+            if (!alone && (mayLackLast || fates.isEmpty())) {
+                fates.add(Fate.UNHEARD);
+            }
+            return fates;
         }
     }
 }

@@ -12,7 +12,6 @@ import io.twinlog.core.link.Link;
 import io.twinlog.core.link.Phase;
 import io.twinlog.core.link.Shadow;
 import io.twinlog.core.producers.Fate;
-import io.twinlog.core.producers.OpenPart;
 import io.twinlog.core.producers.Settled;
 import io.twinlog.core.producers.TransactionalId.State;
 import io.twinlog.core.report.AbortedTransaction;
@@ -38,13 +37,10 @@ final class FateQuestions {
     /** An answer reads the whole of a coordinator's log. */
     private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
-    /** Allowed for between brokers' clocks, beyond what the question itself shows. */
-    private static final long SKEW_MS = 1000;
-
     private final Broker broker;
 
     /** To each broker that coordinates transactions. */
-    record AskFates(List<OpenPart> open, long sentMs) implements Call<Fates> {}
+    record AskFates(List<AbortedTransaction> open) implements Call<Fates> {}
 
     /** @param coordinators those that this answer speaks for */
     record Fates(Set<Integer> coordinators, List<Known> known) {}
@@ -58,9 +54,9 @@ final class FateQuestions {
     }
 
     /** Blocks. Leaves out those that have no answer yet. */
-    Map<AbortedTransaction, Set<Fate>> ask(List<OpenPart> open) {
+    Map<AbortedTransaction, Set<Fate>> ask(List<AbortedTransaction> open) {
         var logs = Shard.partitions(broker);
-        AskFates call = new AskFates(open, System.currentTimeMillis());
+        AskFates call = new AskFates(open);
         List<Fates> answers = Futures.await(Futures.all(logs.values().stream()
                 .map(log -> log.leader)
                 .distinct()
@@ -75,7 +71,7 @@ final class FateQuestions {
                         .distinct()
                         .count()
                 == logs.size()) {
-            open.forEach(part -> fates.put(part.transaction(), Set.of(Fate.UNHEARD)));
+            open.forEach(part -> fates.put(part, Set.of(Fate.UNHEARD)));
         }
         answers.forEach(answer -> answer.known().forEach(known -> fates.put(known.transaction(), known.fates())));
         fates.values().removeIf(Set::isEmpty);
@@ -83,13 +79,12 @@ final class FateQuestions {
     }
 
     private Fates answer(AskFates call) {
-        long skewMs = SKEW_MS + Math.abs(System.currentTimeMillis() - call.sentMs());
-        Map<Long, List<OpenPart>> byProducer = call.open().stream()
-                .collect(Collectors.groupingBy(part -> part.transaction().producerId()));
+        Map<Long, List<AbortedTransaction>> byProducer = call.open().stream()
+                .collect(Collectors.groupingBy(AbortedTransaction::producerId));
         Fates answer = new Fates(new HashSet<>(), new ArrayList<>());
         for (int index : Shard.led(broker).keySet()) {
             try {
-                answer.known().addAll(answer(Shard.loaded(broker, index), byProducer, skewMs));
+                answer.known().addAll(answer(Shard.loaded(broker, index), byProducer));
                 if (broker.links().stream().allMatch(link -> speaksFor(link, index))) {
                     answer.coordinators().add(index);
                 }
@@ -100,34 +95,34 @@ final class FateQuestions {
         return answer;
     }
 
-    private List<Known> answer(Shard shard, Map<Long, List<OpenPart>> byProducer, long skewMs) {
+    private List<Known> answer(Shard shard, Map<Long, List<AbortedTransaction>> byProducer) {
         List<Known> known = new ArrayList<>();
-        Map<OpenPart, Entry> toRead = new HashMap<>();
+        Map<AbortedTransaction, Entry> toRead = new HashMap<>();
         for (Entry entry : shard.entries()) {
             Stream.of(entry.id().producerId(), entry.id().previousProducerId())
                     .distinct()
                     .flatMap(id -> byProducer.getOrDefault(id, List.of()).stream())
                     .forEach(part -> {
-                        if (!canTell(shard, entry, part.transaction())) {
-                            known.add(new Known(part.transaction(), Set.of()));
-                        } else if (isPlainlyOpen(entry, part.transaction())) {
-                            known.add(new Known(part.transaction(), Set.of(Fate.UNDER_WAY)));
+                        if (!canTell(shard, entry, part)) {
+                            known.add(new Known(part, Set.of()));
+                        } else if (isPlainlyOpen(entry, part)) {
+                            known.add(new Known(part, Set.of(Fate.UNDER_WAY)));
                         } else {
                             toRead.put(part, entry);
                         }
                     });
         }
         if (!toRead.isEmpty()) {
-            known.addAll(read(shard, toRead, skewMs));
+            known.addAll(read(shard, toRead));
         }
         return known;
     }
 
-    private List<Known> read(Shard shard, Map<OpenPart, Entry> parts, long skewMs) {
+    private List<Known> read(Shard shard, Map<AbortedTransaction, Entry> parts) {
         TopicPartition name = new TopicPartition(Shadow.TRANSACTIONS.sourceTopic(), shard.index);
         UnifiedLog log = broker.server().replicaManager().localLogOrException(name);
         Map<AbortedTransaction, String> names = new HashMap<>();
-        parts.forEach((part, entry) -> names.put(part.transaction(), entry.name()));
+        parts.forEach((part, entry) -> names.put(part, entry.name()));
         Careers careers = new Careers(log, names);
         if (Shard.loaded(broker, shard.index).epoch() != shard.epoch()) {
             throw new NoAnswer("it was loaded again");
@@ -137,10 +132,10 @@ final class FateQuestions {
         List<Known> known = new ArrayList<>();
         parts.forEach((part, entry) -> {
             Set<Fate> fates =
-                    careers.of(part, broker.links().size() == 1, mayLackLast).fatesOf(part, skewMs);
+                    careers.of(part, mayLackLast);
             // Kafka strikes a partition off once its marker has landed, and will not send that one again.
-            boolean struckOff = fates.contains(Fate.UNDER_WAY) && !entry.lists(part.transaction());
-            known.add(new Known(part.transaction(), struckOff ? Set.of() : fates));
+            boolean struckOff = fates.contains(Fate.UNDER_WAY) && !entry.lists(part);
+            known.add(new Known(part, struckOff ? Set.of() : fates));
         });
         return known;
     }

@@ -18,7 +18,6 @@ import io.twinlog.core.link.EpochBands;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.Shadow;
 import io.twinlog.core.producers.Fate;
-import io.twinlog.core.producers.OpenPart;
 import io.twinlog.core.producers.Outcomes;
 import io.twinlog.core.report.AbortedTransaction;
 import io.twinlog.core.report.Problem;
@@ -53,7 +52,7 @@ import org.slf4j.LoggerFactory;
 /**
  * On the writer: writes again the markers that a log has lost with its end. Kafka would end such a transaction with its
  * producer's next, whatever became of either. So from the election on, that producer's writes and markers wait in that log
- * until the outcome is known.
+ * until the coordinator and the standby have said what they know.
  */
 public final class LostMarkers {
     static final Duration EVERY = Duration.ofMillis(250);
@@ -69,7 +68,7 @@ public final class LostMarkers {
     /** Between looks for a late word on one that hangs. */
     private static final Duration HANGING_PAUSE = Duration.ofSeconds(5);
 
-    /** Each question reads the log again. */
+    /** Each question may read a coordinator's log. */
     private static final Duration ASKING_PAUSE = Duration.ofSeconds(1);
 
     private final Broker broker;
@@ -82,10 +81,8 @@ public final class LostMarkers {
         ASKING(true, false),
         /** Ends with its coordinator's next marker. */
         UNDER_WAY(false, false),
-        /** No coordinator knows it, so there is no outcome to wait for. */
-        UNHEARD(false, true),
-        /** It has ended, and nothing shows how. */
-        UNPROVEN(true, true);
+        /** No marker is due, and nothing shows which it had. Its producer's next will end it, as in Kafka alone. */
+        UNPROVEN(false, true);
 
         final boolean holds;
         final boolean hangs;
@@ -297,12 +294,7 @@ public final class LostMarkers {
         if (unasked.isEmpty()) {
             return;
         }
-        List<OpenPart> parts = new ArrayList<>();
-        unasked.stream()
-                .collect(Collectors.groupingBy(
-                        suspect -> suspect.leader, Collectors.mapping(suspect -> suspect.open, Collectors.toList())))
-                .forEach((leader, open) -> parts.addAll(OpenParts.read(broker.view(), leader.log(), open)));
-        Map<AbortedTransaction, Set<Fate>> answers = questions.ask(parts);
+        Map<AbortedTransaction, Set<Fate>> answers = questions.ask(unasked.stream().map(suspect -> suspect.open).toList());
         for (Suspect suspect : unasked) {
             suspect.fates = answers.getOrDefault(suspect.open, Set.of());
             suspect.dueNanos = System.nanoTime() + (suspect.fates.isEmpty() ? ASKING_PAUSE.toNanos() : 0);
@@ -355,7 +347,7 @@ public final class LostMarkers {
             suspect.stage = Stage.UNDER_WAY;
         } else if (!suspect.stage.hangs && suspect.producer().isPresent()) {
             name(suspect);
-            suspect.stage = suspect.fates.equals(Set.of(Fate.UNHEARD)) ? Stage.UNHEARD : Stage.UNPROVEN;
+            suspect.stage = Stage.UNPROVEN;
         }
     }
 
@@ -421,7 +413,7 @@ public final class LostMarkers {
                             "transactions-hanging",
                             true,
                             "A transaction has lost its marker in " + Names.some(places)
-                                    + ", and nothing shows whether it committed. Its readers wait, and its producer may.",
+                                    + ", and nothing shows whether it committed. Its readers wait, and its producer's next transaction there would take it in.",
                             "Read its records there without read_committed. End it with 'kafka-transactions.sh abort"
                                     + " --start-offset', and write them again if its other parts committed."));
         }

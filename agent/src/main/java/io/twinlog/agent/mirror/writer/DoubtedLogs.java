@@ -104,7 +104,9 @@ public final class DoubtedLogs implements Doubts {
                         && UncleanSettings.isAllowedInMetadata(view, name.topic())
                                 .orElse(false);
         for (Link link : isSpoken(view) ? WrittenLogs.linksOf(view, name.topic()) : List.<Link>of()) {
-            uncleanEpochs.put(id, state.leaderEpoch);
+            if (suspect) {
+                uncleanEpochs.put(id, state.leaderEpoch);
+            }
             if (allowed && !standings.closes(link, id)) {
                 standings.add(link, Standing.atElection(id, state.leaderEpoch, Kind.CHOSEN));
             } else if (suspect && mayHaveBeenCopied(view, link)) {
