@@ -12,7 +12,6 @@ import io.twinlog.agent.producers.LostMarkers;
 import io.twinlog.core.call.Loop;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.Shadow;
-import io.twinlog.core.point.MarkerOrder;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.HashMap;

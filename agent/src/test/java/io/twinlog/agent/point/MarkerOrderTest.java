@@ -1,4 +1,4 @@
-package io.twinlog.core.point;
+package io.twinlog.agent.point;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,4 +1,4 @@
-package io.twinlog.core.point;
+package io.twinlog.agent.point;
 
 import io.twinlog.core.producers.Recent;
 import java.util.Map;
@@ -8,7 +8,7 @@ import java.util.WeakHashMap;
  * Keeps a request for markers of version 1 from landing after its own retry, when it would end the producer's next
  * transaction. A coordinator sends one at a time, and gives it up only with its connection.
  */
-public final class MarkerOrder {
+final class MarkerOrder {
     private static final int MAX_SENDERS = 10_000;
 
     private record Origin(String sender, String connection) {}
@@ -23,7 +23,7 @@ public final class MarkerOrder {
      * A change of connection costs a retry, which only a live one can bring. That then waits for the request that was given up,
      * whose thread may only have stalled.
      */
-    public synchronized boolean admits(Object request, String sender, String connection) {
+    synchronized boolean admits(Object request, String sender, String connection) {
         String last = connections.put(sender, connection);
         boolean admitted = (last == null || last.equals(connection))
                 && unanswered.values().stream()
@@ -35,7 +35,7 @@ public final class MarkerOrder {
         return admitted;
     }
 
-    public synchronized void answered(Object request) {
+    synchronized void answered(Object request) {
         unanswered.remove(request);
     }
 }
