@@ -1,23 +1,20 @@
 package io.twinlog.agent.producers;
 
-import java.util.EnumSet;
-import java.util.Set;
 import io.twinlog.agent.log.Batches;
 import io.twinlog.agent.log.Logs;
 import io.twinlog.core.producers.Fate;
-import io.twinlog.core.producers.Marking;
 import io.twinlog.core.producers.Outcomes.Epoch;
 import io.twinlog.core.producers.TransactionalId;
 import io.twinlog.core.producers.TransactionalId.State;
 import io.twinlog.core.report.AbortedTransaction;
 import java.nio.ByteBuffer;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.apache.kafka.common.record.internal.Record;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.coordinator.transaction.TransactionLog;
@@ -118,7 +115,9 @@ final class Careers {
                 isAlone = false;
             }
             if (entry.unfinished() == null) {
-                if (id.state() != State.EMPTY && id.mark() == null && Epoch.of(open).equals(writing)) {
+                if (id.state() != State.EMPTY
+                        && id.mark() == null
+                        && Epoch.of(open).equals(writing)) {
                     complete(id);
                 }
                 writing = null;

@@ -79,8 +79,8 @@ final class FateQuestions {
     }
 
     private Fates answer(AskFates call) {
-        Map<Long, List<AbortedTransaction>> byProducer = call.open().stream()
-                .collect(Collectors.groupingBy(AbortedTransaction::producerId));
+        Map<Long, List<AbortedTransaction>> byProducer =
+                call.open().stream().collect(Collectors.groupingBy(AbortedTransaction::producerId));
         Fates answer = new Fates(new HashSet<>(), new ArrayList<>());
         for (int index : Shard.led(broker).keySet()) {
             try {
@@ -131,8 +131,7 @@ final class FateQuestions {
                 !Shard.verifiesWrites(broker) || broker.service(Doubts.class).lossEpoch(name) >= 0;
         List<Known> known = new ArrayList<>();
         parts.forEach((part, entry) -> {
-            Set<Fate> fates =
-                    careers.of(part, mayLackLast);
+            Set<Fate> fates = careers.of(part, mayLackLast);
             // Kafka strikes a partition off once its marker has landed, and will not send that one again.
             boolean struckOff = fates.contains(Fate.UNDER_WAY) && !entry.lists(part);
             known.add(new Known(part, struckOff ? Set.of() : fates));

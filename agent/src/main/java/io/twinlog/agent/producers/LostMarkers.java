@@ -294,7 +294,8 @@ public final class LostMarkers {
         if (unasked.isEmpty()) {
             return;
         }
-        Map<AbortedTransaction, Set<Fate>> answers = questions.ask(unasked.stream().map(suspect -> suspect.open).toList());
+        Map<AbortedTransaction, Set<Fate>> answers =
+                questions.ask(unasked.stream().map(suspect -> suspect.open).toList());
         for (Suspect suspect : unasked) {
             suspect.fates = answers.getOrDefault(suspect.open, Set.of());
             suspect.dueNanos = System.nanoTime() + (suspect.fates.isEmpty() ? ASKING_PAUSE.toNanos() : 0);
