@@ -64,3 +64,92 @@ Later, another model accepted kafkajs's expected failure in `SynchronousClientsI
 `logs/follower_below_the_standby.py` needed 18 MB appended without a receipt, which pushing back now prevents. Its records and the follower's fetches are now a tenth the size.
 A model that did not write that change found it as strict: the follower still needs 20 fetches, and the assertions are the same.
 `groups/own_groups.py` was tried on a synchronous link, never reached its trigger there, and is asynchronous again.
+
+## The later changes
+
+Another model that wrote none of them read ac724613 to 153936e2, and d1187c78. It too ran nothing.
+K numbers are rows of the list of 0.5.0's known bugs. Other letters name the promises of 0.5.0's manual.
+
+### Looser, or no longer tested
+
+| Test | Change | Verdict |
+|---|---|---|
+| Drill, `LightGroup` | After `UNKNOWN_MEMBER_ID` it reads its offsets again. That used to fail the run | **Looser.** Only a lossy failover may cause that refusal, but it is excused at any time |
+| `short_writer_keeps_waiting` | The line is cut before the loss of power, and no longer just after it | **Timing changed.** The old order is said to hold still, and has no test |
+| `SimNetwork` | In stories, a caller moves on from a frozen broker that it has tried | **Looser**, after `UnattendedTest` failed. [The cause was foreseen](a-silent-standby.md), but this failure was not traced |
+| `TwoLinksIT`, `CrossingTransactionsIT` | Now synchronous | **Asynchronous links lose these tests** of transactions through a switchover. `onlyALinksOwnOffsetsNeedItsLeaseToCommit` can now pass for want of a receipt, without its rule |
+| `MirroringIT`, `CompactedCopiesIT` | Now synchronous | The triggers stay. Asynchronous links lose both tests of compaction at an unclean election, and keep the simulation |
+| `members_before_the_link` | Drops "no member went back before its start" | **Looser**, as the price of K17's fix. It newly requires that nothing is skipped |
+| `replaced_at_a_flip` | The dead classic member beats every 500 ms, not every 3 s | **Workload eased**, since the short session now needs a measured pace. It gains a check of slow members |
+| `late_lifting` | An expected failure now passes | **Narrower:** a cut-over is first given up, and the fence may take 45 s to return, not 8. The writes in between have no expected failure |
+| `recent_backup_of_a_standby` | The same | More checks, but it **waits 3 s** to avoid what is left, which has no expected failure |
+| `commit_without_its_marker` | Takes in two expected failures | Stricter on outcomes. But the writer now mends the markers first, so **no test reaches** a failover's use of the markers that the standby dropped |
+| `SimChoices` | In two scenes the operator answers although unclean elections are on | Right for the accepted restore. **Looser** for the half-copied writer, whose election the standby should follow unasked |
+| Cases' `pair()`, `kubernetes_files`, `LostRegionIT`, `by-hand/pair`, `upgrade.py` | They set `link.id` | **They accept a break of N5:** `check` now fails on a pair that was set up as 0.5.0 allowed. No upgrade runs without the setting |
+
+### As strict, or stricter
+
+| Test | Change | Verdict |
+|---|---|---|
+| `never_means_never`, d1187c78 | Leaves `never` before it tests an unheard `--mode sync` | As strict: another refusal had come first. The later round trip of 150 ms serves a new step |
+| `members_without_offsets`, `share_start_not_crossed`, `StaleDeletionsTest`, `late_deletion` | A new `latest` group starts before the loss; a late deletion is refused | Reversed, since they required K18 and K23. Strict for the new rules |
+| `what_does_not_cross`, `changes_wait_for_the_standby`, `deleted_under_a_transaction`, `forgotten_producers`, `LineagesTest`, `LostStampsTest` | They required a bug | The replacements are stricter |
+| `RouteTest`, `FollowingTest` | No client is sent ahead; the second goes with that route | Stricter |
+| `ConsumersIT`, `UnreadAnswer`, `OperationsIT` | They read an old writer under Twinlog's client ID | Same assertions. `degraded_link_fails_over` tests that others get nothing |
+| `WritersDiskIT`, `restored_writer_lacks` | The backup is isolated and vouched for | Same assertions. The old staging needed K46 |
+| `MirroringIT` | Stops the cleaner before the election | Same assertion. The marker now returns, so a second cleaning would be right |
+| `paused_buffers`, `short_offsets_shadow`, `results_on_an_absent_broker` | Passing cases become expected failures | No check is lost: each pattern matches only one last check, of a bug that was there before |
+| `CausesTest`, `OwedResetsTest` | Renamed as known issues | Same assertions |
+| `own_positions`, `unknown_starts`, `start_behind_the_records`, `limits_of_a_lossy_failover` | Parts move, mostly to a degraded default link | Failures that were expected must now pass |
+| `SynchronousTest` | Runs with and without the vouch | As strict |
+| `LogSimulationTest` | One weakening breaks another invariant; a known seed must pass | Stricter. No seed changed |
+| `CutoverTest` | A second order, before which `torn` is cleared | Stricter: the first order is judged before that |
+| `SimCluster`, `Faults`, `StrayWitnesses`, `SimOperator`, `World`, `CoordinatorSimulationTest` | More faults, and fewer exclusions | Stricter |
+| `share_group_missing_after_a_flip` | Must pass; watches until two commits have crossed, not for 10 s | Stricter. The opening, where the bug was, is still watched |
+| `FranzGoIT`, `DeposedLeaderIT`, `ForgottenBatchIT`, `AbortIndexIT`, `LeaderlessMarkerIT`, `backup_with_link_id` | Now synchronous | No rule that depends on the mode was found |
+| `Client.settingsForSilence` | Consumers' trigger is 30 s | Only a benchmark and two new applications use it. That benchmark's figures no longer compare with 0.5.0's |
+| `Launcher`, `Client`, `lib.py` | Cheaper options for JVMs | No limit changed |
+| Cases that use `expect` | They go on after a failure | As strict: `main` fails at the end, and none of them is an expected failure |
+| All others | `known` removed, checks added, or code moved | Stricter, or the same |
+
+### Promises that read differently
+
+| Promise | Now |
+|---|---|
+| A5 | Denials and revoked grants of principals with `All` or `ClusterAction` cross |
+| G5 | On a following listener, a stale commit without a member can be refused, where it was stored as the cut |
+| G6 | For five minutes after a lossy failover, a new `latest` group gets records from before it began. A member whose start is unknown reads the whole log |
+| G7, C6 | On a following listener the refusal of `DeleteRecords` lasts until the next flip, and such applications need a hand |
+| C4 | An old writer before its rejoin, and a writer without a lease, serve no linked records |
+| L2 | Only the loss of the chosen election is followed. The brokers' own files no longer allow one |
+| W3 | Writes wait if a crash takes a partition offline while the standby is away |
+| S5, S9 | A copy that receives bytes escapes the 10 s. Halving ends by 120 s, but slowing to nine tenths has no limit |
+| O1, N5 | `check` fails without `link.id`, although a failover would work |
+| F11, N5 | Until the first pin has settled, a failover needs `--vouch-peer-dead` |
+| R1, N5 | `replace-standby` on a known backup needs `accept-restore` first |
+
+## What 0.5.0 had narrowed or loosened
+
+| Row | What had changed | Today | Why |
+|---|---|---|---|
+| K127 | P7 excepted a new writer's loss of power | **Restored** | [The cuts are synced](durable-cuts.md), and the exception is gone |
+| K128 | P2 excepted a witness from a snapshot | Restored in part | [A resumed witness usually notices](bugs/witness-resumed-from-a-snapshot.md). A clone is still excepted |
+| K129 | P7 excepted a false `continue-alone`, and changes that do not wait | Restored in part | The changes wait. The false word is still excepted |
+| K130 | The drill excuses one throw of `poll` | Neither | Unchanged. It is [shown on stock Kafka](bugs/poll-throws-at-an-election.md) |
+| K131 | Two excuses after an unclean election | Neither | Unchanged. Both need an election that an operator chose |
+| K132 | The drill vouches and accepts the loss if the witness restarts | Neither | Unchanged, and [K75 is open](bugs/witness-restarts-after-the-writer.md) |
+| K133 | `SimReceipts` excuses topics that had not joined | As strict as the promise | P7 leaves those out. 0.3.1 promised more |
+| K134 | A stuck copy stalls producers for 10 s, not 4 | Neither | Still 10 s, and a copy that crawls now has no limit |
+| K135 | The tiered drill was eased, and the feature removed | Neither | Tiered topics are still refused |
+| K136 | Two cases avoid K66 | Restored in part | Both are as they were. K66 is mended but for its last second, and has a case of its own |
+| K137 | kafka-python's application polls | Neither | Unchanged. Its iterator has no test |
+| K138 | Two broken rules became known issues | Restored in part | K89 is fixed. [K88 is inferred](bugs/out-of-range-after-two-elections.md), and no passing `chaos-small` is on record |
+| K185 | The drill repeats a switchover that was taken back; `OneWriterIT` allows 150 s | As strict on loss, neither on progress | Unchanged. A needless take-back in a drill with faults passes |
+| K186 | Excuses and shards of the runs at full size | Neither | Not run again |
+| K187 | Flip times leave out the command's start | As strict as the targets | Unchanged. Add 0.6 s to compare with 0.3.1 |
+| K188 | Caveats left the manual | Restored in part | K7 and K161 are mended, K9 in part, and K81's script passes. K166's refusal is wider. The bound of 5 s is still only the drill's |
+| K189 | Three statements that the record contradicts | Restored in part | K1 is fixed. K42, K43, K82 and K18 are mended in part, and P5 and the pages on applications and clients still say more than holds. `FrameworksIT` still restarts failed Connect tasks |
+| K190 | Most tests never met the default mode | Restored in part | The drill, the clients and the runbooks have synchronous twins. 157 of 312 cases and 45 of 78 classes still ask for an asynchronous link |
+| K191 | Standing gaps | Neither | [The loose checks](bugs/fixes-without-a-check.md) and [the missing long series](bugs/growth-and-long-series.md) are as they were |
+
+The same reader checked [the new arguments about known bugs](arguments-checked-0.5.1.md).
