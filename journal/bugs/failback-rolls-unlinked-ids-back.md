@@ -20,7 +20,7 @@ An unmarked ID yields only to a successor that started on the other cluster and 
 
 ## Test
 
-`cases/producers/unlinked_beside_a_lost_link.py` and `SuccessionRulesTest`.
+`cases/producers/unlinked_beside_a_lost_link.py` and `SuccessionRulesTest`. The case shows this failure on 0.5.0.
 
 ## Cost
 

@@ -20,7 +20,7 @@ With three brokers the case still hung. A former coordinator knew no owner, refu
 
 ## Test
 
-`cases/producers/unlinked_beside_a_lost_link.py`, `CoordinatorGateTest`, `TransactionFenceTest` and `CoordinatorSimulationTest`.
+`cases/producers/unlinked_beside_a_lost_link.py`, `CoordinatorGateTest`, `TransactionFenceTest` and `CoordinatorSimulationTest`. The case shows this failure on 0.5.0.
 
 ## Cost
 

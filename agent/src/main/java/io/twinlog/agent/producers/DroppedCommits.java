@@ -1,5 +1,10 @@
 package io.twinlog.agent.producers;
 
+import org.apache.kafka.common.TopicPartition;
+import io.twinlog.core.report.Suffix;
+import io.twinlog.core.report.Event;
+import java.util.Map;
+import java.util.List;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.call.Access;
 import io.twinlog.agent.log.Losses;
@@ -41,9 +46,19 @@ final class DroppedCommits {
 
     /** Blocks. */
     static Unmarked here(Broker broker, Link link) {
-        return new Unmarked(Losses.truncations(broker, link).stream()
-                .flatMap(event -> event.abortedTransactions().stream())
-                .collect(Collectors.toSet()));
+        return new Unmarked(in(Losses.truncations(broker, link)));
+    }
+
+    /** A truncation that takes a transaction's first record gives its offset to another, perhaps of the same producer. */
+    static Set<AbortedTransaction> in(List<Event> truncations) {
+        Set<AbortedTransaction> commits = new HashSet<>();
+        for (Event event : truncations) {
+            commits.addAll(event.abortedTransactions());
+            Map<TopicPartition, Long> ends = event.ranges().stream()
+                    .collect(Collectors.toMap(range -> new TopicPartition(range.topic(), range.partition()), Suffix::suffixStart, Math::min));
+            commits.removeIf(one -> one.firstOffset() >= ends.getOrDefault(new TopicPartition(one.topic(), one.partition()), Long.MAX_VALUE));
+        }
+        return commits;
     }
 
     /** Blocks. On the writer: those of both clusters, or empty if the standby is silent. */
