@@ -19,4 +19,4 @@ Not tried: fence such a producer only when it first adds a migrated topic to a t
 
 ## Test
 
-`cases/migration/own_things_stay.py` requires the name. Nothing expects the producer to survive.
+`cases/migration/own_things_stay.py` requires the name. `by-hand/cut_over_fences_own_producer.py` is the expected failure.

@@ -27,7 +27,7 @@ Kafka cannot refuse a late request. So a late fence stops writes, and a late lif
 ## Test
 
 `cases/migration/given_up_leaves_no_fence.py`, `reports_are_true.py` for the missing fence, and `CutoverTest`, which fails without the second lifting or the second fence.
-Without the last two fixes, `late_lifting.py` finds a hanging transaction and an open source. It stands in for the late request by changing the settings itself.
+Without the last two fixes, `late_lifting.py` finds a hanging transaction and an open source. It stands in for the late request by changing the settings itself, and ends as the expected failure for what is left.
 
 ## Cost
 

@@ -25,13 +25,13 @@ A standby's backup from its last two stamps, or from behind a cut line, passed f
 A broker whose files are copies now refuses the witness's word. That alone would miss a volume's snapshot, so a standby's brokers also raise the pulse that a writer's do, and take the word only if their disks have the last one.
 The simulation has no disks' pulses, and this rule is not in it. Left: a snapshot from the last second, or any once the witness has restarted.
 
-A broker that is not confirmed also hangs up on a request that describes a linked group. It still lists the names of topics and groups, and describes topics: a short list would be a wrong answer, and none would stop the unlinked applications.
+A broker that is not confirmed also hangs up on a request that describes a linked group. It still lists the names of topics and groups: a short list would be a wrong answer, and none would stop the unlinked applications. It also describes a linked topic that is named; refusing that has not been tried.
 
 ## Test
 
 `cases/permissions/restored_standby_grants.py`. It also requires that the revocation applies again once the line is back.
 `restored_standby_logins.py` has the hang-up; without it the revoked user listed the topic.
-`restored_writer_grants.py` has the writer. `recent_backup_of_a_standby.py` has a snapshot and a copy; without the fixes each served the denied user, and described the group.
+`restored_writer_grants.py` has the writer. `recent_backup_of_a_standby.py` has a snapshot and a copy; without the fixes each served the denied user, and described the group. It ends as the expected failure for a restarted witness.
 
 ## Cost
 

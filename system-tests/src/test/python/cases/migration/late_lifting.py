@@ -63,9 +63,11 @@ def check():
         for key, value in before.items():
             old.configure("topic", "orders", key, value)
         old.grant("allow bob read topic other")  # The broker has those changes once it has this one.
+        early = takes(Producer(old.login()))
         closed = soon(lambda: settings(old) == fence, 45) and soon(lambda: not takes(Producer(old.login())), 5)
         need_all({**checks, "the source takes records after the cut-over": closed})
+        need(not early, "a record got in before the fence was put back")
         return "the source is fenced again, and its transactions end"
 
 
-main(check)
+main(check, known="^a record got in before the fence was put back$", race=True)

@@ -6,7 +6,7 @@ import time
 from confluent_kafka import KafkaException
 from confluent_kafka.admin import AdminClient
 
-from lib import main, pair, until
+from lib import main, need, pair, until
 from restores import roll_back, take_snapshot
 from rights import PASSWORD, crossed, linked, reads, topic
 from secured import Keys
@@ -49,8 +49,13 @@ def check():
             until(lambda: describes(keys, "local"), "an unlinked group is described")
             checks[f"the {kind} served a denied user"] = not reads(keys, "west", "eve", "eu.pay", silence=20)
             checks[f"the {kind} described a linked group"] = not describes(keys, "eu.billing")
+            if kind == "snapshot":
+                p.act("kill", "witness")
+                p.act("start", "witness")
+                forgotten = reads(keys, "west", "eve", "eu.pay", silence=45)
         need_all(checks)
+        need(not forgotten, "a restarted witness confirmed the snapshot")
         return "the denial held"
 
 
-main(check)
+main(check, known="^a restarted witness confirmed the snapshot$", race=True)
