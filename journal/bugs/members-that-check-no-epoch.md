@@ -1,7 +1,7 @@
 # Python members read their topic again from 0 after a lossy failover
 
 IDs: libs-2, owners-1
-State: fixed
+State: fixed; open for namesakes that come late
 Found by: a model testing clients and connectors
 
 ## How it showed
@@ -27,7 +27,11 @@ With three brokers a side, 2 of 16 members then still began at offset 0. A broke
 `OldPositions` had yet to hear of the failover, and so had `StaleDeletions`. Both now look at the view for each request (`NoticedFailovers`).
 In a build that widened that moment to 700 ms, 11 of 16 failed before this and none after.
 
-**Cost:** a sound consumer that begins past the cut, under the client ID and on the topic of a dead member, waits for that member's session.
+At first that lasted for the dismissed members' sessions. A model testing it found that a sound member, which began past the cut under a dead one's client ID, got nothing for over 30 s. It now lasts 15 s from the opening.
+
+**Cost:** such a member waits for the rest of those 15 s.
+
+**Left:** a namesake that first reaches the new writer later, as from a silent region, fetches at its old position as before.
 
 ## Test
 

@@ -34,21 +34,20 @@ Now the file is always kept, and synced. It also says which partitions existed, 
 That left two skips. A leader that had lost that file, or got its replica only after the loss began, gave its earliest sample or the cut (K19). A sample now counts only if it is known to be early enough.
 Without one, a group of which a member has come back under its old ID is led to the log's start.
 
-And a group that began within the loss started at the end if none of its members came back (K18). We had argued that no fix can exist, since its requests are those of a new group. That shows only that no exact one does.
-For five minutes every group without a note now starts just before the loss window. A group that may be new never gets the log's start, or every new one would after a quick switch back.
+A group that may be new never gets the log's start.
 
-**Left:** a lost group that first comes after those five minutes starts at the end. One that comes with new members to a leader without a sample starts at the cut.
+**Left:** a group that began within the loss starts at the end if none of its members comes back (K18), since its requests are those of a new group.
+One attempt led every group without a note to just before the loss window, for five minutes. The lost group then skipped nothing.
+But a model testing it found that a new member, also with `earliest`, was told an end of 10 for 30 if it asked for its offsets and then for the log's end. That question is the same request as a reset to `latest`.
+This is a common wrong answer for a rare skip, so it was undone. [Share groups](share-start-not-crossed.md) keep the rule, since their start is chosen inside the broker.
 
 ## Test
 
 `cases/groups/members_without_offsets.py` and `start_behind_the_records.py`, `by-hand/leader_away_at_the_loss.py`, `EarlierEndsTest`, `OwedResetsTest`, `NoteTest` and `ClampTest`.
-`degraded_link_fails_over.py` has K18, and `unknown_starts.py` K19. `by-hand/lost_group_comes_late.py` is expected to fail.
+`unknown_starts.py` has K19, and `lost_group.py` is expected to fail.
 
 ## Cost
 
-A `latest` group that really is new in those five minutes gets all that has survived or was written since the loss began.
-And any new member that asks for its offsets, and then for the log's end before it fetches, is told that earlier end: 10 for 30, as a model testing the fix found.
-Its question is the same request as a reset to `latest`, and we took the skip for the worse fault.
 A member's first "no offset" waits for a call to each leader and one write. For a moment after a failover, a client with a returning member's principal and client ID is told too low an end. A static member that never commits reads all of its own run again.
 A member whose start is lost also gets the records of up to a second before the loss window, or 4 s if the leader has restarted.
 If the leader was down when the loss began, it gets all since that broker stopped.

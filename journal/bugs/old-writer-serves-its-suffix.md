@@ -17,7 +17,7 @@ Only following listeners stopped serving without a lease.
 A broker takes the linked records out of a consumer's answer while it has no lease, is deposed, or has yet to truncate that log in a rejoin (`SuffixAnswers`).
 It cannot serve up to the cut, since a writer that is cut off knows of none. Followers and Twinlog's own readers are served as before.
 
-The consumer gets an empty answer, and its next fetch waits for its whole `fetch.max.wait.ms`. Errors were dropped by reasoning: a leader's error makes clients ask for metadata without a pause,
+The consumer gets an empty answer, and if that has no other records its next fetch waits for its whole `fetch.max.wait.ms`. Errors were dropped by reasoning: a leader's error makes clients ask for metadata without a pause,
 and an error for the whole request would stop its unlinked topics too.
 
 **Left:** the log's end, as `ListOffsets` gives it, still counts the lost records.
@@ -29,4 +29,5 @@ and an error for the whole request would stop its unlinked topics too.
 ## Cost
 
 A writer that has lost both its witness and its standby serves no linked records, also where no failover follows. Nor does an old writer before its rejoin, also after a lossless failover.
-A consumer that reads linked and unlinked topics on one connection gets the unlinked ones half a second later meanwhile.
+A consumer that reads linked and unlinked topics on one connection gets new unlinked records up to half a second later meanwhile.
+At first every such fetch waited, and a model testing the fix read a backlog of 45 MB in 25 s for 0.3.

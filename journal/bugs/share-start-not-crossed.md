@@ -26,7 +26,7 @@ Without a note, a group that returns from the failover begins no later than the 
 Exempting the first start offset from the wait was dropped by reasoning: it can count a second of acknowledgements, whose results an `earliest` group would then lose.
 
 A group whose note had not crossed is led back [as a consumer group is](members-without-offsets.md), with the same remainder. The note is written within a second of the first fetch.
-If its members were all restarted too, nothing tells it from a new group. So for five minutes after the failover, new groups are led back too.
+If its members were all restarted too, nothing tells it from a new group. So for five minutes after the failover, new groups are led back too. One that comes later still starts at the end.
 
 ## Test
 

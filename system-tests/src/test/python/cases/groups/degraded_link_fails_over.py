@@ -4,7 +4,7 @@ what a client's request rests on, it takes the safe answer:
 - Two pipelines with assign() go on, of which one had no commit that crossed. Neither may commit past its lost results.
 - A member of Java 4.2 joins again in the background, and commits old work with a new leader epoch.
 - A lost group repeats its deletion, where another group has got as far.
-- The successors of lost `latest` groups skip nothing, a share group's too.
+- The successor of a lost `latest` share group skips nothing.
 - The old writer serves nobody its lost records, whether or not it has heard of the failover."""
 
 import struct
@@ -37,15 +37,12 @@ def deletes(client):
         return False
 
 
-def latest_groups(p, servers):
-    """What a member and a share consumer read. Returns once each has its position."""
-    member = Polling(servers, "alerted", lambda c: c.subscribe(["alerts"]), **{"client.id": "alerted"})
+def share(p, servers):
+    """What a share consumer reads, up to the log's end."""
     sharer = Java(p, "sharer", "ShareReader", servers, "alerts")
-    seen = {"member": member.seen, "share consumer": sharer.lines}
-    finish(servers, "alerts", seen.values())
-    member.hold()
+    finish(servers, "alerts", [sharer.lines])
     sharer.process.kill()
-    return seen
+    return sharer.lines
 
 
 def answers(relay):
@@ -137,7 +134,7 @@ def check():
         write(p.east, "plain", ["lost"])
         work(relays, 3)
         commit(p.east, "purger", "jobs", 10)
-        latest_groups(p, p.east)
+        share(p, p.east)
         p.act("cut", "east", "--to", "witness")
         report = p.command("failover", p.west, "--accept-loss", "--depose-live-writer")
         wrong = judge_old_writer(p, "while it is cut off")
@@ -148,9 +145,8 @@ def check():
         if answers(relays[0])[-1].startswith("refused"):
             until(lambda: "known, unknown" in problems(p, "group_commits_refused"), "status names the pipelines")
         write(p.west, "alerts", NEW)
-        for name, seen in latest_groups(p, p.west).items():
-            if (got := [value for value in seen if value.startswith(("old", "new"))]) != NEW:
-                wrong.append(f"the successor of a lost {name} got {len(got)} records for {len(NEW)}")
+        if (got := [value for value in share(p, p.west) if value.startswith(("old", "new"))]) != NEW:
+            wrong.append(f"the successor of a lost share consumer got {len(got)} records for {len(NEW)}")
 
         p.act("heal", "east")
         p.act("start", "east")

@@ -1,6 +1,6 @@
 """Members are busy through a failover, and have no offset where they stand: in a quiet partition, as static members that
 have never committed, or in a group that began within the loss. With "latest" each must get all that came after it began,
-and nothing from before, also if it took another's place. With "earliest" it gets the whole log. A group that begins just after the failover may be a lost one."""
+and nothing from before, also if it took another's place. With "earliest" it gets the whole log. A group that begins after the failover starts at the end."""
 
 import time
 
@@ -100,7 +100,7 @@ def check():
 
         seen = {group: member.seen for group, member in members.items()} | {"later": later.seen}
         seen |= {group: java.lines for group, java in javas.items()}
-        expected |= dict.fromkeys(javas, new) | {"later": new}
+        expected |= dict.fromkeys(javas, new) | {"later": []}
         until(lambda: all_end(p, places, seen.values()), "the end", 120)
         wrong = {}
         for group, values in seen.items():

@@ -37,7 +37,7 @@ public final class SuffixAnswers implements Component {
 
     private final Broker broker;
 
-    /** The connections from whose last answer records were withheld. */
+    /** The connections whose last answer had only withheld records. */
     private final Recent<String, Boolean> waiting = new Recent<>(MAX_REMEMBERED);
 
     public SuffixAnswers(Broker broker) {
@@ -61,6 +61,7 @@ public final class SuffixAnswers implements Component {
             return response;
         }
         boolean consumer = !request.body(FetchRequest.class).isFromFollower() && !Clients.isTwinlog(request.context());
+        boolean withheld = false;
         int left = MAX_COPIED_BYTES;
         for (var topic : ((FetchResponse) response).data().responses()) {
             TopicImage image = view.image().topics().getTopic(topic.topicId());
@@ -77,14 +78,23 @@ public final class SuffixAnswers implements Component {
                                 || awaitsTruncation(
                                         broker, link, new TopicPartition(name, partition.partitionIndex())))) {
                     partition.setRecords(MemoryRecords.EMPTY);
-                    waiting.put(request.context().connectionId, true);
+                    withheld = true;
                 } else if (partition.records() instanceof FileRecords file && file.sizeInBytes() <= left) {
                     left -= file.sizeInBytes();
                     partition.setRecords(copyOf(file));
                 }
             }
         }
+        if (withheld && isEmpty((FetchResponse) response)) {
+            waiting.put(request.context().connectionId, true);
+        }
         return response;
+    }
+
+    private static boolean isEmpty(FetchResponse response) {
+        return response.data().responses().stream()
+                .flatMap(topic -> topic.partitions().stream())
+                .allMatch(partition -> FetchResponse.recordsSize(partition) == 0);
     }
 
     /** A writer without a lease may have been deposed without knowing it. */

@@ -47,6 +47,9 @@ public final class OldPositions implements Component {
     /** Between two looks at the {@link AwayMembers}, and before a refusal, which Java repeats at once. */
     private static final Duration PAUSE = Duration.ofMillis(250);
 
+    /** Three heartbeats. Nothing shows whether a namesake past the cut is sound, and many members are dead. */
+    private static final Duration NAMESAKES = Duration.ofSeconds(15);
+
     private static final int MAX_REMEMBERED = 200_000;
 
     /** @param away empty if a coordinator has yet to answer */
@@ -96,8 +99,12 @@ public final class OldPositions implements Component {
 
     /** Whether this broker has learnt of a failover in the last five minutes. */
     boolean justFailedOver() {
+        return failedOverWithin(Notes.WINDOW_MS);
+    }
+
+    private boolean failedOverWithin(long millis) {
         for (long since : failovers.allNanos()) {
-            if (System.nanoTime() - since < TimeUnit.MILLISECONDS.toNanos(Notes.WINDOW_MS)) {
+            if (System.nanoTime() - since < TimeUnit.MILLISECONDS.toNanos(millis)) {
                 return true;
             }
         }
@@ -124,7 +131,7 @@ public final class OldPositions implements Component {
                 Reading reading = new Reading(request.context().connectionId, id, cuts.generation());
                 Position cut = cuts.positions().get(id);
                 if (cut != null && asked.fetchOffset() > cut.offset()) {
-                    suspects.add(new Suspect(reader, cameFromCut.get(reading) != null));
+                    suspects.add(new Suspect(reader, cameFromCut.get(reading) != null || !failedOverWithin(NAMESAKES.toMillis())));
                 } else if (cut != null) {
                     cameFromCut.put(reading, true);
                 }

@@ -249,8 +249,7 @@ public final class Starts {
             Shard shard, Note note, @Nullable Start known, boolean returning, UUID topicId) {
         GroupMark.Failover failover = shard.failover();
         if (known == null) {
-            // A group that was lost with all its members looks like a new one.
-            return failover != null && (returning || shard.recentFailover() != null)
+            return returning && failover != null
                     ? Start.unknown(failover.firstMissed(), topicId, System.currentTimeMillis())
                     : null;
         }

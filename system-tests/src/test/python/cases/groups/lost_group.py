@@ -1,16 +1,13 @@
-"""A `latest` group begins on a degraded link, and is lost with its region. It is started again over five minutes after the
-failover, and should skip nothing that was written since."""
-
-import time
+"""A `latest` group begins on a degraded link, and is lost with its region. It is started again after the failover,
+and should skip nothing that was written since."""
 
 from lib import main, missing, named, need, pair, write
 from polling import Polling, finish
 
-WINDOW = 300
 
 
 def read_to_the_end(servers):
-    member = Polling(servers, "late", lambda c: c.subscribe(["t"]))
+    member = Polling(servers, "lost", lambda c: c.subscribe(["t"]), **{"group.protocol": "consumer"})
     finish(servers, "t", [member.seen])
     return member.seen
 
@@ -25,7 +22,6 @@ def check():
         p.command("failover", p.west, "--accept-loss")
         new = named("new", 0, 50)
         write(p.west, "t", new)
-        time.sleep(WINDOW + 5)
         need(not (gone := missing(new, read_to_the_end(p.west))), gone)
         return "nothing skipped"
 
