@@ -11,7 +11,7 @@ from polling import Polling
 
 SESSION_MS = 600_000
 SLOW_MS = 200_000
-CLASSIC = {"session.timeout.ms": SESSION_MS, "max.poll.interval.ms": SESSION_MS, "heartbeat.interval.ms": 500}
+CLASSIC = {"session.timeout.ms": SESSION_MS, "max.poll.interval.ms": SESSION_MS}
 SETTINGS = {"classic": CLASSIC, "consumer": {}}
 DOOMED = """
 from confluent_kafka import Consumer
@@ -65,6 +65,8 @@ def check():
                 doomed.append(subprocess.Popen([sys.executable, "-c", DOOMED % own]))
             until(lambda: all("doomed" in holders(p.east, group) for group in SETTINGS), "the first members")
             slow = slow_members(p)
+            # The writer learns a classic member's pace from two heartbeats, which are 3 s apart.
+            time.sleep(7)
         finally:
             for process in doomed:
                 process.kill()

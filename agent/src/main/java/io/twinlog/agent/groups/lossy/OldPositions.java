@@ -131,7 +131,8 @@ public final class OldPositions implements Component {
                 Reading reading = new Reading(request.context().connectionId, id, cuts.generation());
                 Position cut = cuts.positions().get(id);
                 if (cut != null && asked.fetchOffset() > cut.offset()) {
-                    suspects.add(new Suspect(reader, cameFromCut.get(reading) != null || !failedOverWithin(NAMESAKES.toMillis())));
+                    suspects.add(new Suspect(
+                            reader, cameFromCut.get(reading) != null || !failedOverWithin(NAMESAKES.toMillis())));
                 } else if (cut != null) {
                     cameFromCut.put(reading, true);
                 }

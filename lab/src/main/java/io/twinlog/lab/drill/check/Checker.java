@@ -94,6 +94,7 @@ public final class Checker {
             Evidence evidence, CrossingCheck crossing, ElectionTimeouts timeouts) {
         PollRace pollRace = new PollRace(evidence.timeline());
         evidence.general(Failed.class)
+                .filter(failure -> !evidence.excuses().isStaleCommit(failure))
                 .filter(failure ->
                         !timeouts.explain(failure) && !crossing.explain(failure) && !pollRace.explain(failure))
                 .forEach(failure -> evidence.findings()

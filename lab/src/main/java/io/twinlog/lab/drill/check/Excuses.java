@@ -2,9 +2,11 @@ package io.twinlog.lab.drill.check;
 
 import static io.twinlog.lab.drill.record.Clock.SECOND_US;
 
+import io.twinlog.lab.drill.plan.Client.Role;
 import io.twinlog.lab.drill.plan.Site;
 import io.twinlog.lab.drill.plan.Step;
 import io.twinlog.lab.drill.record.Event.Committed;
+import io.twinlog.lab.drill.record.Event.Failed;
 import io.twinlog.lab.drill.record.Event.Read;
 import io.twinlog.lab.drill.record.Timeline;
 import io.twinlog.lab.drill.record.Timeline.Flip;
@@ -140,6 +142,13 @@ final class Excuses {
                 .filter(flip -> flip.startUs() < atUs)
                 .reduce((earlier, later) -> later)
                 .filter(flip -> flip.failover() && atUs < flip.endUs() + DISMISSAL_US);
+    }
+
+    /** Whether a light group's commit was refused just after a lossy failover, before it had read its offsets again. */
+    boolean isStaleCommit(Failed failure) {
+        return failure.client().role() == Role.LIGHT_GROUP
+                && failure.error().contains("UnknownMemberIdException")
+                && failoverJustBefore(failure.atUs()).filter(Flip::lossy).isPresent();
     }
 
     /** The first moment between two readings at which a failover may have dismissed their reader; otherwise the second's. */

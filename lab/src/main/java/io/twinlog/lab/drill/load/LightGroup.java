@@ -231,9 +231,11 @@ final class LightGroup {
             coordinator = Optional.empty();
             retryUs = Clock.nowUs() + Wire.BACKOFF_US;
             if (error == Errors.UNKNOWN_MEMBER_ID) {
-                // After a lossy failover, a connection must read the offsets before it commits.
+                // After a lossy failover, a connection must read the offsets before it commits. The checker excuses
+                // only that.
                 cursors.forEach(cursor -> cursor.leaderEpoch = Optional.empty());
-            } else if (!(error.exception() instanceof RetriableException)) {
+            }
+            if (!(error.exception() instanceof RetriableException)) {
                 stage.failed(client, error.exception());
             }
         }

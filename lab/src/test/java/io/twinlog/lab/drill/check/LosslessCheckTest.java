@@ -175,6 +175,12 @@ class LosslessCheckTest {
     }
 
     @Test
+    void catchesALightGroupsRefusedCommit() throws IOException {
+        story.events.add(new Failed(new Client(Role.LIGHT_GROUP, 0), "UnknownMemberIdException", us(46)));
+        assertOnlyLossyFailoversMay(Rule.NO_FATAL_ERROR, "UnknownMemberId");
+    }
+
+    @Test
     void catchesAnIdleProducerThatMustAbort() throws IOException {
         Client idle = new Client(Role.TRANSACTOR, 2);
         story.events.add(new Ended(idle.id(1), 0, Outcome.COMMITTED, us(30), us(31), us(31)));
