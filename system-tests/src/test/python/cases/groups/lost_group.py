@@ -5,7 +5,6 @@ from lib import main, missing, named, need, pair, write
 from polling import Polling, finish
 
 
-
 def read_to_the_end(servers):
     member = Polling(servers, "lost", lambda c: c.subscribe(["t"]), **{"group.protocol": "consumer"})
     finish(servers, "t", [member.seen])
