@@ -75,7 +75,7 @@ K numbers are rows of the list of 0.5.0's known bugs. Other letters name the pro
 | Test | Change | Verdict |
 |---|---|---|
 | Drill, `LightGroup` | After `UNKNOWN_MEMBER_ID` it reads its offsets again. That used to fail the run | **Looser.** Only a lossy failover may cause that refusal, but it is excused at any time |
-| `short_writer_keeps_waiting` | The line is cut before the loss of power, and no longer just after it | **Timing changed.** The old order is said to hold still, and has no test |
+| `short_writer_keeps_waiting` | The line is cut before the loss of power, and no longer just after it | **Timing changed.** The old order is said to hold still, and has no test. It has since been put back |
 | `SimNetwork` | In stories, a caller moves on from a frozen broker that it has tried | **Looser**, after `UnattendedTest` failed. [The cause was foreseen](a-silent-standby.md), but this failure was not traced |
 | `TwoLinksIT`, `CrossingTransactionsIT` | Now synchronous | **Asynchronous links lose these tests** of transactions through a switchover. `onlyALinksOwnOffsetsNeedItsLeaseToCommit` can now pass for want of a receipt, without its rule |
 | `MirroringIT`, `CompactedCopiesIT` | Now synchronous | The triggers stay. Asynchronous links lose both tests of compaction at an unclean election, and keep the simulation |

@@ -45,4 +45,4 @@ Once an upgrade has ended, `check` fails with `link-id-unset` while a broker's f
 `backup_with_link_id.py` tests that. A backup from before a second link [hears of it from the witness](backup-before-a-change-of-topics.md#since-051).
 
 A former witness that neither cluster has reached since the change still grants to a backup. It knows just what a witness knows that was cut off from both while the writer restarted, and that one has promised to grant.
-Letting it forget after a silence would break that promise, and `check` cannot tell it from one that is dead for good, which is the usual reason for a change.
+Letting it forget after a silence would break that promise, and `check` cannot tell it from one that is dead for good, which is the usual reason for a change. [Naming the present witness in the agent's file](../arguments-checked-0.5.1.md) is left to try.

@@ -1,6 +1,6 @@
 # No lossless failover if the witness restarts after the writer's death
 
-State: open; no fix can exist while the witness stores nothing
+State: open; no fix can exist for the witness's restart while it stores nothing, and [one is left to try](../arguments-checked-0.5.1.md) for the standby's
 IDs: 0.5.0 K75
 Found by: a model reading the project's records
 

@@ -4,10 +4,11 @@ the lost records, and the failover that keeps them must stay lossless. But a par
 there, in order or in a crash, stops no other when the line is cut later."""
 
 import time
+from pathlib import Path
 
 from confluent_kafka.admin import NewTopic
 
-from files import batches, lose_tail
+from files import lose_tail
 from lib import admin, create_topic, main, missing, named, need, pair, read, until, write
 from nodes import acknowledged, checked, nodes
 from synchronous import await_zero_loss, make_synchronous
@@ -43,10 +44,10 @@ def check():
         write(p.east, "pay", paid, **{"batch.num.messages": 10})
         await_zero_loss(p)
 
-        p.lag()
         p.act("power-loss", f"east/{struck['id']}")
-        if any(batches(f"{struck['log_dir']}/pay-0")):
+        if any(file.stat().st_size for file in Path(struck["log_dir"]).glob("pay-0/*.log")):
             lose_tail(f"{struck['log_dir']}/pay-0", 0.5)
+        p.lag()
         p.command("link alter", p.east, "--degrade-after", "1s")
         need(not acknowledged(p.east, "other", 12), "the link degraded while a log had no leader")
         p.act("start", f"east/{struck['id']}")
