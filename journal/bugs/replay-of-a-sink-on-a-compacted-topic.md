@@ -24,4 +24,4 @@ A flag for writing the rest of any transaction was rejected, since no flag may r
 
 ## Test
 
-`replay/sinks_that_went_on.py`. Without the fix, 99 keys lacked their last value. The exit status for a committed transaction has no test of its own.
+`replay/sinks_that_went_on.py`. Without the fix, 99 keys lacked their last value. `ReconciliationIT` had required status 0 for a committed transaction that stays out, and now requires 1.
