@@ -76,6 +76,23 @@ About a quarter of it is starting sandboxes, by their number and the figures abo
 
 `--quick` took 8 minutes 24 s with its build, from a fresh clone at a load of 160 to 230. It was not timed on an idle or a small machine.
 
+## Past 40 minutes again
+
+With the tests of 0.5.1's fixes the suite took 73,000 CPU s, and 45 minutes. Each trial below is one run, beside other work. A job's CPU seconds rise by up to half when the machine is full.
+
+| Tried | Measured | Before | After | Verdict |
+|---|---|---|---|---|
+| Huge pages for every JVM | One case, side by side | 102 | 105 | No |
+| Nodes that compile later | The same | 111 | 120 | No |
+| That, with the parallel collector | The same | 111 | 118 | No |
+| No optimizing compiler in secured nodes | `permissions/wide_acls.py` | 296 | 147 | Chosen. A secured drill keeps it |
+| None in the logs' simulation, which loads Kafka for each test | 100 seeds | 69 | 37 | Chosen |
+| None in tests' own JVMs, their clients or commands | `DrillIT` | 3,115 | 2,876 | Chosen, though the nodes' handling of requests is most of it |
+
+Among the cases the CPU was only 70 to 80% busy, so the schedule now gives out 95% of the cores. It still starts nothing much while the CPU is over 85% busy.
+
+A class whose tests share a sandbox lost its nodes' logs when one failed, since JUnit judged that folder by the set-up alone. That is why some failures were never traced. The runner now copies them.
+
 ## Faults
 
 237 of 301 methods share a sandbox with others. `UndoFaults` heals, wakes and restarts after a failed one, for every class. `UndoFaultsIT` fails with the extension off. It does not

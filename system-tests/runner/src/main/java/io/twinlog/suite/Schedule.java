@@ -13,7 +13,7 @@ import java.util.Optional;
  */
 final class Schedule {
     /** Costs are means, and the rest is for bursts. */
-    private static final double CORES_GIVEN_OUT = 0.85;
+    private static final double CORES_GIVEN_OUT = 0.95;
 
     private static final double MEMORY_GIVEN_OUT = 0.75;
     private static final double SHARE_OF_CHECKS = 0.25;

@@ -22,7 +22,7 @@ class ScheduleTest {
                 .extracting(Job::name)
                 .containsExactly(
                         "UNIT20", "UNIT19", "UNIT18", "UNIT17", "CLASS20", "CLASS19", "CLASS18", "CLASS17", "CLASS16",
-                        "CLASS15");
+                        "CLASS15", "CLASS14");
     }
 
     @Test
@@ -42,14 +42,14 @@ class ScheduleTest {
     @Test
     void aBusyMachineGetsLessButNotNothing() {
         assertThat(fill(new Schedule(many(Kind.CASE, 40, 1), 32, 32, PLENTY_MIB), 0.5))
-                .hasSize(27);
+                .hasSize(30);
         assertThat(fill(new Schedule(many(Kind.CASE, 40, 1), 32, 32, PLENTY_MIB), 1))
                 .hasSize(9);
     }
 
     @Test
     void aSmallShareOfABusyMachineIsNotCutAgain() {
-        assertThat(fill(new Schedule(many(Kind.CASE, 40, 1), 10, 32, PLENTY_MIB), 1))
+        assertThat(fill(new Schedule(many(Kind.CASE, 40, 1), 9, 32, PLENTY_MIB), 1))
                 .hasSize(8);
     }
 
