@@ -215,9 +215,11 @@ class ReconciliationIT {
         for (int run = 0; run < 2; run++) {
             CommandRun whole = replay("--topic", "credits,debits,fees,balances", "--transactions", "committed");
             assertThat(whole.exitCode()).isOne();
-            assertThat(whole.json().path("ranges")).allSatisfy(range -> assertThat(List.of("not_whole", "doubtful", "refused"))
-                    .allMatch(count -> range.required(count).asLong() == 0));
-            assertThat(whole.json().path("left_out").findValuesAsText("producer")).containsExactly("stale");
+            assertThat(whole.json().path("ranges"))
+                    .allSatisfy(range -> assertThat(List.of("not_whole", "doubtful", "refused"))
+                            .allMatch(count -> range.required(count).asLong() == 0));
+            assertThat(whole.json().path("left_out").findValuesAsText("producer"))
+                    .containsExactly("stale");
             assertThat(west.read("debits")).containsExactlyInAnyOrder("k=torn", "k=crossed");
             assertThat(west.read("credits")).containsExactlyInAnyOrder("k=torn", "k=crossed", "k=unmarked");
             assertThat(west.read("fees")).containsExactly("k=unmarked");
