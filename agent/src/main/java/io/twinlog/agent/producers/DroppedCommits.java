@@ -1,10 +1,5 @@
 package io.twinlog.agent.producers;
 
-import org.apache.kafka.common.TopicPartition;
-import io.twinlog.core.report.Suffix;
-import io.twinlog.core.report.Event;
-import java.util.Map;
-import java.util.List;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.call.Access;
 import io.twinlog.agent.log.Losses;
@@ -16,12 +11,17 @@ import io.twinlog.core.call.Address;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.producers.Outcomes.Unmarked;
 import io.twinlog.core.report.AbortedTransaction;
+import io.twinlog.core.report.Event;
+import io.twinlog.core.report.Suffix;
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Collectors;
+import org.apache.kafka.common.TopicPartition;
 
 /** The commits whose markers a standby has dropped in following its writer. It notes each before it truncates. */
 final class DroppedCommits {
@@ -55,8 +55,12 @@ final class DroppedCommits {
         for (Event event : truncations) {
             commits.addAll(event.abortedTransactions());
             Map<TopicPartition, Long> ends = event.ranges().stream()
-                    .collect(Collectors.toMap(range -> new TopicPartition(range.topic(), range.partition()), Suffix::suffixStart, Math::min));
-            commits.removeIf(one -> one.firstOffset() >= ends.getOrDefault(new TopicPartition(one.topic(), one.partition()), Long.MAX_VALUE));
+                    .collect(Collectors.toMap(
+                            range -> new TopicPartition(range.topic(), range.partition()),
+                            Suffix::suffixStart,
+                            Math::min));
+            commits.removeIf(one -> one.firstOffset()
+                    >= ends.getOrDefault(new TopicPartition(one.topic(), one.partition()), Long.MAX_VALUE));
         }
         return commits;
     }

@@ -2,20 +2,20 @@ package io.twinlog.agent.producers;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.apache.kafka.coordinator.transaction.TransactionState;
-import org.apache.kafka.common.TopicPartition;
+import io.twinlog.agent.producers.HangingTransactions.Claims;
 import io.twinlog.core.call.Steps;
 import io.twinlog.core.link.LinkVersion;
 import io.twinlog.core.producers.Outcomes;
-import io.twinlog.core.report.Suffix;
-import io.twinlog.core.report.Event;
-import java.util.UUID;
-import io.twinlog.agent.producers.HangingTransactions.Claims;
 import io.twinlog.core.producers.TransactionalId;
 import io.twinlog.core.producers.TransactionalId.State;
 import io.twinlog.core.report.AbortedTransaction;
+import io.twinlog.core.report.Event;
+import io.twinlog.core.report.Suffix;
 import java.util.List;
 import java.util.Set;
+import java.util.UUID;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.coordinator.transaction.TransactionState;
 import org.apache.kafka.server.common.TransactionVersion;
 import org.junit.jupiter.api.Test;
 
@@ -59,8 +59,10 @@ class HangingTransactionsTest {
     void aDroppedCommitIsForgottenWithItsFirstRecord() {
         Event marker = truncation(11, List.of(OPEN));
 
-        assertThat(DroppedCommits.in(List.of(truncation(10, List.of()), marker))).containsExactly(OPEN);
-        assertThat(DroppedCommits.in(List.of(marker, truncation(10, List.of())))).isEmpty();
+        assertThat(DroppedCommits.in(List.of(truncation(10, List.of()), marker)))
+                .containsExactly(OPEN);
+        assertThat(DroppedCommits.in(List.of(marker, truncation(10, List.of()))))
+                .isEmpty();
     }
 
     @Test
@@ -73,13 +75,16 @@ class HangingTransactionsTest {
     }
 
     private static Event truncation(long start, List<AbortedTransaction> undone) {
-        return new Event("id", 0, "link", 1, "truncation", "", List.of(new Suffix("topic", 0, start, 12)), null, undone, null);
+        return new Event(
+                "id", 0, "link", 1, "truncation", "", List.of(new Suffix("topic", 0, start, 12)), null, undone, null);
     }
 
     private static Outcomes.Judged judge(TransactionState state, String listed) {
-        var id = new TransactionalId(7, -1, (short) 0, state == TransactionState.ONGOING ? State.OPEN : State.ENDING, false, null);
+        var id = new TransactionalId(
+                7, -1, (short) 0, state == TransactionState.ONGOING ? State.OPEN : State.ENDING, false, null);
         var next = new Unfinished(state, Set.of(new TopicPartition(listed, 0)), 0, -1);
-        var question = new Outcomes.AskOutcomes(new LinkVersion("link", new UUID(0, 1), 1), Set.of(), Set.of(OPEN), Set.of(OPEN));
+        var question = new Outcomes.AskOutcomes(
+                new LinkVersion("link", new UUID(0, 1), 1), Set.of(), Set.of(OPEN), Set.of(OPEN));
         Judgement judgement = new Judgement(question, true);
         judgement.add(List.of(new Entry("payer", id, 60_000, 0, TransactionVersion.TV_1, next, null, false)));
         return judgement.of(new Steps.Coordinated(Set.of(0), 1, List.of()));
