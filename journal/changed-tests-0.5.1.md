@@ -84,7 +84,7 @@ K numbers are rows of the list of 0.5.0's known bugs. Other letters name the pro
 | `late_lifting` | An expected failure now passes | **Narrower:** a cut-over is first given up, and the fence may take 45 s to return, not 8. The writes in between have no expected failure |
 | `recent_backup_of_a_standby` | The same | More checks, but it **waits 3 s** to avoid what is left, which has no expected failure |
 | `commit_without_its_marker` | Takes in two expected failures | Stricter on outcomes. But the writer now mends the markers first, so **no test reaches** a failover's use of the markers that the standby dropped |
-| `SimChoices` | In two scenes the operator answers although unclean elections are on | Right for the accepted restore. **Looser** for the half-copied writer, whose election the standby should follow unasked |
+| `SimChoices` | In two scenes the operator answers although unclean elections are on | Right for the accepted restore. **Looser** for the half-copied writer, whose election the standby should follow unasked. That was then taken out, and the test passes |
 | Cases' `pair()`, `kubernetes_files`, `LostRegionIT`, `by-hand/pair`, `upgrade.py` | They set `link.id` | **They accept a break of N5:** `check` now fails on a pair that was set up as 0.5.0 allowed. No upgrade runs without the setting |
 
 ### As strict, or stricter

@@ -39,10 +39,10 @@ None.
 
 Log seed 4061998 fails: a standby elects a replica that had rightly emptied itself, and the partition stays closed. An excuse for it was written, judged too wide by an independent reading, and taken out.
 
-Both seeds were then traced (0.5.0 K102). Neither loses a record, and both stay expected failures, since only a weaker check would pass them.
+Both seeds were then traced (0.5.0 K102). Neither loses a record, and both stay expected failures. No fix was built; [a second reader](../arguments-checked-0.5.1.md) names one to try for each.
 
 - **4061998.** The writer's unclean election discards records on which one of the standby's followers had compacted, so that follower empties itself. Its leader loses its disk in that moment, Kafka elects the empty replica, and the third follows it.
-  Then the line is cut, and a failover is ordered. Letting the follower keep its log would not help: as the leader it must empty itself all the same. Only its leaving the ISR first would save the third replica, and a follower cannot ask for that.
+  Then the line is cut, and a failover is ordered. Letting the follower keep its log would not help: as the leader it must empty itself all the same. Only its leaving the ISR first would save the third replica, and Kafka gives a follower no way to ask for that.
   The partition stays closed rather than open without its records, which the old writer still has.
 - **4074768.** The restored old writer's log cannot be vouched for from offset 2, and that part goes to quarantine. Its compaction had relied on that part, so the first two offsets are no state that the log ever had, and are copied again.
   They are in the writer's history. Putting them in quarantine too would make `lost` count them.

@@ -537,7 +537,6 @@ public final class SimSchedule implements BiFunction<Long, BitSet, List<String>>
 
     /** It has a key's gap, and not the later value that caused it. */
     private void electAHalfCopiedWriter(RandomGenerator random) {
-        world.choices.answersAlways = true;
         SimBroker late = world.writer.brokers.get(2);
         loseForLong(late);
         for (int i = 0; i < 4; i++) {
