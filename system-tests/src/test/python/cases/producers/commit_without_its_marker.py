@@ -1,4 +1,4 @@
-"""The writer loses one marker of each of several acknowledged transactions, all of which had crossed. Each keeps its outcome
+"""The writer loses one marker of each of several acknowledged transactions, most of which had crossed. Each keeps its outcome
 through a lossless failover, whatever its producer does next. One that was open, and loses a later record, is not committed.
 
 Then the new writer loses power, and markers that had not crossed. Version 2 is mended, offsets too. A version 1 commit fails
@@ -32,6 +32,7 @@ def lose_markers(p):
     """Returns the commits."""
     idle, busy, added, aborted, live = (Unmarked(p, name, 1) for name in ("idle", "busy", "added", "aborted", "live"))
     joined = [Unmarked(p, f"joined{version}", version) for version in (1, 2)]
+    unseen = Unmarked(p, "unseen", 2)
     commits = [idle, busy, added, *joined]
     for one in (*commits, live):
         one.commit()
@@ -45,9 +46,17 @@ def lose_markers(p):
     for one in (*joined, aborted):
         one.add("later")
 
+    make_synchronous(p, "1s")
+    # Neither the standby nor the disks will show this one's loss, so it is left to the failover.
+    p.lag()
+    unseen.commit()
+    unseen.go_on("later")
+    commits.append(unseen)
+
     p.act("kill", "east")
     for one in (*commits, aborted, live):
         one.lose_marker()
+    p.act("heal", "east")
     p.act("start", "east")
     # The standby compares all of one broker's logs at once.
     accept_loss(p, "aborted-0")
@@ -71,10 +80,10 @@ def through_a_failover(p):
             wrong.append(f"{topic} shows {shown}")
     need(not wrong, "; ".join(wrong))
     # A slow coordinator's answers join the report after the opening.
-    until(lambda: aborted_in(p) == ["joined1", "joined2", "later", "live"], "a report of the open transactions alone")
+    until(lambda: aborted_in(p) == ["joined1", "joined2", "later", "later", "live"], "a report of the open transactions alone")
     come_back(p, "east")
     _, saved = lost(p, "west")
-    need(saved["unacknowledged"] == 4, f"the quarantine has other than the four aborted records: {saved}")
+    need(saved["unacknowledged"] == 5, f"the quarantine has other than the five aborted records: {saved}")
 
 
 def abort_by_hand(servers, payer, topic):
@@ -84,7 +93,6 @@ def abort_by_hand(servers, payer, topic):
 
 
 def through_a_loss_of_power(p, unproven, unsent):
-    p.command("link alter", p.west, "--degrade-after", "1s")
     await_zero_loss(p)
     for one in (unproven, unsent):
         one.begin("west")
