@@ -54,3 +54,4 @@ A commit that straddles any election or switchover joins the recovery point only
 - The standby notes no dropped abort markers, and none of offsets.
 - A loss that the disks do not show, and that nobody chose, is found only when the standby compares. The producer may have written by then.
 - A writer that has no standby yet stores no doubt, so a second election before the repair ends the hold.
+- A version 1 transaction that lost nothing can be named as `unproven` too, if it was open at such an election.
