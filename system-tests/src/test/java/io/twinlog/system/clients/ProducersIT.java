@@ -263,7 +263,9 @@ class ProducersIT {
                 LIMIT, () -> failover.isCompletedExceptionally() || isToldBand(EAST, 3), () -> "east has not opened");
         assertThat(west.produce(PROBES, PROBER, 0, 1).errorCode()).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER.code());
         Futures.await(failover);
-        assertThat(values(WEST, PROBES)).containsExactly("first");
+        assertThat(Stored.readOldWriter(sandbox.west().direct(), PROBES))
+                .extracting(Stored::value)
+                .containsExactly("first");
         // One of west's stays listed for the next failover, but under an ID to which no client has a socket.
         assertThat(Wire.metadata(sandbox.east().clients().split(",")[0], PROBES).brokersById())
                 .containsKeys(101, 102, 103)

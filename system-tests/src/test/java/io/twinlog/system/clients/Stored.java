@@ -1,5 +1,6 @@
 package io.twinlog.system.clients;
 
+import io.twinlog.client.KafkaConnection;
 import io.twinlog.lab.sandbox.Await;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -18,7 +19,18 @@ record Stored(String topic, int partition, long offset, String value) {
 
     /** What a read-committed consumer gets from a topic, in each partition's order. */
     static List<Stored> readAll(String bootstrapServers, String topic) {
+        return readAll(bootstrapServers, topic, "");
+    }
+
+    /** The same on an old writer, which serves only Twinlog's own readers. */
+    static List<Stored> readOldWriter(String bootstrapServers, String topic) {
+        return readAll(bootstrapServers, topic, KafkaConnection.CLIENT_ID);
+    }
+
+    private static List<Stored> readAll(String bootstrapServers, String topic, String clientId) {
         Map<String, Object> settings = Map.of(
+                "client.id",
+                clientId,
                 "bootstrap.servers",
                 bootstrapServers,
                 "isolation.level",
