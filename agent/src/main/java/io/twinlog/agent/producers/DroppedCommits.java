@@ -11,12 +11,17 @@ import io.twinlog.core.call.Address;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.producers.Outcomes.Unmarked;
 import io.twinlog.core.report.AbortedTransaction;
+import io.twinlog.core.report.Event;
+import io.twinlog.core.report.Suffix;
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Collectors;
+import org.apache.kafka.common.TopicPartition;
 
 /** The commits whose markers a standby has dropped in following its writer. It notes each before it truncates. */
 final class DroppedCommits {
@@ -41,9 +46,23 @@ final class DroppedCommits {
 
     /** Blocks. */
     static Unmarked here(Broker broker, Link link) {
-        return new Unmarked(Losses.truncations(broker, link).stream()
-                .flatMap(event -> event.abortedTransactions().stream())
-                .collect(Collectors.toSet()));
+        return new Unmarked(in(Losses.truncations(broker, link)));
+    }
+
+    /** A truncation that takes a transaction's first record gives its offset to another, perhaps of the same producer. */
+    static Set<AbortedTransaction> in(List<Event> truncations) {
+        Set<AbortedTransaction> commits = new HashSet<>();
+        for (Event event : truncations) {
+            commits.addAll(event.abortedTransactions());
+            Map<TopicPartition, Long> ends = event.ranges().stream()
+                    .collect(Collectors.toMap(
+                            range -> new TopicPartition(range.topic(), range.partition()),
+                            Suffix::suffixStart,
+                            Math::min));
+            commits.removeIf(one -> one.firstOffset()
+                    >= ends.getOrDefault(new TopicPartition(one.topic(), one.partition()), Long.MAX_VALUE));
+        }
+        return commits;
     }
 
     /** Blocks. On the writer: those of both clusters, or empty if the standby is silent. */
