@@ -80,7 +80,10 @@ def through_a_failover(p):
             wrong.append(f"{topic} shows {shown}")
     need(not wrong, "; ".join(wrong))
     # A slow coordinator's answers join the report after the opening.
-    until(lambda: aborted_in(p) == ["joined1", "joined2", "later", "later", "live"], "a report of the open transactions alone")
+    until(
+        lambda: aborted_in(p) == ["joined1", "joined2", "later", "later", "live"],
+        "a report of the open transactions alone",
+    )
     come_back(p, "east")
     _, saved = lost(p, "west")
     need(saved["unacknowledged"] == 5, f"the quarantine has other than the five aborted records: {saved}")
