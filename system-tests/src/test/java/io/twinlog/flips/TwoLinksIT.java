@@ -40,7 +40,7 @@ class TwoLinksIT {
     @Test
     void transactionalProducersFollowTheirOwnLinkThroughTheOthersFlips() throws Exception {
         try (Sandbox sandbox =
-                Sandbox.up(dir, new SandboxOptions().brokers(1).combined().withoutLink())) {
+                Sandbox.up(dir, SandboxOptions.asynchronous().brokers(1).combined().withoutLink())) {
             new Writes(sandbox, EAST, ORDERS).createTopic(1, 1);
             new Writes(sandbox, EAST, LEDGER).createTopic(1, 1);
             sandbox.createLink(ORDERS, EAST, "--topics", ORDERS, "--groups", "", "--follow-listener", "CLIENTS");
@@ -85,7 +85,7 @@ class TwoLinksIT {
     @Test
     void onlyALinksOwnOffsetsNeedItsLeaseToCommit() throws Exception {
         try (Sandbox sandbox =
-                Sandbox.up(dir, new SandboxOptions().brokers(1).combined().withoutLink())) {
+                Sandbox.up(dir, SandboxOptions.asynchronous().brokers(1).combined().withoutLink())) {
             new Writes(sandbox, EAST, ORDERS).createTopic(1, 1);
             new Writes(sandbox, EAST, LEDGER).createTopic(1, 1);
             sandbox.createLink(ORDERS, EAST, "--topics", ORDERS);

@@ -62,7 +62,7 @@ class CompactedCopiesIT {
     static void stage(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder) throws InterruptedException {
         sandbox = Sandbox.up(
                 folder,
-                new SandboxOptions()
+                SandboxOptions.asynchronous()
                         .withoutLink()
                         .logDirs(2)
                         .setting("auto.leader.rebalance.enable", "false")

@@ -69,7 +69,7 @@ class CrossingTransactionsIT {
     void start(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) {
         sandbox = Sandbox.up(
                 dir,
-                new SandboxOptions()
+                SandboxOptions.asynchronous()
                         .withoutLink()
                         .setting("transaction.abort.timed.out.transaction.cleanup.interval.ms", "500"));
         transactors = new Transactors(sandbox, Map.of("transaction.timeout.ms", 600_000));
