@@ -67,10 +67,12 @@ A model that did not write that change found it as strict: the follower still ne
 
 ## The later changes
 
-Another model that wrote none of them read ac724613 to 153936e2, and d1187c78. It too ran nothing.
+Another model that wrote none of them read ac724613 to 485f37ab, and d1187c78. It too ran nothing.
 K numbers are rows of the list of 0.5.0's known bugs. Other letters name the promises of 0.5.0's manual.
 
-### Looser, or no longer tested
+### Found looser, or no longer tested
+
+The next table says which of these were then restored.
 
 | Test | Change | Verdict |
 |---|---|---|
@@ -87,20 +89,42 @@ K numbers are rows of the list of 0.5.0's known bugs. Other letters name the pro
 | `SimChoices` | In two scenes the operator answers although unclean elections are on | Right for the accepted restore. **Looser** for the half-copied writer, whose election the standby should follow unasked. That was then taken out, and the test passes |
 | Cases' `pair()`, `kubernetes_files`, `LostRegionIT`, `by-hand/pair`, `upgrade.py` | They set `link.id` | **They accept a break of N5:** `check` now fails on a pair that was set up as 0.5.0 allowed. No upgrade runs without the setting |
 
+### What followed that
+
+| Test | Now |
+|---|---|
+| `LightGroup` | **Restored.** The refusal is excused only within 30 s of a lossy failover |
+| `short_writer_keeps_waiting`, `SimChoices` | **Restored** |
+| `late_lifting`, `recent_backup_of_a_standby` | Each ends with an expected failure, which may also pass. The second's is for a restarted witness; a snapshot of the last second still has none |
+| `replaced_at_a_flip` | The default heartbeat is back, but the member now lives 7 s longer. One that dies before two heartbeats is not tested |
+| `commit_without_its_marker` | A unit test covers the dropped markers. A later form lost the version 2 marker that never crossed, and has it again |
+| `SimNetwork` | **Stays.** By its author's reading it is kinder than the real client, which can meet the frozen broker twice |
+| The four classes that became synchronous, `members_before_the_link`, `link.id` | **Stay.** No test shows that a member from before the link keeps its start at a lossless flip |
+
+Two fixes were then partly undone, and their new checks went with them. Against ac724613:
+
+| Test | Change | Verdict |
+|---|---|---|
+| `CareerTest`, `commit_without_its_marker` | Version 1 markers are [written only on proof](lost-markers.md) | K42's expected failure is back, with a reboot added. K43's rest, in which the next transaction takes that part in, **has none** |
+| `degraded_link_fails_over`, `lost_group` | K18 is open again for consumer groups | An expected failure, as before |
+| `LogSimulationTest` | K102's two seeds run with another fix taken out | **They no longer show the bug on the whole product**, where the first seed now misses it |
+
 ### As strict, or stricter
 
 | Test | Change | Verdict |
 |---|---|---|
 | `never_means_never`, d1187c78 | Leaves `never` before it tests an unheard `--mode sync` | As strict: another refusal had come first. The later round trip of 150 ms serves a new step |
-| `members_without_offsets`, `share_start_not_crossed`, `StaleDeletionsTest`, `late_deletion` | A new `latest` group starts before the loss; a late deletion is refused | Reversed, since they required K18 and K23. Strict for the new rules |
+| `share_start_not_crossed`, `StaleDeletionsTest`, `late_deletion` | A new `latest` share group starts before the loss; a late deletion is refused | Reversed, since they required K18 and K23. Strict for the new rules |
 | `what_does_not_cross`, `changes_wait_for_the_standby`, `deleted_under_a_transaction`, `forgotten_producers`, `LineagesTest`, `LostStampsTest` | They required a bug | The replacements are stricter |
 | `RouteTest`, `FollowingTest` | No client is sent ahead; the second goes with that route | Stricter |
-| `ConsumersIT`, `UnreadAnswer`, `OperationsIT` | They read an old writer under Twinlog's client ID | Same assertions. `degraded_link_fails_over` tests that others get nothing |
+| `ConsumersIT`, `UnreadAnswer`, `OperationsIT`, `ProducersIT` | They read an old writer under Twinlog's client ID | Same assertions. `degraded_link_fails_over` tests that others get nothing |
 | `WritersDiskIT`, `restored_writer_lacks` | The backup is isolated and vouched for | Same assertions. The old staging needed K46 |
 | `MirroringIT` | Stops the cleaner before the election | Same assertion. The marker now returns, so a second cleaning would be right |
 | `paused_buffers`, `short_offsets_shadow`, `results_on_an_absent_broker` | Passing cases become expected failures | No check is lost: each pattern matches only one last check, of a bug that was there before |
 | `CausesTest`, `OwedResetsTest` | Renamed as known issues | Same assertions |
 | `own_positions`, `unknown_starts`, `start_behind_the_records`, `limits_of_a_lossy_failover` | Parts move, mostly to a degraded default link | Failures that were expected must now pass |
+| `ReconciliationIT` | A replay that leaves a transaction out must exit with 1, not 0 | Reversed, with the same checks of what is written. A script can notice it |
+| `ScheduleTest` | The suite runs more jobs at once | Follows the runner. No test's limit changed |
 | `SynchronousTest` | Runs with and without the vouch | As strict |
 | `LogSimulationTest` | One weakening breaks another invariant; a known seed must pass | Stricter. No seed changed |
 | `CutoverTest` | A second order, before which `torn` is cleared | Stricter: the first order is judged before that |
@@ -118,7 +142,7 @@ K numbers are rows of the list of 0.5.0's known bugs. Other letters name the pro
 |---|---|
 | A5 | Denials and revoked grants of principals with `All` or `ClusterAction` cross |
 | G5 | On a following listener, a stale commit without a member can be refused, where it was stored as the cut |
-| G6 | For five minutes after a lossy failover, a new `latest` group gets records from before it began. A member whose start is unknown reads the whole log |
+| G6 | For five minutes after a lossy failover, a new `latest` share group gets records from before it began. A member whose start is unknown reads the whole log |
 | G7, C6 | On a following listener the refusal of `DeleteRecords` lasts until the next flip, and such applications need a hand |
 | C4 | An old writer before its rejoin, and a writer without a lease, serve no linked records |
 | L2 | Only the loss of the chosen election is followed. The brokers' own files no longer allow one |
@@ -148,7 +172,7 @@ K numbers are rows of the list of 0.5.0's known bugs. Other letters name the pro
 | K186 | Excuses and shards of the runs at full size | Neither | Not run again |
 | K187 | Flip times leave out the command's start | As strict as the targets | Unchanged. Add 0.6 s to compare with 0.3.1 |
 | K188 | Caveats left the manual | Restored in part | K7 and K161 are mended, K9 in part, and K81's script passes. K166's refusal is wider. The bound of 5 s is still only the drill's |
-| K189 | Three statements that the record contradicts | Restored in part | K1 is fixed. K42, K43, K82 and K18 are mended in part, and P5 and the pages on applications and clients still say more than holds. `FrameworksIT` still restarts failed Connect tasks |
+| K189 | Three statements that the record contradicts | Restored in part | K1 is fixed. K42, K43, K82 and share groups' K18 are mended in part, and P5 and the pages on applications and clients still say more than holds. `FrameworksIT` still restarts failed Connect tasks |
 | K190 | Most tests never met the default mode | Restored in part | The drill, the clients and the runbooks have synchronous twins. 157 of 312 cases and 45 of 78 classes still ask for an asynchronous link |
 | K191 | Standing gaps | Neither | [The loose checks](bugs/fixes-without-a-check.md) and [the missing long series](bugs/growth-and-long-series.md) are as they were |
 
