@@ -17,6 +17,7 @@ A start names no topic. Unless that broker had seen the ID's last transaction, i
 An ended transaction keeps [its owner](../one-owner.md), so a start waits for that link. Where the owner is unknown, a start that fences somebody waits until one of the synchronous links lets it go.
 The first form waited for every link. `id_changes_links_at_a_switchover.py` then hung, since one link's shadow held up a start for the other.
 A link that has degraded now lets it go only if all have, and a lossless failover takes a later epoch from the other links' shadows, unless the successor has a transaction under way there.
+A link that is alone after its failover lets it go too. At first it did not, and `promotion_beside_a_held_link.py` hung behind the other link.
 An ID whose last transaction was unlinked does not wait, even if its next one is a link's.
 
 ## Test
@@ -25,4 +26,4 @@ An ID whose last transaction was unlinked does not wait, even if its next one is
 
 ## Cost
 
-While the link waits for its standby, an unlinked ID cannot start again unless it has had a transaction since the link was made and upgraded.
+While the link waits for its standby, an unlinked ID cannot start again unless it has had a transaction since the link was made and upgraded. Nor can a degraded link's ID that has had none since the last flip, on a direct listener.

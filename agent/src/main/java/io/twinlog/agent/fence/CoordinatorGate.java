@@ -108,14 +108,14 @@ final class CoordinatorGate {
                 .orElseGet(() -> CompletableFuture.completedFuture(true));
     }
 
-    /** A link that has degraded lets it go without a receipt, which counts only if all have. */
+    /** A link that has degraded lets it go without a receipt, which counts only if all have, or if it has no standby to return to. */
     private CompletableFuture<Boolean> crossedOnce(Statement statement) {
         CompletableFuture<Boolean> once = new CompletableFuture<>();
         Futures.all(statement.oneOf().stream()
                         .filter(link -> !logs.isInDoubt(link, statement.log(), statement.partition()))
                         .map(link -> crossed(statement, link, LIMIT)
                                 .thenApply(crossed -> crossed
-                                        && (logs.awaitsReceipts(link)
+                                        && (logs.awaitsReceipts(link) || !link.state().arming().bindsWriter()
                                                 || statement.oneOf().stream().noneMatch(logs::awaitsReceipts))
                                         && once.complete(true)))
                         .toList())
