@@ -115,7 +115,8 @@ final class CoordinatorGate {
                         .filter(link -> !logs.isInDoubt(link, statement.log(), statement.partition()))
                         .map(link -> crossed(statement, link, LIMIT)
                                 .thenApply(crossed -> crossed
-                                        && (logs.awaitsReceipts(link) || !link.state().arming().bindsWriter()
+                                        && (logs.awaitsReceipts(link)
+                                                || !link.state().arming().bindsWriter()
                                                 || statement.oneOf().stream().noneMatch(logs::awaitsReceipts))
                                         && once.complete(true)))
                         .toList())
