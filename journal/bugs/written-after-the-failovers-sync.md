@@ -15,6 +15,7 @@ The failover syncs its logs before it opens. The markers of decided commits come
 ## Fix
 
 The promotion stores which parts its coordinators are about to commit (`Outcomes`), and a leader that has lost such a marker [writes it again](../lost-markers.md). Syncing the markers instead would leave a window.
+At first that took any part which the decision listed, and `UncrossedAddingIT` caught it committing the producer's next transaction. The epoch must match too.
 Every broker syncs `__share_group_state` before the crossed state counts as in force. Installing again whenever Kafka's state looks old could not tell that from an operator's reset.
 
 The offsets of a version 1 commit have no such proof, and are aborted if their marker is lost.

@@ -39,7 +39,9 @@ final class Judgement {
             if (entry.isToAbort()) {
                 question.unmarked().stream().filter(entry::lists).forEach(relisted::add);
             } else if (entry.id().state() == State.ENDING) {
-                question.parts().stream().filter(entry::lists).forEach(committing::add);
+                // Under version 2 the next transaction's records may have crossed before this one's completion.
+                int epoch = entry.id().producerEpoch() - (entry.id().epochPerTransaction() ? 1 : 0);
+                question.parts().stream().filter(part -> entry.lists(part) && part.producerEpoch() == epoch).forEach(committing::add);
             }
         }
     }
