@@ -41,7 +41,9 @@ final class Judgement {
             } else if (entry.id().state() == State.ENDING) {
                 // Under version 2 the next transaction's records may have crossed before this one's completion.
                 int epoch = entry.id().producerEpoch() - (entry.id().epochPerTransaction() ? 1 : 0);
-                question.parts().stream().filter(part -> entry.lists(part) && part.producerEpoch() == epoch).forEach(committing::add);
+                question.parts().stream()
+                        .filter(part -> entry.lists(part) && part.producerEpoch() == epoch)
+                        .forEach(committing::add);
             }
         }
     }
