@@ -79,8 +79,8 @@ The next table says which of these were then restored.
 | Drill, `LightGroup` | After `UNKNOWN_MEMBER_ID` it reads its offsets again. That used to fail the run | **Looser.** Only a lossy failover may cause that refusal, but it is excused at any time |
 | `short_writer_keeps_waiting` | The line is cut before the loss of power, and no longer just after it | **Timing changed.** The old order is said to hold still, and has no test. It has since been put back |
 | `SimNetwork` | In stories, a caller moves on from a frozen broker that it has tried | **Looser**, after `UnattendedTest` failed. [The cause was foreseen](a-silent-standby.md), but this failure was not traced |
-| `TwoLinksIT`, `CrossingTransactionsIT` | Now synchronous | **Asynchronous links lose these tests** of transactions through a switchover. `onlyALinksOwnOffsetsNeedItsLeaseToCommit` can now pass for want of a receipt, without its rule |
-| `MirroringIT`, `CompactedCopiesIT` | Now synchronous | The triggers stay. Asynchronous links lose both tests of compaction at an unclean election, and keep the simulation |
+| `TwoLinksIT`, `CrossingTransactionsIT` | Now synchronous | **Asynchronous links lose these tests** of transactions through a switchover. `onlyALinksOwnOffsetsNeedItsLeaseToCommit` can now pass for want of a receipt, without its rule. Both have since been put back |
+| `MirroringIT`, `CompactedCopiesIT` | Now synchronous | The triggers stay. Asynchronous links lose both tests of compaction at an unclean election, and keep the simulation. The second has since been put back |
 | `members_before_the_link` | Drops "no member went back before its start" | **Looser**, as the price of K17's fix. It newly requires that nothing is skipped |
 | `replaced_at_a_flip` | The dead classic member beats every 500 ms, not every 3 s | **Workload eased**, since the short session now needs a measured pace. It gains a check of slow members |
 | `late_lifting` | An expected failure now passes | **Narrower:** a cut-over is first given up, and the fence may take 45 s to return, not 8. The writes in between have no expected failure |

@@ -122,6 +122,7 @@ The rows about loosened checks are [with the changed tests](changed-tests-0.5.1.
 | K149 | mended | Unit test only, [points-and-stale-marks](bugs/points-and-stale-marks.md) | MarkerOrderTest |
 | K150 | mended | [lost-below-the-cut](bugs/lost-below-the-cut.md) | In its file |
 | K151 | mended in part | Only members known to be quick get the short session; librdkafka's own session is client state: [slow-member-loses-its-place](bugs/slow-member-loses-its-place.md) | replaced_at_a_flip.py |
+| K152 | no fix can exist | The state is the registry's: [traps-and-applications](traps-and-applications.md) | by hand |
 | K153 | mended in part | The loss is gone; the five minutes' refusal is wider: [dismissed-members-commit](bugs/dismissed-members-commit.md) | degraded_link_fails_over.py |
 | K154 | mended | [new-writer-loses-power](bugs/new-writer-loses-power.md) | In its file |
 | K155 | mended | [short-writer-degrades-by-itself](bugs/short-writer-degrades-by-itself.md) | In its file |
@@ -138,6 +139,7 @@ The rows about loosened checks are [with the changed tests](changed-tests-0.5.1.
 | K166 | no fix can exist | Its commit equals a stale one; K11's mend widens it: [old-positions-believed](bugs/old-positions-believed.md) | XF VerdictTest |
 | K167 | no fix can exist | The offset is on no disk; it is a refusal with a way on: [short-offsets-shadow](bugs/short-offsets-shadow.md) | XF short_offsets_shadow.py |
 | K168 | no fix can exist | Only the lost start had the timeout, and a shorter guess ends live producers, [lost-transaction-timeout](bugs/lost-transaction-timeout.md) | after_link_delete.py |
+| K169 | mended | [hanging-at-a-lossless-failover](bugs/hanging-at-a-lossless-failover.md) | In its file |
 | K170 | mended in part | Where the point covers the offset: [closed-partition-holds-group](bugs/closed-partition-holds-group.md) | closed_partition.py |
 | K171 | mended in part | [Refused after 18 s, not 45](bugs/slowed-and-then-refused.md) (earlier work) | OverloadTest |
 | K172 | left | It needs a feature: [migration](migration.md) | none |

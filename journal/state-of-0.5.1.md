@@ -4,38 +4,38 @@ K numbers are those of the list of 0.5.0's known bugs, written "0.5.0 K12" in [b
 
 | Bugs | Number | Fixed | Open |
 |---|---|---|---|
-| Shown by running 0.5.0 | 81 | 78, some with a remainder that their files name | K111, apps-6, history-3 |
-| Newly found by three testers | 14 | 12 | libs-3, hist-1 |
-| Found by three testers of the fixes | 7, of which the fixes had caused 3 | 5 | cutsa-1 after a crash, owners-1 |
-| Found by running old tests on a default link | 2 | | [The throttle](bugs/throttle-is-overdrawn.md), [kafkajs's commits](bugs/kafkajs-keeps-a-dead-coordinator.md) |
+| Shown by running 0.5.0 | 81 | 80, some with a remainder that their files name | history-3 |
+| Found by three testers of 0.5.0 | 14 | 14 | |
+| Found by three testers of the first fixes | 7, of which the fixes had caused 3 | 5 | Parts of cutsa-1 and owners-1 |
+| Found by running old tests on a default link | 2 | | Part of [the throttle](bugs/throttle-is-overdrawn.md), [kafkajs's commits](bugs/kafkajs-keeps-a-dead-coordinator.md) |
+| Found by three testers of ac724613, and by the drill | 21 | 18, some with a remainder | secure-5; parts of record-2 and secure-8 |
+| Found by four testers of the later fixes | 19, of which the fixes had caused 18 | 11, some by undoing the fix | Parts of marks-4, keeps-3, -4 and -6, and guards-2 to -5 |
 
-Of the other known bugs, K3, K6, K8, K60, K67, K69, K71, K73, K78, K86, K89, K141, K154 and K169 are fixed, and K90 is traced. K53, K61, K62, K77 and K161 are fixed in part.
-No other row was attempted. Many of those still have no expected failure, and are in neither list of known issues.
+[One table](known-bugs-of-0.5.0.md) has the outcome of each known bug that loses, misleads or hangs.
 
 ## Left, worst first
 
-1. K42 and K43: a confirmed commit [can be torn](bugs/hanging-at-a-lossless-failover.md) at a lossless failover, after the writer lost a marker. Then K85, K9 and K7.
-2. Two writers under default settings (K44 to K46, K49, K50, K142, K157), and the losses after a lossy failover, K23 first.
-3. K66, K162, K158, and the rests of K53, K61 and K62.
-4. K111. K105, K106 and K179 are mended only as far as a narrow line on one machine shows; [pushing back](pushing-back.md) has not run at full size, and no tester has tried it.
-   In one overload, 4 of 45 producers without idempotence stored duplicates. That is untraced, as is one stall of 22.8 s after a writer's node was killed.
-5. Clients: K82, K92, K94, K107, K108, K114, K170, and the runs on stock Kafka. Untraced failures: K88, K93, K95, K98, K99, K102, K176.
-6. Leads, by reading: a migration into a standby sends its ACLs back to the writer; `LateRetries.confirm` may take a new batch for a duplicate; a share group without start offsets is never dropped on the old writer;
-   a topic that allows unclean elections follows a loss that had no election; `link alter` of settings other than the policy succeeds unheard. Each bug's file has more under "Left".
+1. K42, and K43 under transaction version 1: a commit [can be torn](lost-markers.md#left) after the writer lost its marker. The attempt ended wrong transactions, and was taken out. Then record-2's offsets.
+2. [Eleven rows with a safe fix to try](arguments-checked-0.5.1.md): K144, which loses a batch, K45 and K157, which give two writers, and K2, K5, K30, K54, K65, K75, K102 and K192.
+3. After a lossy failover: K18 for consumer groups, whose fix was undone; K11 and K23 after the next flip; K41.
+4. K105, K106, K111 and K179 are mended only as far as a narrow line on one machine shows. One stall of 22.8 s after a writer's node was killed is untraced.
+5. Clients: K94, K114 and history-3; K121's run on stock Kafka. Untraced failures: K88, K93, K95, K98, K99, K176 and K178. Their seeds have not run again.
+6. Unstaged leads: K145, K193 and most of K198; unknown topic settings only warn; shadows have no quarantine; a restored backup may lift a later cut-over's fence;
+   a version 2 marker may be written wrongly once its coordinator's log is compacted; others that keep state from `Broker.beforeMetadata` may miss the opening. Each bug's file has more under "Left".
 
 ## What the fixes have not met
 
-- **No tester:** pushing back, share groups' acknowledgements, the new writer's own quarantine, the guards of `link delete`, and all mends made after the testers' reports.
-  The testers of the rest had half an hour on a busy machine, and ran only part of what they were given.
+- **No tester ran** the later fixes of share groups, inherited groups, producers' answers, replays, Connect, clones, full lines, seals or the witness, nor the way clients now move in a switchover.
+  Of the mends made after the testers' reports, only those of lost markers and of permissions met one.
 - Most new cases have one broker a side. Races were not run five times, and some finders' scripts were restaged and not rerun.
-- A case with several checks stops at its first failure. So auto-1, auto-2, auto-5, auto-6, coord-1, core-2, core-4, field-4, history-2, ops-5, suspects-10, tools-1, about six cases of logs and reports, and several K rows have no test that was seen to fail for their own reason.
-- The order of a deletion is not in the protocol's simulation. The drill has no unlinked pipelines, and no second link.
-- About 190 older cases and most classes still begin on an asynchronous link, `RunbooksIT` among them. `SynchronousDrillIT` and `SynchronousClientsIT` are new.
-- No `main-job`, `power-loss` or `chaos-small` drill has run on this code.
+- K10, K20, K72, K147, K149, K160, K179, K195 and K197, conn-8, and an unheard `link alter` have no test that was seen to fail. secure-4, -6 and -8 and record-3 failed only in their finders' scripts.
+  keeps-1, keeps-7 and a revocation that was confirmed while it waited have no test in the suite. K66's fix is not in the simulation.
+- About half of the cases and classes begin on an asynchronous link. The drill, the running clients and the runbooks run in both modes.
+- No `main-job`, `power-loss` or `chaos-small` drill has run on this code. `neighbours` ran twice before most of the later fixes: it [found a hang](bugs/coordinator-loads-for-ever.md), and then passed. It is not in the suite.
 
-[A second reader](changed-tests-0.5.1.md) checked the tests that changed. Promises A8, S5, S9 and W3 read differently now; the changelog says how.
+[Other readers](changed-tests-0.5.1.md) checked the tests that changed, and list the promises that read differently. A8 does too, and so does Q8 [for a sink on a compacted topic](bugs/replay-of-a-sink-on-a-compacted-topic.md).
 
-## What the fixes cost together
+## What the first fixes cost together
 
 The `smoke` drill with `mode = sync` and `rtt_ms = 60`, on 2 x 3 brokers at 5 MB/s, on an idle machine of 32 cores. The two commits ran in turn, three times each, and every run kept every promise. These are medians and ranges.
 
@@ -57,4 +57,5 @@ That required `lost` to be incomplete for a rejoin by the previous release, whic
 
 ## The whole suite
 
-`.ci/run` passed on be81123a: 2,524 tests, with 32 skipped as known issues or for want of a tool. It took 45 minutes on 32 cores, and should take under 40.
+`.ci/run` passed on be81123a in 45 minutes. On cac68f01, beside other work, it took 56, and 12 jobs failed. Two were regressions: a producer's start hung, and a failover could commit an undecided transaction.
+All twelve have been mended. [Its time](suite-time.md#past-40-minutes-again) should be under 40 minutes.

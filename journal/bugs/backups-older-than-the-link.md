@@ -1,6 +1,6 @@
 # A backup from before a link, or a change of witness, takes writes
 
-IDs: K32, 0.5.0 K44, 0.5.0 K157
+IDs: K32, 0.5.0 K44, 0.5.0 K157; guards-4, in a form of the fix
 State: fixed where `check` passes; no default can work without a setting. Open for a former witness that nobody could tell
 Found by: a model testing restores and link changes
 

@@ -1,6 +1,6 @@
 # A restored topic lacked its part of a commit that outlasted the deletion
 
-IDs: 0.5.0 K9
+IDs: 0.5.0 K9; keeps-2, in a form of the fix
 State: fixed; `restore-topic` still refuses, and lists the offsets, in the cases under "Left"
 Found by: the model that made [topics leave at a recovery point](../topics-enter-and-leave.md)
 

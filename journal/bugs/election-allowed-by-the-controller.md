@@ -1,6 +1,6 @@
 # An unclean election that only the controllers' files allowed was not followed
 
-IDs: record-3
+IDs: record-3; keeps-1, in a form of the fix
 State: fixed
 Found by: a model that checked a record of clients' requests against the promises
 

@@ -1,6 +1,6 @@
 # Python members read their topic again from 0 after a lossy failover
 
-IDs: libs-2, owners-1
+IDs: libs-2, owners-1; keeps-6, in a form of the fix
 State: fixed; open for namesakes that come late
 Found by: a model testing clients and connectors
 

@@ -1,6 +1,6 @@
 # A member without an offset skipped all that was written before it returned
 
-IDs: K2, clients-3, bgroups-2, 0.5.0 K18, 0.5.0 K19
+IDs: K2, clients-3, bgroups-2, 0.5.0 K18, 0.5.0 K19; keeps-5, in a form of the fix
 State: fixed; open for what the [known issues](../../docs/known-issues.md) list
 Found by: a model testing consumers and groups
 

@@ -1,6 +1,6 @@
 # An old writer's direct listeners served the lost records
 
-IDs: 0.5.0 K36
+IDs: 0.5.0 K36; keeps-7, in a form of the fix
 State: fixed
 Found by: a model [reading the manual's caveats](../caveats-of-the-manual.md)
 

@@ -1,6 +1,6 @@
 # Consumers that are not dismissed skip records, or results
 
-IDs: K3, history-5, bgrp3-2, bgrp6-2, 0.5.0 K11, 0.5.0 K12, 0.5.0 K13, 0.5.0 K14
+IDs: K3, history-5, bgrp3-2, bgrp6-2, 0.5.0 K11, 0.5.0 K12, 0.5.0 K13, 0.5.0 K14; keeps-4, in a form of the fix
 State: open after a lossy failover, for librdkafka, and for a Java consumer that has had no record of a partition and stays paused for five minutes
 Found by: a model testing consumers and groups
 

@@ -1,6 +1,6 @@
 # A deletion of records was shown before the standby had it
 
-IDs: none
+IDs: keeps-3, in a form of the fix
 State: fixed
 Found by: a model that read release 0.5.0 for further breaches of its rules
 
