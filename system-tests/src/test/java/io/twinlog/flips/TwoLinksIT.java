@@ -39,8 +39,8 @@ class TwoLinksIT {
 
     @Test
     void transactionalProducersFollowTheirOwnLinkThroughTheOthersFlips() throws Exception {
-        try (Sandbox sandbox =
-                Sandbox.up(dir, SandboxOptions.asynchronous().brokers(1).combined().withoutLink())) {
+        try (Sandbox sandbox = Sandbox.up(
+                dir, SandboxOptions.asynchronous().brokers(1).combined().withoutLink())) {
             new Writes(sandbox, EAST, ORDERS).createTopic(1, 1);
             new Writes(sandbox, EAST, LEDGER).createTopic(1, 1);
             sandbox.createLink(ORDERS, EAST, "--topics", ORDERS, "--groups", "", "--follow-listener", "CLIENTS");
@@ -84,8 +84,8 @@ class TwoLinksIT {
 
     @Test
     void onlyALinksOwnOffsetsNeedItsLeaseToCommit() throws Exception {
-        try (Sandbox sandbox =
-                Sandbox.up(dir, SandboxOptions.asynchronous().brokers(1).combined().withoutLink())) {
+        try (Sandbox sandbox = Sandbox.up(
+                dir, SandboxOptions.asynchronous().brokers(1).combined().withoutLink())) {
             new Writes(sandbox, EAST, ORDERS).createTopic(1, 1);
             new Writes(sandbox, EAST, LEDGER).createTopic(1, 1);
             sandbox.createLink(ORDERS, EAST, "--topics", ORDERS);
