@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>io.twinlog</groupId>
   <artifactId>twinlog-parent</artifactId>
-  <version>0.5.0</version>
+  <version>0.5.1</version>
   <packaging>pom</packaging>
   <name>Twinlog</name>
   <description>Offset-preserving mirroring inside stock Apache Kafka brokers.</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.twinlog</groupId>
     <artifactId>twinlog-parent</artifactId>
-    <version>0.5.0</version>
+    <version>0.5.1</version>
   </parent>
   <artifactId>twinlog-agent</artifactId>
   <description>The jar that runs inside brokers and controllers.</description>

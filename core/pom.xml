@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.twinlog</groupId>
     <artifactId>twinlog-parent</artifactId>
-    <version>0.5.0</version>
+    <version>0.5.1</version>
   </parent>
   <artifactId>twinlog-core</artifactId>
   <description>The protocol: no I/O and no Kafka.</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.twinlog</groupId>
     <artifactId>twinlog-parent</artifactId>
-    <version>0.5.0</version>
+    <version>0.5.1</version>
     <relativePath>../..</relativePath>
   </parent>
   <artifactId>twinlog-mirrormaker</artifactId>

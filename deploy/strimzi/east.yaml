@@ -28,7 +28,7 @@ metadata:
 spec:
   kafka:
     version: 4.4.0
-    image: twinlog-kafka:0.5.0
+    image: twinlog-kafka:0.5.1
     listeners:
       # Applications. It follows the link, as CLIENTS-9092.
       - {name: clients, port: 9092, type: loadbalancer, tls: true, authentication: {type: scram-sha-512}}
