@@ -2,9 +2,13 @@ package io.twinlog.core.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.Properties;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -20,6 +24,7 @@ class ProtocolSimulationTest {
     private static final int SEEDS = Integer.getInteger("simulation.seeds", 3000);
     private static final long FIRST_SEED = Long.getLong("simulation.from", 0);
     private static final int SEEDS_TO_FIND_A_WEAKENING = 20_000;
+    private static final String REMEMBERED_SEEDS = "weakening-seeds.properties";
 
     @Test
     void keepsEveryPromiseAndConverges() {
@@ -100,12 +105,32 @@ class ProtocolSimulationTest {
 
     @ParameterizedTest
     @MethodSource("weakenings")
-    void breaksAPromiseWhenOneRuleIsWeakened(Weakening weakening) {
-        assertThat(LongStream.range(0, SEEDS_TO_FIND_A_WEAKENING)
-                        .parallel()
-                        .mapToObj(seed -> new World(seed, weakening, null).run().violation)
-                        .anyMatch(violation -> violation != null && violation.invariant() == weakening.breaks()))
-                .isTrue();
+    void breaksAPromiseWhenOneRuleIsWeakened(Weakening weakening) throws IOException {
+        String remembered = rememberedSeeds().getProperty(weakening.name());
+        if (remembered != null && catches(Long.parseLong(remembered), weakening)) {
+            return;
+        }
+        OptionalLong found = LongStream.range(0, SEEDS_TO_FIND_A_WEAKENING)
+                .parallel()
+                .filter(seed -> catches(seed, weakening))
+                .findAny();
+
+        assertThat(found).isPresent();
+        System.out.printf("For %s: %s=%d%n", REMEMBERED_SEEDS, weakening, found.getAsLong());
+    }
+
+    private static boolean catches(long seed, Weakening weakening) {
+        var violation = new World(seed, weakening, null).run().violation;
+        return violation != null && violation.invariant() == weakening.breaks();
+    }
+
+    /** These only save the search. A change of the protocol's messages gives each seed another run. */
+    private static Properties rememberedSeeds() throws IOException {
+        Properties seeds = new Properties();
+        try (InputStream stored = ProtocolSimulationTest.class.getResourceAsStream("/" + REMEMBERED_SEEDS)) {
+            seeds.load(stored);
+        }
+        return seeds;
     }
 
     @Test
