@@ -4,15 +4,19 @@
 2. librdkafka can abort a transaction whose only adding the old writer refused.
 3. A transaction that the failover aborts takes no more writes, not even in a partition that it had only added.
 4. No lossless flips explain a gap, however often the batch beyond it comes.
+5. A producer's first batch in a partition is awaited for seconds. If it never comes, as when the producer's state has expired, the next is taken.
 """
 
+import time
+
 from coordinators import ONE_LOG
-from lib import main, need, pair, read, until
+from lib import comes_true, main, need, pair, read, until
 from settling import Payer
 from synchronous import await_zero_loss
 from wire import Wire
 
-REUSED, ABORTING, ADDED, GAPPED = range(4)
+REUSED, ABORTING, ADDED, GAPPED, UNKNOWN = range(5)
+STALL_S = 3
 
 
 def reuse_numbers(p):
@@ -24,9 +28,22 @@ def reuse_numbers(p):
     return ["a confirmed commit lacks its record"] if is_confirmed and not read(p.east, "t", REUSED) else []
 
 
+def overtake_first_batch(p):
+    until(lambda: Wire(p.west, 779).produce("t", 0, UNKNOWN) == 0, "west takes writes")
+    stalled, expired = Wire(p.west, 780), Wire(p.west, 781)
+    end = time.monotonic() + STALL_S
+    while time.monotonic() < end:
+        if 0 in [wire.produce("t", 1, UNKNOWN) for wire in (stalled, expired)] and time.monotonic() < end:
+            return ["a producer's first batch was overtaken"]
+        time.sleep(0.1)
+    for sequence in (0, 1):
+        until(lambda sequence=sequence: stalled.produce("t", sequence, UNKNOWN) == 0, "the stalled batches")
+    return [] if comes_true(lambda: expired.produce("t", 1, UNKNOWN) == 0, 20) else ["an idle producer cannot go on"]
+
+
 def check():
     with pair("--combined", *ONE_LOG) as p:
-        p.topics(t=4)
+        p.topics(t=5)
         wrong = reuse_numbers(p)
         aborting, plain = Payer(p.east, "aborting", 1, "t", ABORTING).pay(), Wire(p.east, 777)
         until(lambda: plain.produce("t", 0, GAPPED) == 0, "the first batch")
@@ -34,6 +51,7 @@ def check():
         p.command("switchover", p.west)
         if code := aborting.abort(p.west):
             wrong.append(f"an abort after the switchover fails with {code}")
+        wrong += overtake_first_batch(p)
 
         await_zero_loss(p)
         adding = Payer(p.west, "adding", 1, "t", ADDED)

@@ -15,7 +15,7 @@ public final class Overtaking<G> {
 
     private final Recent<G, Lowest> lowest;
 
-    private record Lowest(int sequence, int refusals, long seenNanos) {}
+    private record Lowest(int sequence, int refusals, long firstNanos, long seenNanos) {}
 
     public Overtaking(int capacity) {
         lowest = new Recent<>(capacity);
@@ -25,18 +25,19 @@ public final class Overtaking<G> {
      * Whether the client has no batch before this one. If not, the caller must refuse it, retriably.
      *
      * @param refusals how often the lowest batch is refused first
+     * @param waitNanos and for how long
      */
-    public boolean comesFirst(G gap, int sequence, int refusals, long nowNanos) {
+    public boolean comesFirst(G gap, int sequence, int refusals, long waitNanos, long nowNanos) {
         Lowest known = lowest.get(gap);
         if (known == null
                 || nowNanos - known.seenNanos() > FORGET_NANOS
                 || Sequences.isBefore(sequence, known.sequence())) {
-            known = new Lowest(sequence, 0, nowNanos);
+            known = new Lowest(sequence, 0, nowNanos, nowNanos);
         }
         if (sequence != known.sequence()) {
             return false;
         }
-        lowest.put(gap, new Lowest(sequence, Math.min(refusals, known.refusals() + 1), nowNanos));
-        return known.refusals() >= refusals;
+        lowest.put(gap, new Lowest(sequence, Math.min(refusals, known.refusals() + 1), known.firstNanos(), nowNanos));
+        return known.refusals() >= refusals && nowNanos - known.firstNanos() >= waitNanos;
     }
 }

@@ -11,29 +11,40 @@ class OvertakingTest {
 
     @Test
     void onlyTheRetryOfTheLowestBatchComesFirst() {
-        assertThat(overtaking.comesFirst(GAP, 8, 1, 0)).isFalse();
-        assertThat(overtaking.comesFirst(GAP, 7, 1, 0)).isFalse();
-        assertThat(overtaking.comesFirst(GAP, 8, 1, 0)).isFalse();
-        assertThat(overtaking.comesFirst("another", 7, 1, 0)).isFalse();
-        assertThat(overtaking.comesFirst(GAP, 7, 1, 0)).isTrue();
+        assertThat(overtaking.comesFirst(GAP, 8, 1, 0, 0)).isFalse();
+        assertThat(overtaking.comesFirst(GAP, 7, 1, 0, 0)).isFalse();
+        assertThat(overtaking.comesFirst(GAP, 8, 1, 0, 0)).isFalse();
+        assertThat(overtaking.comesFirst("another", 7, 1, 0, 0)).isFalse();
+        assertThat(overtaking.comesFirst(GAP, 7, 1, 0, 0)).isTrue();
     }
 
     @Test
     void aLowerBatchStartsTheCountAgainAlsoWhereNumbersWrap() {
-        assertThat(overtaking.comesFirst(GAP, 0, 2, 0)).isFalse();
-        assertThat(overtaking.comesFirst(GAP, 0, 2, 0)).isFalse();
-        assertThat(overtaking.comesFirst(GAP, Integer.MAX_VALUE, 2, 0)).isFalse();
-        assertThat(overtaking.comesFirst(GAP, 0, 2, 0)).isFalse();
-        assertThat(overtaking.comesFirst(GAP, Integer.MAX_VALUE, 2, 0)).isFalse();
-        assertThat(overtaking.comesFirst(GAP, Integer.MAX_VALUE, 2, 0)).isTrue();
+        assertThat(overtaking.comesFirst(GAP, 0, 2, 0, 0)).isFalse();
+        assertThat(overtaking.comesFirst(GAP, 0, 2, 0, 0)).isFalse();
+        assertThat(overtaking.comesFirst(GAP, Integer.MAX_VALUE, 2, 0, 0)).isFalse();
+        assertThat(overtaking.comesFirst(GAP, 0, 2, 0, 0)).isFalse();
+        assertThat(overtaking.comesFirst(GAP, Integer.MAX_VALUE, 2, 0, 0)).isFalse();
+        assertThat(overtaking.comesFirst(GAP, Integer.MAX_VALUE, 2, 0, 0)).isTrue();
     }
 
     @Test
     void aBatchThatWasGivenUpHoldsTheNextOnlyForAWhile() {
         long later = Overtaking.FORGET_NANOS + 1;
-        assertThat(overtaking.comesFirst(GAP, 7, 1, 0)).isFalse();
-        assertThat(overtaking.comesFirst(GAP, 8, 1, later - 1)).isFalse();
-        assertThat(overtaking.comesFirst(GAP, 8, 1, later)).isFalse();
-        assertThat(overtaking.comesFirst(GAP, 8, 1, later)).isTrue();
+        assertThat(overtaking.comesFirst(GAP, 7, 1, 0, 0)).isFalse();
+        assertThat(overtaking.comesFirst(GAP, 8, 1, 0, later - 1)).isFalse();
+        assertThat(overtaking.comesFirst(GAP, 8, 1, 0, later)).isFalse();
+        assertThat(overtaking.comesFirst(GAP, 8, 1, 0, later)).isTrue();
+    }
+
+    @Test
+    void noNumberOfRetriesShortensTheWaitAndALowerBatchStartsItAgain() {
+        for (long now = 0; now < 100; now++) {
+            assertThat(overtaking.comesFirst(GAP, 8, 2, 100, now)).isFalse();
+        }
+        for (long now = 100; now < 200; now++) {
+            assertThat(overtaking.comesFirst(GAP, 7, 2, 100, now)).isFalse();
+        }
+        assertThat(overtaking.comesFirst(GAP, 7, 2, 100, 200)).isTrue();
     }
 }
