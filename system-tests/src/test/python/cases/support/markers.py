@@ -37,12 +37,13 @@ class Unmarked:
         if begins:
             self.begin("east")
 
-    def begin(self, writer):
+    def begin(self, writer, crosses=True):
         self.writer = writer
         self.payer.move(getattr(self.p, writer))
         self.payer.begin()
         self.size = os.path.getsize(self.segment(writer))
-        until(lambda: os.path.getsize(self.segment(other(writer))) == self.size, "the record crosses")
+        if crosses:
+            until(lambda: os.path.getsize(self.segment(other(writer))) == self.size, "the record crosses")
 
     def segment(self, cluster):
         return segment(self.p, cluster, self.name)

@@ -87,6 +87,8 @@ final class Careers {
 
         /** Of the only transaction of an epoch of version 2. */
         private @Nullable Fate sole;
+        /** Whether compaction has removed its decision, which listed its partitions. */
+        private boolean unlisted;
 
         Reading(AbortedTransaction open) {
             this.open = open;
@@ -140,13 +142,15 @@ final class Careers {
                 Fate fate = id.state() == State.COMMITTED ? Fate.COMMITTED : Fate.ABORTED;
                 boolean ownEpoch = isAlone || (id.epochPerTransaction() && fate == Fate.COMMITTED);
                 sole = ownEpoch && ended.isEmpty() ? fate : null;
+                unlisted = last == null;
                 ended.add(fate);
             }
         }
 
         Set<Fate> fates(boolean mayLackLast) {
             Set<Fate> fates = EnumSet.copyOf(ended);
-            boolean alone = sole != null;
+            // A log that lost its end may have issued the epoch again, to another instance.
+            boolean alone = sole != null && !(unlisted && mayLackLast);
             if (last != null && last.lists(open) && Epoch.of(open).equals(writing)) {
                 alone = isAlone && ended.isEmpty();
                 fates.add(Fate.UNDER_WAY);
