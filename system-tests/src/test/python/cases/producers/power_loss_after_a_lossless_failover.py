@@ -1,6 +1,7 @@
 """A lossless failover finishes a commit whose markers had not crossed, and brings a share group. The new writer then loses all
 that it has not synced of the commit's logs and of the share groups' state, and nothing of its other logs. The commit must
-stay whole, also if its producer aborts the next, and the share group where it was."""
+stay whole, with its offset, also if its producer aborts the next. So must an abort whose producer commits the next.
+The share group must stay where it was."""
 
 import os
 from pathlib import Path
@@ -10,15 +11,18 @@ from lib import Java, main, need, pair, read, until, write
 from logs import configure
 from markers import batches, reboot, segment
 from nodes import Log, nodes
+from pipelines import stable_offset
 from settling import Payer
 from synchronous import await_zero_loss, high_watermark
 
+OFFSETS = "__consumer_offsets"
 SHARE_STATE = "__share_group_state"
 BELOW_A_MARKER = 75
 
 
 def limit_batches(p, size):
-    configure(p.east, "pay", {"max.message.bytes": str(size)})
+    for topic in ("pay", OFFSETS):
+        configure(p.east, topic, {"max.message.bytes": str(size)})
 
 
 def lose_unsynced(p, topic):
@@ -39,9 +43,12 @@ def check():
         p.topics(pay=1, t=1)
         write(p.east, "t", ["done", "due"])
         need("done" in ask_queue(p, p.east, "1"), "inconclusive: no start offset")
+        payer, aborted = (Payer(p.east, name, 1, "pay") for name in ("payer", "aborted"))
+        for one in (payer, aborted):
+            one.add_offset("t", 1)
         limit_batches(p, BELOW_A_MARKER)
         log = Log(p, "east")
-        payer = Payer(p.east, "payer", 1, "pay").pay()
+        payer.pay()
         # Kafka gives such a marker up.
         log.wait_for("while sending txn marker")
         limit_batches(p, 1_000_000)
@@ -50,16 +57,24 @@ def check():
         need(report["lossless"] and cuts["pay", 0] == 1, f"inconclusive: {report['doubt']}, {cuts}")
         payer.move(p.west)
         need(payer.add("pay") == 0 and read(p.west, "pay") == ["r0"], "the commit was not finished")
+        need(aborted.abort(p.west) == 0, "inconclusive: it cannot abort")
+        for one in (payer, aborted):
+            one.add_offset("pay", 1)
         need("start 1" in ask_queue(p, p.west, "start"), "the start offset has not crossed")
 
         p.act("kill", "west")
-        for topic in ("pay", SHARE_STATE):
+        for topic in ("pay", OFFSETS, SHARE_STATE):
             lose_unsynced(p, topic)
         reboot(p, "west")
         p.act("start", "west")
         need(payer.abort(p.west) == 0, "inconclusive: it cannot abort")
+        need(aborted.finish(True) == 0, "inconclusive: it cannot commit")
         until(lambda: high_watermark(p.west, "pay") > 1, "a marker")
         wrong = [] if read(p.west, "pay") == ["r0"] else ["the commit is undone"]
+        for group, is_committed in (("payer", True), ("aborted", False)):
+            offset = stable_offset(p.west, group, "t", 60)
+            if offset is None or (offset == 1) != is_committed:
+                wrong.append(f"the offset of {group} is {offset}")
         if "start 1" not in ask_queue(p, p.west, "start"):
             wrong.append("the share group has lost its start offset")
         need(not wrong, "; ".join(wrong))

@@ -229,23 +229,11 @@ public final class HangingTransactions {
         if (hanging.isEmpty()) {
             return Map.of();
         }
-        var question = new Outcomes.AskOutcomes(
-                link.at(), hanging.stream().map(Outcomes.Epoch::of).collect(Collectors.toSet()), Set.of(), Set.of());
-        List<Outcomes.Judged> answers = Futures.await(Futures.all(broker.liveBrokers().stream()
-                .map(id -> broker.network().call(new Address.Broker(id), question, TIMEOUT.multipliedBy(5)))
-                .toList()));
-        if (answers.stream()
-                        .flatMap(one -> one.coordinators().done().stream())
-                        .distinct()
-                        .count()
-                < coordinators) {
+        CarriedOffsets.Answers answers = CarriedOffsets.ask(broker, link, hanging);
+        if (!answers.complete()) {
             throw new NoAnswer("a transaction coordinator is silent");
         }
-        return hanging.stream()
-                .collect(Collectors.toMap(
-                        one -> one,
-                        one -> answers.stream()
-                                .anyMatch(answer -> answer.committed().contains(Outcomes.Epoch.of(one)))));
+        return hanging.stream().collect(Collectors.toMap(one -> one, answers::commits));
     }
 
     private CompletableFuture<List<Claims>> claims(Link link, Collection<AbortedTransaction> open) {

@@ -294,8 +294,10 @@ public final class LostMarkers {
         if (unasked.isEmpty()) {
             return;
         }
-        Map<AbortedTransaction, Set<Fate>> answers =
-                questions.ask(unasked.stream().map(suspect -> suspect.open).toList());
+        List<AbortedTransaction> open =
+                unasked.stream().map(suspect -> suspect.open).toList();
+        Map<AbortedTransaction, Set<Fate>> answers = new HashMap<>(questions.ask(open));
+        answers.putAll(CarriedOffsets.fates(broker, open));
         for (Suspect suspect : unasked) {
             suspect.fates = answers.getOrDefault(suspect.open, Set.of());
             suspect.dueNanos = System.nanoTime() + (suspect.fates.isEmpty() ? ASKING_PAUSE.toNanos() : 0);

@@ -2,9 +2,12 @@ package io.twinlog.agent.groups.promotion;
 
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.groups.coordinator.Coordinator;
+import io.twinlog.agent.producers.CarriedOffsets;
 import io.twinlog.agent.producers.LostMarkers;
 import io.twinlog.core.groups.OpenOffset;
+import io.twinlog.core.link.Link;
 import io.twinlog.core.producers.Recent;
+import io.twinlog.core.report.AbortedTransaction;
 import java.util.List;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -27,6 +30,13 @@ public final class EndingOffsets {
     public EndingOffsets(Broker broker) {
         this.broker = broker;
         broker.requests().before(ApiKeys.TXN_OFFSET_COMMIT, this::refuse);
+        broker.provide(CarriedOffsets.Origins.class, this::brought);
+    }
+
+    private boolean brought(Link link, AbortedTransaction offsets) {
+        return new Coordinator(broker, link.spec(), offsets.partition())
+                .read(shard -> OwnerlessOffsets.openProducers(shard).contains(offsets.producerId())
+                        && shard.precedesMark(offsets.firstOffset()));
     }
 
     void installed(List<OpenOffset> offsets) {

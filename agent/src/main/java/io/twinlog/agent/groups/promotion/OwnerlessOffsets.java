@@ -108,7 +108,7 @@ public final class OwnerlessOffsets {
                 .toList();
     }
 
-    private static Set<Long> openProducers(Shard shard) {
+    static Set<Long> openProducers(Shard shard) {
         return shard.access() == GroupAccess.OPEN ? shard.openProducers() : Set.of();
     }
 
