@@ -1,6 +1,7 @@
 """A lossless failover aborts a sink's open transaction, in a plain topic and a compacted one. The new writer alone must be able
 to replay it, whole and once, also after its ID has started again. The old writer's later replay must then write nothing.
-A switchover that aborts a transaction must leave it to be replayed too."""
+A switchover that aborts a transaction must leave it to be replayed too.
+A lossy failover must leave the part that crossed for an export, which says that it may not be whole, and for no replay."""
 
 from contextlib import suppress
 
@@ -9,7 +10,7 @@ from confluent_kafka.admin import NewTopic
 
 from books import answer, come_back, lost
 from coordinators import instance
-from lib import QUIET, Short, admin, attempt, create_topic, main, need, pair, read, until
+from lib import QUIET, Short, admin, attempt, comes_true, create_topic, main, need, pair, read, until
 from settling import Payer
 from synchronous import await_zero_loss
 
@@ -26,6 +27,25 @@ def replay(p, holder, *more, writer="west"):
 def is_saved(p):
     exported = attempt("quarantine", "export", "--bootstrap-server", p.west).stdout
     return exported.count('"sink"') == len(TOPICS)
+
+
+def after_a_lossy_failover(p):
+    await_zero_loss(p)
+    sink = Payer(p.east, "sink", 1, "payments")
+    sink.begin()
+    p.lag()
+    sink.begin(1)
+    p.act("kill", "east")
+    generation = ("--generation", p.command("failover", p.west, "--accept-loss")["generation"])
+
+    def export():
+        return attempt("quarantine", "export", "--bootstrap-server", p.west, "--partial", *generation)
+
+    need(comes_true(lambda: export().stdout.count('"sink"') == 1, 20), "a lossy failover keeps no aborted part")
+    need("not known to be whole" in export().stderr, "the part passes for whole")
+    replay(p, p.west, *generation)
+    need(read(p.west, "payments") == ["checkpointed", "r0"], "half of a transaction was replayed")
+    need(len(p.command("quarantine purge", p.west, *generation)["ranges"]) == 1, "the part cannot be purged")
 
 
 def check():
@@ -64,6 +84,7 @@ def check():
         with suppress(Short):
             until(lambda: replay(p, p.east, writer="east")[0] == 0 and "r0" in read(p.east, "payments"), "a replay")
         need(read(p.east, "payments") == ["checkpointed", "r0"], "what the switchover aborted is not back once")
+        after_a_lossy_failover(p)
         return "the transaction is there once"
 
 

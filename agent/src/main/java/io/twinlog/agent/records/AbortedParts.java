@@ -26,8 +26,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Puts the records of the transactions that a lossless flip has aborted in the new writer's own quarantine, since the old
- * writer may never return. Each leader does so once they have ended in its log, which until then is not compacted and does not expire.
+ * Puts the records of the transactions that a flip has aborted in the new writer's own quarantine, since the old
+ * writer may never return. Each leader does so once they have ended in its log. After a lossless flip, that log is not compacted
+ * and does not expire until then.
  */
 public final class AbortedParts {
     static final Duration EVERY = Duration.ofSeconds(1);
@@ -60,7 +61,7 @@ public final class AbortedParts {
     /** Whether a local replica may have aborted records that are not in quarantine yet. */
     public static boolean areUnsaved(Broker broker, Link link, UnifiedLog log) {
         LinkView view = broker.view();
-        return cuts(view, link).isPresent()
+        return cuts(view, link).filter(cuts -> !cuts.lossy()).isPresent()
                 && broker.service(AbortedParts.class).unsettledCut(view, link, LinkView.id(log)) > 0;
     }
 
@@ -76,7 +77,7 @@ public final class AbortedParts {
     /** An earlier release would take such a range for an old writer's. */
     private static Optional<Cuts> cuts(LinkView view, Link link) {
         return view.protocol() >= ProtocolVersion.SIXTH && link.state().inOffice()
-                ? view.cuts(link).filter(cuts -> !cuts.lossy() && !cuts.carriesOpen())
+                ? view.cuts(link).filter(cuts -> !cuts.carriesOpen())
                 : Optional.empty();
     }
 
@@ -99,7 +100,7 @@ public final class AbortedParts {
             UnifiedLog log = replica.localLogOrException();
             PartitionId id = LinkView.id(log);
             long cut = unsettledCut(view, link, id);
-            if (cut > 0 && log.lastStableOffset() >= cut && save(link, replica, log, cut)) {
+            if (cut > 0 && log.lastStableOffset() >= cut && save(view, link, replica, log, cut)) {
                 settled.put(id, Failover.of(link));
             }
         } catch (NoAnswer | Refusal | KafkaException e) {
@@ -108,7 +109,7 @@ public final class AbortedParts {
     }
 
     /** False on a follower whose leader has yet to do it. */
-    private boolean save(Link link, Partition replica, UnifiedLog log, long cut) {
+    private boolean save(LinkView view, Link link, Partition replica, UnifiedLog log, long cut) {
         PartitionId id = LinkView.id(log);
         String key = KEY + id.topic() + "/" + id.index();
         Map<Long, Long> aborted = Internals.abortedAcross(log, cut);
@@ -120,7 +121,8 @@ public final class AbortedParts {
         }
         var parts = new TransactionParts(
                 log, cut, aborted, broker.service(ProducerNames.class).find(aborted.keySet()));
-        store.saveAborted(link, id.topic(), new Suffix(replica.topic(), id.index(), cut, cut), parts);
+        boolean partial = cuts(view, link).filter(Cuts::lossy).isPresent();
+        store.saveAborted(link, id.topic(), new Suffix(replica.topic(), id.index(), cut, cut), parts, partial);
         journal.put(key, Failover.of(link));
         return true;
     }

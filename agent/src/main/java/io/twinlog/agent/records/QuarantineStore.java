@@ -92,7 +92,8 @@ final class QuarantineStore implements Quarantine {
         CallServer calls = broker.calls();
         calls.serve(Quarantined.ListQuarantine.class, Access.READ, (call, caller) -> {
             held.awaitStored();
-            return new Listing(all(saved -> call.link() == null || saved.link().equals(call.link())));
+            return new Listing(all(saved ->
+                    (call.link() == null || saved.link().equals(call.link())) && (call.partial() || !saved.partial())));
         });
         calls.serve(Quarantined.LocatePieces.class, Access.READ, (call, caller) -> locate(caller));
         calls.serve(Quarantined.ReadQuarantine.class, Access.READ, this::read);
@@ -215,8 +216,8 @@ final class QuarantineStore implements Quarantine {
     }
 
     /** Blocks. The range itself is empty, and lies at the cut. */
-    void saveAborted(Link link, UUID topicId, Suffix cut, TransactionParts parts) {
-        String id = id(topicId, cut, "aborted/" + link.generation());
+    void saveAborted(Link link, UUID topicId, Suffix cut, TransactionParts parts, boolean partial) {
+        String id = id(topicId, cut, "aborted/" + link.generation()) + (partial ? Saved.PARTIAL : "");
         if (ranges.get(id).isPresent()) {
             return;
         }

@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 final class Holdings {
     final Remote cluster;
     private final @Nullable String link;
+    private final boolean partial;
     private @Nullable List<Saved> ranges;
     private Quarantined.@Nullable AllReads notes;
     private @Nullable List<Event> events;
@@ -42,13 +43,19 @@ final class Holdings {
 
     /** @param link null for every link */
     Holdings(Remote cluster, @Nullable String link) {
+        this(cluster, link, false);
+    }
+
+    /** @param partial whether it has the {@link Saved#partial} ranges too */
+    Holdings(Remote cluster, @Nullable String link, boolean partial) {
         this.cluster = cluster;
         this.link = link;
+        this.partial = partial;
     }
 
     synchronized List<Saved> ranges() {
         if (ranges == null) {
-            ranges = cluster.ask(new Quarantined.ListQuarantine(link)).ranges().stream()
+            ranges = cluster.ask(new Quarantined.ListQuarantine(link, partial)).ranges().stream()
                     .map(this::refiled)
                     .sorted(Comparator.comparingInt(Saved::generation)
                             .thenComparing(saved -> saved.range().topic())

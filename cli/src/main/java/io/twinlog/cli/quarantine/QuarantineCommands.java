@@ -36,10 +36,19 @@ public final class QuarantineCommands {
         @Mixin
         Selection selection;
 
+        @Option(
+                names = "--partial",
+                description = "On a new writer, also its parts of the transactions that a lossy failover aborted.")
+        boolean partial;
+
         @Override
         protected void run(Remote cluster) {
-            Holdings holdings = new Holdings(cluster, options.link());
+            Holdings holdings = new Holdings(cluster, options.link(), partial);
             List<Saved> ranges = selection.of(holdings, output);
+            if (ranges.stream().anyMatch(Saved::partial)) {
+                output.progress(
+                        "These transactions are not known to be whole, and an open one may have committed on the old writer.");
+            }
             try (JsonLines lines = new JsonLines(output)) {
                 holdings.eachOnce(ranges, output, lines::print);
             }
@@ -70,7 +79,7 @@ public final class QuarantineCommands {
         @Override
         protected void run(Remote cluster) {
             selection.requireChoice(all);
-            List<Saved> ranges = selection.of(new Holdings(cluster, options.link()), output);
+            List<Saved> ranges = selection.of(new Holdings(cluster, options.link(), true), output);
             selection.requireOneLoss(ranges);
             for (Saved saved : ranges) {
                 if (saved.replayUnfinished() && !abandonReplay) {

@@ -39,6 +39,9 @@ public interface Quarantined {
             List<Long> pieces,
             @Nullable Replay replay,
             @Nullable Transactions transactions) {
+        /** Ends the ID of a {@link #partial} range. */
+        public static final String PARTIAL = ".partial";
+
         /** What a link's drops are filed under now. A cut belongs to the generation that its flip begins. */
         public static int generationOf(Link link) {
             return link.phase() == Phase.PROMOTING ? link.state().localBand() : link.generation();
@@ -86,6 +89,14 @@ public interface Quarantined {
             return transactions == null ? null : transactions.abortedHere();
         }
 
+        /**
+         * Whether it has what a lossy failover aborted below its cut, as the new writer saved it. Only the old writer knows the rest of
+         * those transactions and their outcomes, so these records are neither counted nor replayed.
+         */
+        public boolean partial() {
+            return id.endsWith(PARTIAL);
+        }
+
         /** Whether a replay began that has not reported its end. */
         public boolean replayUnfinished() {
             return replay != null && replay.unfinishedFrom() != null;
@@ -101,7 +112,7 @@ public interface Quarantined {
      * @param committers those with a committed or open transaction in the range
      * @param unmarked those whose last transaction had committed, but had no marker in this partition yet
      * @param expired those of which retention had already removed records
-     * @param abortedHere null unless the new writer saved them, having aborted them at a lossless failover. Then it has the
+     * @param abortedHere null unless the new writer saved them, having aborted them at a flip. Then it has the
      *     transactional ID of each producer ID that a coordinator knew
      */
     record Transactions(
@@ -180,8 +191,11 @@ public interface Quarantined {
         }
     }
 
-    /** @param link null for every link */
-    record ListQuarantine(@Nullable String link) implements Call<Listing> {}
+    /**
+     * @param link null for every link
+     * @param partial whether to list {@link Saved#partial} ranges too; absent before 0.5.1
+     */
+    record ListQuarantine(@Nullable String link, boolean partial) implements Call<Listing> {}
 
     record Listing(List<Saved> ranges) {}
 
