@@ -9,6 +9,7 @@ import os
 from coordinators import ONE_LOG
 from lib import comes_true, expect, main, need, pair, until
 from linking import create_topics
+from logs import named_in
 from markers import Unmarked, reboot
 from synchronous import await_zero_loss, high_watermark, make_synchronous
 
@@ -16,18 +17,13 @@ STOCK = bool(os.environ.get("STOCK"))
 TORN = "the commit of joined is torn.*the commit of unsent is torn"
 
 
-def named(p, cluster, kind):
-    events = p.command("history", cluster)["events"]
-    return {each["topic"] for event in events if event["kind"] == kind for each in event["ranges"]}
-
-
 def fail_over(p):
-    until(lambda: "joined" in named(p, p.east, "unproven"), "the event of the joined one")
-    expect(not comes_true(lambda: "sound" in named(p, p.east, "unproven"), 10), "a whole commit is called unproven")
+    until(lambda: "joined" in named_in(p, p.east, "unproven"), "the event of the joined one")
+    expect(not comes_true(lambda: "sound" in named_in(p, p.east, "unproven"), 10), "a whole commit is called unproven")
     await_zero_loss(p)
     report, _ = p.fail_over()
     need(report["lossless"], f"inconclusive: {report['doubt']}")
-    until(lambda: "unsent" in named(p, p.west, "hanging"), "its event")
+    until(lambda: "unsent" in named_in(p, p.west, "hanging"), "its event")
     until(lambda: high_watermark(p.west, "unsent") == 2, "a marker")
 
 
