@@ -142,7 +142,7 @@ final class Launcher {
     long launchKafka(Node node) {
         List<String> arguments = new ArrayList<>(SHARING_A_MACHINE);
         arguments.add("-Xmx" + options.heap);
-        arguments.add("-XX:TieredStopAtLevel=" + (options.fullSpeed ? 4 : 1));
+        arguments.add(compilers());
         if (Files.exists(agentSettings(node))) {
             arguments.add("-javaagent:" + release.agentJar() + "=" + agentSettings(node));
         }
@@ -150,6 +150,10 @@ final class Launcher {
         Optional.ofNullable(System.getenv("TWINLOG_SANDBOX_JVM_OPTION")).ifPresent(arguments::add);
         arguments.addAll(kafka(node, "kafka.Kafka", kafkaSettings(node).toString()));
         return node.process().launch(arguments, environment(node));
+    }
+
+    private String compilers() {
+        return "-XX:TieredStopAtLevel=" + (options.fullSpeed ? 4 : 1);
     }
 
     private Map<String, String> environment(Node node) {
@@ -181,6 +185,7 @@ final class Launcher {
 
     void launchRelay(JavaProcess relay) {
         List<String> arguments = new ArrayList<>(SHARING_A_MACHINE);
+        arguments.add(compilers());
         arguments.addAll(release.commandClasses().jvmArguments());
         arguments.addAll(List.of("-Xmx1g", Relay.class.getName(), String.valueOf(relay.port())));
         relay.launch(arguments);
