@@ -45,10 +45,13 @@ A repeated settlement and a shadow that is not whole are now logged.
 
 A repeated settlement of a lossy failover also forgot that the failover before it was recent (`GroupMark.settled`). That was found by reading, and is mended too.
 
-The other path (K192) was read again, and not staged. At a switchover every commit is safe and the final point covers all, so a gap from compaction leaves a shadow whole.
+The other path (K192) is a shadow that is not whole. At a switchover every commit is safe and the final point covers all, so a gap from compaction leaves a shadow whole.
 One that is short of the point [now waits for the operator](new-writer-loses-power.md), in either mode, and its members rejoin only if the loss is accepted.
-That leaves a coordinator that settles after the opening, while the note of its shadow's refill still stands. Its members join again, which is the safe side.
+That left the note of a refill. It is removed up to 2 s after the copy is complete, and never once mirroring has stopped. So a coordinator that settled after a switchover's opening dropped its members.
+So did any at a lossless failover, which the earlier reading had missed. Now the note counts for nothing at a flip that loses nothing.
+Holding the handover until the note has gone was not built: it would lengthen the pause, and cannot help a failover.
 
 ## Test
 
 `RepeatedSettlementIT` moves the coordinator during a promotion, and opens the link while the second settlement is held before its members. Without the fix the member lost its partition in both modes.
+`RefilledShadowIT` keeps the note through both kinds of flip.

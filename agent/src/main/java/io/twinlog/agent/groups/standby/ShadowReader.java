@@ -23,13 +23,10 @@ import io.twinlog.core.groups.WaitingCommits;
 import io.twinlog.core.groups.WriterGroup;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkSpec;
-import io.twinlog.core.link.Order;
 import io.twinlog.core.link.PartitionId;
-import io.twinlog.core.link.Phase;
 import io.twinlog.core.link.Position;
 import io.twinlog.core.link.Shadow;
 import io.twinlog.core.mirror.StaleShadows;
-import io.twinlog.core.report.FlipReport;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -190,13 +187,12 @@ public final class ShadowReader {
         }
     }
 
-    /** A switchover's final point is the writer's end, so a copy that reaches it is complete. */
+    /** A flip that loses nothing has found the copy complete. The note of its refill ends only while it is mirrored. */
     private boolean isRefilling(Link link) {
         LinkView view = broker.view();
         TopicImage shadow = view.image().topics().getTopic(Shadow.OFFSETS.topic(link.spec()));
-        Order order = link.state().order();
         return shadow != null
-                && !(link.phase() == Phase.PROMOTING && order != null && order.kind() == FlipReport.Kind.SWITCHOVER)
+                && !view.losesNothing(link)
                 && Refills.isUnderWay(view, link, new PartitionId(LinkView.id(shadow.id()), inPoint.index()));
     }
 
