@@ -1,7 +1,7 @@
 # An unused share group on the old writer kept a consumer group from crossing
 
 IDs: conn-6
-State: fixed
+State: fixed; open for a share group that has read an unlinked topic
 Found by: a model testing applications, by reading, and one that staged it
 
 ## How it showed
@@ -16,10 +16,15 @@ A standby drops a share group only when the writer deletes its start offsets, an
 
 A share group with no member gives way to a consumer group's offsets, even if it was the standby's own. One with members, or with state in an unlinked topic, stays, and `check` fails with `group_live_on_standby`.
 
+A switchover or a lossless failover then lost the consumer group's commits. Now a promotion removes a share group with members too, with its state, and logs that. It treats a consumer group that is live on the standby alike.
+
+**Left:** one with state in an unlinked topic keeps the name, and the commits are lost at a flip. Kafka has one group for each name, and a flip must not destroy what is outside the link.
+Storing the offsets beside the share group was rejected by reading: no member could use them, and Kafka deletes them with that group.
+
 ## Test
 
-`cases/groups/share_group_missing_after_a_flip.py`.
+`cases/groups/share_group_missing_after_a_flip.py`. `share_group_has_the_name.py` has the promotion, and is expected to fail for what is left.
 
 ## Cost
 
-None.
+The removed share group's members get an error, and its acknowledgements are gone.

@@ -2,16 +2,10 @@
 last wrote. A member that then joins it on the standby must fail `check`."""
 
 from coordinators import ONE_LOG
-from lib import Java, main, need, pair, until, write
-from queues import SETTINGS
+from lib import Java, main, need, pair, write
+from queues import SETTINGS, run_queue
 from restores import await_problem
 from synchronous import await_zero_loss
-
-
-def run_queue(p, cluster, step):
-    program = Java(p, "queue", "Queue", cluster, step)
-    until(lambda: "done" in program.lines, f"the step {step}", 120)
-    return program.lines[:-1]
 
 
 def switch_to(p, cluster):

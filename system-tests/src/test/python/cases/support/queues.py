@@ -8,6 +8,12 @@ SETTINGS = (
 )
 
 
+def run_queue(p, servers, step):
+    program = Java(p, "queue", "Queue", servers, step)
+    until(lambda: "done" in program.lines, f"the step {step}", 120)
+    return program.lines[:-1]
+
+
 def take(p, cluster, *steps):
     """A member that has fetched, and the values that it got. It fetches no more."""
     member = Java(p, f"member-{cluster}", "Queue", getattr(p, cluster), *steps, "hold")

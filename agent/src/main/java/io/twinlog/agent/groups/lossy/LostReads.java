@@ -7,6 +7,7 @@ import io.twinlog.agent.call.Access;
 import io.twinlog.agent.groups.coordinator.Coordinator;
 import io.twinlog.agent.groups.coordinator.Shard;
 import io.twinlog.agent.groups.coordinator.StoredOffsets;
+import io.twinlog.agent.groups.share.ShareGroups;
 import io.twinlog.core.Call;
 import io.twinlog.core.Futures;
 import io.twinlog.core.NoAnswer;
@@ -140,6 +141,7 @@ public final class LostReads {
                 lowerOthers(shard, cuts, records);
                 return Done.DONE;
             });
+            broker.service(ShareGroups.class).lowerOwn(coordinator, cuts.positions());
         }
     }
 

@@ -25,6 +25,7 @@ import io.twinlog.core.groups.Slot;
 import io.twinlog.core.groups.WriterGroup;
 import io.twinlog.core.link.Cuts;
 import io.twinlog.core.link.Link;
+import io.twinlog.core.link.PartitionId;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -54,8 +55,16 @@ public final class Settlement {
     private final Cuts cuts;
     private final AwayMembers away;
     private final EndingOffsets ending;
+    private final ShareGroups shares;
 
-    public Settlement(Coordinator coordinator, ShadowReader reader, Cuts cuts, AwayMembers away, EndingOffsets ending) {
+    public Settlement(
+            Coordinator coordinator,
+            ShadowReader reader,
+            Cuts cuts,
+            AwayMembers away,
+            EndingOffsets ending,
+            ShareGroups shares) {
+        this.shares = shares;
         this.ending = ending;
         this.coordinator = coordinator;
         this.reader = reader;
@@ -96,6 +105,7 @@ public final class Settlement {
             }
             Map<String, WriterGroup<CoordinatorRecord>> groups =
                     reader.ledger().copy(reader.ledger().names());
+            displaceShareGroups(groups, guests);
             boolean whole = reader.isWhole();
             Map<String, WriterGroup.Cut<CoordinatorRecord>> cut = coordinator.run(unlessOpen(
                     Map.of(),
@@ -134,6 +144,18 @@ public final class Settlement {
         }
         mark(reader.mark());
         return rewound;
+    }
+
+    /** Kafka has one group for each name, and the old writer's commits must stand. */
+    private void displaceShareGroups(Map<String, WriterGroup<CoordinatorRecord>> groups, Set<String> guests) {
+        Map<String, Set<PartitionId>> removed = Futures.await(coordinator.submitIfNeeded(unlessOpen(
+                Map.of(),
+                (shard, records) ->
+                        Copies.displaceShareGroups(shard, Copies.withoutOwn(shard, groups, guests), records))));
+        removed.forEach((name, partitions) -> {
+            LOG.warn("Removed share group {}, since a consumer group of the old writer has its name", name);
+            shares.dropState(name, partitions);
+        });
     }
 
     /** The old writer's groups, but for those that read no linked topic. */

@@ -339,7 +339,26 @@ public final class ShareGroups {
 
     /** See {@link ShareResets#lower}. */
     public void lower(Coordinator coordinator, Positions ends) {
-        resets.lower(coordinator, ends);
+        resets.lower(coordinator, ends, (shard, name) -> true);
+    }
+
+    /** At a rejoin, for those that may read on here. The others get their state from the next flip. */
+    public void lowerOwn(Coordinator coordinator, Positions cuts) {
+        try {
+            resets.lower(
+                    coordinator, cuts, (shard, name) -> broker.view().linkOfGroup(name) == null || shard.isLocal(name));
+        } catch (ApiException e) {
+            throw new NoAnswer("a share group cannot be set back yet: " + e.getMessage());
+        }
+    }
+
+    /** Does not wait. What a removed group leaves with Kafka's share coordinator would fence a later one of its name. */
+    public void dropState(String name, Set<PartitionId> partitions) {
+        StoredStarts.delete(broker, name, partitions).exceptionally(failure -> {
+            LoggerFactory.getLogger(ShareGroups.class)
+                    .warn("Could not delete the state of share group {}: {}", name, Futures.message(failure));
+            return null;
+        });
     }
 
     public void forget(Set<PartitionId> partitions) {

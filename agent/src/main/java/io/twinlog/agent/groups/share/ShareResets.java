@@ -29,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.stream.Stream;
 import org.apache.kafka.common.internals.Topic;
 import org.apache.kafka.common.message.AlterShareGroupOffsetsRequestData;
@@ -38,6 +39,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 import org.apache.kafka.coordinator.group.GroupCoordinatorRecordHelpers;
 import org.apache.kafka.coordinator.group.modern.share.ShareGroup;
+import org.jspecify.annotations.Nullable;
 
 /** Sets a share group's state in Kafka anew: to what a flip has brought, or back to where its logs are cut. */
 final class ShareResets {
@@ -59,7 +61,8 @@ final class ShareResets {
             Map<Slot, Commit> cut,
             Map<Slot, Commit> uncut,
             Map<PartitionId, ShareState> states,
-            Map<PartitionId, Slot> slots) {}
+            Map<PartitionId, Slot> slots,
+            @Nullable Cuts cuts) {}
 
     ShareResets(Broker broker) {
         this.broker = broker;
@@ -92,7 +95,7 @@ final class ShareResets {
         Map<Slot, Long> offsets = new HashMap<>();
         crossed.cut().forEach((slot, start) -> offsets.put(slot, start.offset()));
         crossed.uncut().keySet().forEach(slot -> offsets.put(slot, ShareGroups.NO_START));
-        Map<Slot, ShareState> own = ownStates(name, crossed.slots(), generation);
+        Map<Slot, ShareState> own = ownStates(name, crossed, generation);
         own.entrySet().removeIf(each -> each.getValue().start() < offsets.getOrDefault(each.getKey(), Long.MAX_VALUE));
         offsets.keySet().removeAll(own.keySet());
         crossed.states().keySet().removeIf(id -> own.containsKey(crossed.slots().get(id)));
@@ -120,21 +123,34 @@ final class ShareResets {
     }
 
     private static Map<PartitionId, Slot> ownSlots(Shard shard, String name) {
-        Cuts cuts = shard.cuts();
-        boolean goesOn = cuts != null && !cuts.lossy() && shard.isLocal(name);
+        boolean goesOn = shard.cuts() != null && shard.isLocal(name);
         Map<PartitionId, Slot> slots = shard.sharePartitions(name);
         slots.values().removeIf(slot -> !goesOn || !shard.covers(slot));
         return slots;
     }
 
     /** What crosses of such a group is where it stood at an earlier flip. A standby's leaders are in the next band already. */
-    private Map<Slot, ShareState> ownStates(String name, Map<PartitionId, Slot> slots, int generation) {
+    private Map<Slot, ShareState> ownStates(String name, Crossed crossed, int generation) {
+        Map<PartitionId, Slot> slots = crossed.slots();
         Set<PartitionId> used = ShareGroups.await(StoredStarts.usedSince(
                 CoordinatorInternals.persister(broker), name, slots.keySet(), EpochBands.firstEpoch(generation)));
         Map<Slot, ShareState> own = new HashMap<>();
-        ShareGroups.await(StoredStarts.readWhole(broker, name, used))
-                .forEach((id, state) -> own.put(slots.get(id), state));
+        ShareGroups.await(StoredStarts.readWhole(broker, name, used)).forEach((id, state) -> {
+            if (survives(state, id, crossed.cuts())) {
+                own.put(slots.get(id), state);
+            }
+        });
         return own;
+    }
+
+    private static boolean survives(ShareState state, PartitionId id, @Nullable Cuts cuts) {
+        if (cuts == null || !cuts.lossy()) {
+            return true;
+        }
+        Position cut = cuts.positions().get(id);
+        return cut != null
+                && state.start() <= cut.offset()
+                && state.runs().stream().allMatch(run -> run.last() < cut.offset());
     }
 
     /** A restored topic's offsets come just before the topic, and Kafka would not take them yet. */
@@ -172,10 +188,11 @@ final class ShareResets {
                 .forEach(Errors::maybeThrow);
     }
 
-    /** Sets the share groups of every link, and of none, back to where these logs are cut. */
-    void lower(Coordinator coordinator, Positions ends) {
-        for (String name : coordinator.read(
-                shard -> shard.allNames().stream().filter(shard::isShareGroup).toList())) {
+    /** Sets the chosen share groups, of any link or of none, back to where these logs are cut. */
+    void lower(Coordinator coordinator, Positions ends, BiPredicate<Shard, String> chosen) {
+        for (String name : coordinator.read(shard -> shard.allNames().stream()
+                .filter(group -> shard.isShareGroup(group) && chosen.test(shard, group))
+                .toList())) {
             Map<Slot, Long> offsets = lowered(name, coordinator.read(shard -> shard.sharePartitions(name)), ends);
             if (!offsets.isEmpty()) {
                 coordinator.run((shard, records) -> {
@@ -203,7 +220,11 @@ final class ShareResets {
 
     private static Crossed crossed(Shard shard, String holder) {
         Crossed crossed = new Crossed(
-                new HashMap<>(), new HashMap<>(), new HashMap<>(), ownSlots(shard, ShareOffsets.owner(holder)));
+                new HashMap<>(),
+                new HashMap<>(),
+                new HashMap<>(),
+                ownSlots(shard, ShareOffsets.owner(holder)),
+                shard.cuts());
         shard.offsets(holder).forEach((slot, stored) -> {
             Commit cut = StoredOffsets.served(shard, holder, slot);
             if (cut != null) {

@@ -17,6 +17,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.errors.FencedLeaderEpochException;
+import org.apache.kafka.common.message.DeleteShareGroupStateRequestData;
 import org.apache.kafka.common.message.ReadShareGroupStateRequestData;
 import org.apache.kafka.common.message.ReadShareGroupStateSummaryRequestData;
 import org.apache.kafka.common.message.ReadShareGroupStateSummaryRequestData.PartitionData;
@@ -24,6 +25,7 @@ import org.apache.kafka.common.message.ReadShareGroupStateSummaryRequestData.Rea
 import org.apache.kafka.common.message.WriteShareGroupStateRequestData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.server.share.fetch.RecordState;
+import org.apache.kafka.server.share.persister.DeleteShareGroupStateParameters;
 import org.apache.kafka.server.share.persister.PartitionStateSummaryData;
 import org.apache.kafka.server.share.persister.Persister;
 import org.apache.kafka.server.share.persister.ReadShareGroupStateParameters;
@@ -87,6 +89,27 @@ final class StoredStarts {
                 states.keySet(),
                 (id, summary) ->
                         writeOne(broker, group, id, summary.stateEpoch(), Objects.requireNonNull(states.get(id))));
+    }
+
+    static CompletableFuture<Void> delete(Broker broker, String group, Collection<PartitionId> partitions) {
+        var request = new DeleteShareGroupStateRequestData().setGroupId(group);
+        partitions.stream()
+                .collect(Collectors.groupingBy(PartitionId::topic))
+                .forEach((topic, its) -> request.topics()
+                        .add(new DeleteShareGroupStateRequestData.DeleteStateData()
+                                .setTopicId(LinkView.kafkaId(topic))
+                                .setPartitions(its.stream()
+                                        .map(id -> new DeleteShareGroupStateRequestData.PartitionData()
+                                                .setPartition(id.index()))
+                                        .toList())));
+        return partitions.isEmpty()
+                ? CompletableFuture.completedFuture(null)
+                : CoordinatorInternals.persister(broker)
+                        .deleteState(DeleteShareGroupStateParameters.from(request))
+                        .thenAccept(answer -> answer.topicsData()
+                                .forEach(topic -> topic.partitions()
+                                        .forEach(each ->
+                                                Errors.forCode(each.errorCode()).maybeThrow())));
     }
 
     private static CompletableFuture<?> forEach(

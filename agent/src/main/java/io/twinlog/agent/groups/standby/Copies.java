@@ -6,6 +6,7 @@ import io.twinlog.core.groups.Note;
 import io.twinlog.core.groups.ShareOffsets;
 import io.twinlog.core.groups.Slot;
 import io.twinlog.core.groups.WriterGroup;
+import io.twinlog.core.link.PartitionId;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -97,11 +98,29 @@ public final class Copies {
         Note outlived = Note.on(Note.Kind.OUTLIVED, name);
         if (shard.group(name) instanceof ShareGroup group
                 && group.isEmpty()
-                && writers.offsets().keySet().stream().anyMatch(shard::carries)
-                && shard.sharePartitions(name).values().stream().allMatch(shard::carries)
+                && givesWay(shard, name, writers)
                 && shard.notes().get(outlived) == null) {
             shard.notes().put(outlived, records);
         }
+    }
+
+    private static boolean givesWay(Shard shard, String name, WriterGroup<CoordinatorRecord> writers) {
+        return writers.offsets().keySet().stream().anyMatch(shard::carries)
+                && shard.sharePartitions(name).values().stream().allMatch(shard::carries);
+    }
+
+    /** At a promotion one with members gives way too. Returns the partitions of each that it removes. */
+    public static Map<String, Set<PartitionId>> displaceShareGroups(
+            Shard shard, Map<String, WriterGroup<CoordinatorRecord>> groups, List<CoordinatorRecord> records) {
+        Map<String, Set<PartitionId>> removed = new HashMap<>();
+        groups.forEach((name, writers) -> {
+            if (shard.isShareGroup(name) && shard.covers(name) && givesWay(shard, name, writers)) {
+                removed.put(name, shard.sharePartitions(name).keySet());
+                shard.remove(name, records);
+                shard.notes().delete(Note.on(Note.Kind.OUTLIVED, name), records);
+            }
+        });
+        return removed;
     }
 
     /** It holds nothing but the name, which a consumer group has taken on the writer. */

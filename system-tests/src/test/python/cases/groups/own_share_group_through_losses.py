@@ -1,0 +1,47 @@
+"""A share group only ever reads west. It acknowledges records there that a failover to east loses, and must get those
+that take their offsets. A second lossy failover, back to west, must not give it those again."""
+
+from coordinators import ONE_LOG
+from lib import expect, main, named, need, pair, until, write
+from queues import SETTINGS, run_queue
+from synchronous import await_zero_loss
+
+
+def consume(p, writer, jobs):
+    write(writer, "t", [*jobs, "end"])
+    got = run_queue(p, p.west, "read")
+    expect(got == [*jobs, "end"], f"after {jobs} were written, the group got {got}")
+
+
+def depose(p, standby):
+    report = p.command("failover", standby, "--accept-loss", "--depose-live-writer")
+    need(not report["lossless"], "inconclusive: nothing was lost")
+
+
+def check():
+    with pair("--combined", *SETTINGS, *ONE_LOG) as p:
+        p.topics(t=1)
+        run_queue(p, p.east, "earliest")
+        consume(p, p.east, ["first"])
+        await_zero_loss(p)
+        p.command("switchover", p.west)
+        consume(p, p.west, ["second"])
+        await_zero_loss(p)
+        until(lambda: p.command("status", p.east)["promotable"], "the rejoin")
+
+        p.lag()
+        consume(p, p.west, ["lost"])
+        depose(p, p.east)
+        p.act("heal", "east")
+        p.command("rejoin", p.west)
+        consume(p, p.east, named("new", 0, 3))
+
+        await_zero_loss(p)
+        p.lag()
+        write(p.east, "t", ["lost"])
+        depose(p, p.west)
+        consume(p, p.west, ["last"])
+        return "the group got each record once"
+
+
+main(check)
