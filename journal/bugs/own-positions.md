@@ -47,13 +47,16 @@ Where a group has no offset it lasts five minutes. A refusal is noted, and so ou
 At first only the connection that had read the offsets was believed. A model testing the fix restarted a broker, and a sound consumer was refused 10 of 10 commits.
 So a consumer's fetch of a doubted offset is noted too, with its principal, client ID and address.
 
-**Left:** a pipeline whose first commit on the new writer comes after the next flip, or after five minutes if all its commits were lost. And one that reads its offsets and does not go back, or whose namesake on the same host reads them.
+At first the doubt ended with the next flip, which writes every offset again and replaces the cuts. Now an offset is still doubted if its commit's time is before the failover's, and the leader's epochs give the old cut.
+A note for each such offset was rejected: thousands of groups would write theirs during the failover.
+
+**Left:** a pipeline that first commits after five minutes, if all its commits were lost. After the next flip, one whose old writer's clock was ahead by more than the outage. And one that reads its offsets and does not go back, or whose namesake on the same host reads them.
 
 The failover's runbook has the steps that keep these applications right.
 
 ## Test
 
-`cases/groups/degraded_link_fails_over.py` has the pipelines, and failed for them before the fix. `cases/flips/limits_of_a_lossy_failover.py` is expected to fail after the next flip.
+`cases/groups/degraded_link_fails_over.py` has the pipelines, and failed for them before the fix. It has the next flip too.
 `cases/groups/paused_buffers.py`, which is expected to fail only for the lost records in the buffer, `by-hand/unopened_buffer.py` and `by-hand/paused_through_failback.py`.
 `cases/groups/own_positions.py` is expected to fail, and so is `unopened_buffer.py` with `LATE=1`.
 

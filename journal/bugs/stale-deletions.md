@@ -33,14 +33,17 @@ The request names no group, so it is the same as the other group's sound deletio
 Two narrower rules were dropped by reasoning. One passes a deletion that equals a commit made since the failover, but two groups at the end of a quiet log have the same offset.
 The other passes a client's second, different deletion, but one that deletes with a delay has several stale ones.
 
-**Left:** the refusal ends with the next flip, with the link, and once the log's start has passed the cut. A connection that has listed offsets has only the five minutes' rule.
+At first the refusal ended with the next flip, which replaces the cuts. Now the leader asks a coordinator for the last lossy failover, once in each generation, and finds that cut in its own epochs.
+
+**Left:** the refusal ends with the link, and once the log's start has passed the cut. After the next flip it also ends where the start is at the cut, since the epochs give the same answer for both.
+To refuse there too would stop every sound deletion for good. A connection that has listed offsets has only the five minutes' rule.
 
 ## Test
 
 `cases/groups/degraded_link_fails_over.py`, which failed for this before the fix, and `cases/producers/stale_requests.py`. The tester's Streams application made all 1,000 results, in one run.
-`by-hand/late_deletion.py` has the five minutes, with a restart, and `StaleDeletionsTest` the rules. `cases/flips/limits_of_a_lossy_failover.py` is expected to fail after the next flip.
+`by-hand/late_deletion.py` has the five minutes, with a restart, and `StaleDeletionsTest` the rules. `cases/flips/limits_of_a_lossy_failover.py` is expected to fail for a log that starts at its cut.
 
 ## Cost
 
-Such deletions take one call to each coordinator, and wait for one that is offline. An operator cannot delete unread records up to an offset in those five minutes.
+Such deletions take one call to each coordinator, and wait for one that is offline. So does a broker's first deletion through a following listener after any flip, for one coordinator. An operator cannot delete unread records up to an offset in those five minutes.
 A sound application that deletes through a following listener, and never lists offsets, is refused until an operator has deleted past the cut. `check` names its partitions.

@@ -8,12 +8,11 @@ from confluent_kafka.admin import AclBinding, AclBindingFilter
 from books import cut_off_what_follows, transact, values
 from lib import admin, main, named, need, pair, until, write
 from linking import AUTHORIZER
-from logs import commit, trim
-from polling import stored
+from logs import trim
 
 GRANT = ("TOPIC", "plain", "LITERAL", "User:clerk", "*", "READ", "ALLOW")
 LIMITS = ["a grant is back", "a topic is back", "a commit lacks its cause"]
-LIMITS += ["a stale commit passes after the next flip", "so does a stale deletion"]
+LIMITS += ["a stale deletion passes after the next flip where no record had survived"]
 
 
 def has_grant(client):
@@ -28,13 +27,10 @@ def passes(request):
 
 def check():
     with pair(*AUTHORIZER) as p:
-        p.topics(cause=1, effect=1, deleted=1, plain=1)
+        p.topics(cause=1, effect=1, deleted=1, plain=1, drained=1)
         east, west = admin(p.east), admin(p.west)
         next(iter(east.create_acls([AclBinding(*GRANT)]).values())).result(30)
         until(lambda: has_grant(west), "the grant crosses")
-        write(p.east, "plain", named("r", 0, 10))
-        commit(p.east, "away", "plain", 2)
-        until(lambda: stored(p.west, "away", "plain") == 2, "the commit crosses")
         cut_off_what_follows(p, "cause")
         transact(p.east, "told-by-other-means", ["effect"], ["shipped"])
         until(lambda: values(p.west, "effect"), "the later commit is covered")
@@ -52,9 +48,10 @@ def check():
             values(p.west, "effect") and not values(p.west, "cause"),
         )
         p.command("rejoin", p.east)
+        write(p.west, "drained", named("r", 0, 10))
         p.command("switchover", p.east)
         following = p.layout["clusters"]["east"]["clients"]
-        seen += (passes(lambda: commit(following, "away", "plain", 5)), passes(lambda: trim(following, "plain", 10)))
+        seen += (passes(lambda: trim(following, "drained", 10)),)
         found = [limit for limit, shows in zip(LIMITS, seen) if shows]
         need(not found, ", ".join(found))
         return "nothing was taken back"

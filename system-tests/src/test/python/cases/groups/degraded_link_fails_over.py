@@ -4,6 +4,7 @@ what a client's request rests on, it takes the safe answer:
 - Two pipelines with assign() go on, of which one had no commit that crossed. Neither may commit past its lost results.
 - A member of Java 4.2 joins again in the background, and commits old work with a new leader epoch.
 - A lost group repeats its deletion, where another group has got as far.
+- Another such commit and deletion first come after the next flip. Sound ones must pass then.
 - The successor of a lost `latest` share group skips nothing.
 - The old writer serves nobody its lost records, whether or not it has heard of the failover."""
 
@@ -28,9 +29,9 @@ def problems(p, code):
     return " ".join(each["text"] for each in p.command("status", p.west)["problems"] if each["code"] == code)
 
 
-def deletes(client):
+def deletes(client, topic="jobs"):
     try:
-        patiently(lambda: next(iter(client.delete_records([TopicPartition("jobs", 0, 10)]).values())).result(30))
+        patiently(lambda: next(iter(client.delete_records([TopicPartition(topic, 0, 10)]).values())).result(30))
         return True
     except KafkaException as refused:
         need(refused.args[0].code() == KafkaError.POLICY_VIOLATION, f"inconclusive: {refused}")
@@ -63,6 +64,33 @@ def judge_deletion(p):
     until(lambda: "jobs-0" in problems(p, "deletions_refused"), "status names the refused deletion")
     next(iter(client.list_offsets({TopicPartition("jobs", 0): OffsetSpec.latest()}).values())).result(30)
     return [] if deletes(client) else ["a deletion is refused although its client has listed offsets"]
+
+
+def commits(servers, group, topic):
+    try:
+        commit(servers, group, topic, 10)
+        return True
+    except KafkaException as refused:
+        need(refused.args[0].code() == KafkaError.UNKNOWN_MEMBER_ID, f"inconclusive: {refused}")
+        return False
+
+
+def judge_after_the_next_flip(p):
+    following = p.layout["clusters"]["east"]["clients"]
+    client = admin(following)
+    p.topics(newer=1)
+    write(p.east, "newer", named("job", 0, 10))
+    wrong = {
+        "a stale commit passes": commits(following, "behind", "late"),
+        "a group that stood at the cut is refused": not commits(following, "level", "late"),
+        "a group that has committed since is refused": not commits(following, "moved", "late"),
+        "a group of a newer topic is refused": not commits(following, "newer", "newer"),
+        "a stale deletion passes": deletes(client, "late"),
+        "a deletion in a newer topic is refused": not deletes(client, "newer"),
+    }
+    next(iter(client.list_offsets({TopicPartition("late", 0): OffsetSpec.latest()}).values())).result(30)
+    wrong["a deletion is refused although its client has listed offsets"] = not deletes(client, "late")
+    return [f"after the next flip {what}" for what, shows in wrong.items() if shows]
 
 
 def judge_reconnection(p):
@@ -118,12 +146,15 @@ def judge_pipelines(p, relays):
 
 def check():
     with pair("--combined", "--set", "group.initial.rebalance.delay.ms=0") as p:
-        p.topics(orders=1, known=1, unknown=1, jobs=1, alerts=1, plain=1)
+        p.topics(orders=1, known=1, unknown=1, jobs=1, alerts=1, plain=1, late=1)
         write(p.east, "orders", ORDERS, **{"linger.ms": 1000})
         write(p.east, "jobs", named("job", 0, 10))
         write(p.east, "alerts", ["old"])
         commit(p.east, "restarted", "orders", 5)
         commit(p.east, "auditor", "jobs", 10)
+        write(p.east, "late", named("job", 0, 10))
+        for group, offset in {"behind": 2, "moved": 2, "level": 10}.items():
+            commit(p.east, group, "late", offset)
         relays = [Relay(p, "orders", group, "assign") for group in ("known", "unknown")]
         work(relays[:1], 2)
         await_zero_loss(p)
@@ -155,7 +186,9 @@ def check():
         p.command("rejoin", p.east)
         write(p.west, "plain", ["new"])
         until(lambda: read(p.east, "plain") == ["new"], "the old writer serves its copy")
+        commit(p.west, "moved", "late", 3)
         p.command("switchover", p.east)
+        wrong += judge_after_the_next_flip(p)
         work(relays, 1)
         wrong += judge_pipelines(p, relays)
         need(not wrong, wrong)

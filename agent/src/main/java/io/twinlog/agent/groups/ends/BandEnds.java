@@ -19,6 +19,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import kafka.cluster.Partition;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.CoordinatorLoadInProgressException;
 import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData.EpochEndOffset;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.image.TopicImage;
@@ -52,8 +53,15 @@ public final class BandEnds {
         return known.get(question);
     }
 
-    /** Asks the leaders in the background. */
-    public void ask(List<Question> questions) {
+    /** Unless none is unknown, asks the leaders in the background, and throws what makes a group's client try again. */
+    public void require(List<Question> unknown) {
+        if (!unknown.isEmpty()) {
+            ask(unknown);
+            throw new CoordinatorLoadInProgressException("Looking up where an earlier generation ends.");
+        }
+    }
+
+    private void ask(List<Question> questions) {
         if (known.size() > MAX_KNOWN) {
             known.clear();
         }

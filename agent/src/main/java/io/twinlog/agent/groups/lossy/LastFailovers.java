@@ -13,6 +13,7 @@ import io.twinlog.core.link.Link;
 import io.twinlog.core.producers.Recent;
 import java.util.OptionalInt;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 
 /** Tells a partition's leader of a link's last failover, which only the coordinators' marks remember after a later flip. */
 final class LastFailovers {
@@ -30,6 +31,7 @@ final class LastFailovers {
     LastFailovers(Broker broker, Coordinator.Finder coordinators) {
         this.broker = broker;
         broker.provide(SequenceGaps.Failovers.class, this::last);
+        broker.provide(LastFailovers.class, this);
         broker.calls().serveAsync(FindLastFailover.class, Access.NODE, (call, caller) -> {
             Link link = broker.view().chosen(call.link());
             Coordinator coordinator = coordinators.of(link, GroupMark.group(link.spec()));
@@ -55,12 +57,20 @@ final class LastFailovers {
     }
 
     private OptionalInt last(Link link) {
+        Found last = find(link).exceptionally(silence -> null).getNow(null);
+        return last == null ? OptionalInt.empty() : OptionalInt.of(last.generation());
+    }
+
+    /** Once it has succeeded, it is done at once for the rest of the generation. */
+    CompletableFuture<Found> find(Link link) {
         var question = new FindLastFailover(link.name(), link.spec().id(), link.generation());
         Found last = known.get(question);
-        if (last == null) {
-            ShareFetches.askCoordinator(broker, GroupMark.group(link.spec()), question)
-                    .thenAccept(found -> known.put(question, found));
-        }
-        return last == null ? OptionalInt.empty() : OptionalInt.of(last.generation());
+        return last != null
+                ? CompletableFuture.completedFuture(last)
+                : ShareFetches.askCoordinator(broker, GroupMark.group(link.spec()), question)
+                        .thenApply(found -> {
+                            known.put(question, found);
+                            return found;
+                        });
     }
 }

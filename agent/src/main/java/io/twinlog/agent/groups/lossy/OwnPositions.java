@@ -4,7 +4,9 @@ import io.twinlog.agent.broker.Clients;
 import io.twinlog.agent.groups.coordinator.Admission;
 import io.twinlog.agent.groups.coordinator.CommitRequest;
 import io.twinlog.agent.groups.coordinator.Shard;
+import io.twinlog.agent.groups.ends.BandEnds;
 import io.twinlog.core.groups.Commit;
+import io.twinlog.core.groups.GroupMark;
 import io.twinlog.core.groups.Note;
 import io.twinlog.core.groups.Slot;
 import io.twinlog.core.link.Cuts;
@@ -29,14 +31,28 @@ public final class OwnPositions {
 
     private OwnPositions() {}
 
+    /** Where a generation ends that the present cuts do not tell of. */
+    interface EarlierCuts {
+        long of(BandEnds.Question question);
+    }
+
     /** Whether a client that has not read the group's offsets is refused. It then stays so, through any later flip. */
-    static boolean refuses(Shard shard, RequestContext client, CommitRequest request, Returns returns) {
+    static boolean refuses(Shard shard, RequestContext client, CommitRequest request, Returns returns, BandEnds ends) {
+        List<BandEnds.Question> unknown = new ArrayList<>();
+        EarlierCuts earlier = question -> {
+            Position end = ends.get(question);
+            if (end == null) {
+                unknown.add(question);
+            }
+            return end == null ? Long.MAX_VALUE : end.offset();
+        };
         List<Note> doubted = request.entries().stream()
-                .filter(entry -> mayPassLostResults(
-                        shard, request.group(), entry.slot(), entry.position().offset()))
                 .filter(entry -> !hasResumed(shard, client, request.group(), entry.slot()))
+                .filter(entry -> mayPassLostResults(
+                        shard, request.group(), entry.slot(), entry.position().offset(), earlier))
                 .map(entry -> note(request.group(), entry.slot()))
                 .toList();
+        ends.require(unknown);
         if (!doubted.stream().allMatch(note -> shard.notes().isYoungerThan(note, NAMED.toMillis() / 2))) {
             returns.next(
                     shard,
@@ -50,7 +66,8 @@ public final class OwnPositions {
     static void resumed(
             Shard shard, RequestContext client, String group, List<Slot> slots, List<CoordinatorRecord> records) {
         for (Slot slot : slots) {
-            if (mayPassLostResults(shard, group, slot, Long.MAX_VALUE) && !hasResumed(shard, client, group, slot)) {
+            if (mayPassLostResults(shard, group, slot, Long.MAX_VALUE, any -> Long.MAX_VALUE)
+                    && !hasResumed(shard, client, group, slot)) {
                 shard.notes().put(note(group, slot).as(Note.Kind.RESUMED), name(client), records);
             }
         }
@@ -66,24 +83,32 @@ public final class OwnPositions {
                 Objects.hash(client.principal.toString(), Clients.id(client), client.clientAddress.getHostAddress()));
     }
 
-    private static boolean mayPassLostResults(Shard shard, String group, Slot slot, long offset) {
+    private static boolean mayPassLostResults(Shard shard, String group, Slot slot, long offset, EarlierCuts earlier) {
         if (shard.notes().get(note(group, slot)) != null || UnprovenOffsets.holds(shard, group, slot)) {
             return true;
         }
         Shard its = shard.ofTopic(slot.topic());
         Cuts cuts = its == null ? null : its.cuts();
         PartitionId partition = shard.partition(slot, Commit.NO_TOPIC_ID);
-        if (its == null || cuts == null || !cuts.lossy() || partition == null) {
+        if (its == null || cuts == null || partition == null) {
             return false;
         }
-        Position cut = cuts.positions().get(partition);
-        long survivorsEnd = cuts.pending().contains(partition) ? Long.MAX_VALUE : cut == null ? 0 : cut.offset();
         Commit stored = shard.offset(group, slot);
-        if (stored == null) {
-            // A group whose every commit is lost looks like a new one, and those must not be doubted for ever.
-            return Math.min(offset, survivorsEnd) > 0 && its.recentFailover() != null;
+        // A group whose every commit is lost looks like a new one, and those must not be doubted for ever.
+        if (stored == null ? offset <= 0 || its.recentFailover() == null : offset < stored.offset()) {
+            return false;
         }
-        return its.precedesMark(group, slot) && stored.offset() < survivorsEnd && offset >= stored.offset();
+        long from = stored == null ? 0 : stored.offset();
+        if (cuts.lossy()) {
+            Position cut = cuts.positions().get(partition);
+            long survivorsEnd = cuts.pending().contains(partition) ? Long.MAX_VALUE : cut == null ? 0 : cut.offset();
+            return (stored == null || its.precedesMark(group, slot)) && from < survivorsEnd;
+        }
+        // A later flip has written every offset again, each with the time of its commit.
+        GroupMark.Failover failover = its.failover();
+        return failover != null
+                && (stored == null || stored.timestampMs() < failover.wallMillis())
+                && from < earlier.of(new BandEnds.Question(partition, failover.generation() - 1, cuts.generation()));
     }
 
     /** For a commit that is stored. */

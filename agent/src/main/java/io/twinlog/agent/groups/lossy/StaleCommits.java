@@ -69,7 +69,7 @@ public final class StaleCommits {
                 && !request.transactional()
                 && shard.follows(client)
                 && !committers.hasRead(shard.link(), connection, request)
-                && OwnPositions.refuses(shard, client, request, returns)) {
+                && OwnPositions.refuses(shard, client, request, returns, bandEnds)) {
             LOG.info(
                     "Refused group {} a commit that may pass records whose results a failover lost; connection {} must first read the group's offsets",
                     request.group(),
@@ -84,10 +84,7 @@ public final class StaleCommits {
                 refused.add(entry.slot());
             }
         }
-        if (!unknown.isEmpty()) {
-            bandEnds.ask(unknown);
-            throw new CoordinatorLoadInProgressException("Looking up where an earlier generation ends.");
-        }
+        bandEnds.require(unknown);
         if (!refused.isEmpty()) {
             LOG.info(
                     "Refused group {} a commit past the failover's cut in {}; connection {} must first read the group's offsets",

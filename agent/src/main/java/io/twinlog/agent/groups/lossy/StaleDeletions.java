@@ -10,6 +10,7 @@ import io.twinlog.agent.call.Access;
 import io.twinlog.agent.fence.Listeners;
 import io.twinlog.agent.groups.coordinator.Coordinator;
 import io.twinlog.agent.groups.coordinator.Shard;
+import io.twinlog.agent.groups.ends.BandEnds;
 import io.twinlog.core.Call;
 import io.twinlog.core.Futures;
 import io.twinlog.core.call.Address;
@@ -19,6 +20,7 @@ import io.twinlog.core.groups.Note;
 import io.twinlog.core.groups.ShareOffsets;
 import io.twinlog.core.groups.Slot;
 import io.twinlog.core.groups.Start;
+import io.twinlog.core.link.Cuts;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.Position;
 import io.twinlog.core.producers.Recent;
@@ -33,6 +35,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.errors.NotLeaderOrFollowerException;
@@ -99,8 +102,8 @@ public final class StaleDeletions implements Component {
     private final Set<Request> admitted = ConcurrentHashMap.newKeySet();
     private final Listeners listeners;
 
-    /** The connections that have asked this cluster for a log's offsets. */
-    private final Recent<String, Boolean> informed = new Recent<>(MAX_REMEMBERED);
+    /** By connection, the generation of the link that it follows in which it last asked this writer for a log's offsets. */
+    private final Recent<String, Integer> informed = new Recent<>(MAX_REMEMBERED);
 
     private final Map<TopicPartition, Long> refusedNanos = new ConcurrentHashMap<>();
 
@@ -109,8 +112,9 @@ public final class StaleDeletions implements Component {
         failovers = new NoticedFailovers(broker, refusedNanos::clear);
         listeners = new Listeners(broker);
         broker.requests().before(ApiKeys.LIST_OFFSETS, request -> {
-            if (!failovers.allNanos().isEmpty()) {
-                informed.put(request.context().connectionId, true);
+            Link followed = listeners.followed(request);
+            if (followed != null && broker.view().cuts(followed).isPresent()) {
+                informed.put(request.context().connectionId, followed.generation());
             }
             return false;
         });
@@ -133,11 +137,27 @@ public final class StaleDeletions implements Component {
     }
 
     private boolean intercept(Request request) {
-        LinkView view = broker.view();
-        if (admitted.remove(request) || failovers.allNanos().isEmpty()) {
+        if (admitted.remove(request)) {
             return false;
         }
-        List<Deletion> doubted = doubted(request, view);
+        LinkView view = broker.view();
+        Link named = listeners.followed(request);
+        Link followed = named == null ? null : view.link(named.name());
+        Cuts cuts = followed == null ? null : Shard.cuts(view, followed);
+        if (followed == null || cuts == null || cuts.lossy()) {
+            return askCoordinators(request, view, cuts == null ? 0 : cuts.generation());
+        }
+        var last = broker.service(LastFailovers.class).find(followed);
+        if (last.isDone() && !last.isCompletedExceptionally()) {
+            return askCoordinators(request, view, last.join().generation());
+        }
+        onceAnswered(request, last, found -> broker.requests().resume(request));
+        return true;
+    }
+
+    /** @param failover the generation that began with the last lossy one of the link that the request follows; 0 for none */
+    private boolean askCoordinators(Request request, LinkView view, int failover) {
+        List<Deletion> doubted = doubted(request, view, failover);
         var coordinators = new TreeMap<>(GroupCoordinators.all(view));
         if (doubted.isEmpty() || coordinators.isEmpty()) {
             return false;
@@ -151,45 +171,45 @@ public final class StaleDeletions implements Component {
                                 new JudgeDeletions(link, each.getKey(), doubted),
                                 TIMEOUT))
                 .toList();
-        Futures.all(answers)
-                .whenCompleteAsync(
-                        (judged, failure) -> {
-                            if (failure == null) {
-                                decide(request, doubted, judged);
-                            } else {
-                                broker.requests()
-                                        .fail(request, new NotLeaderOrFollowerException("A coordinator is silent."));
-                            }
-                        },
-                        broker.threads().workers());
+        onceAnswered(request, Futures.all(answers), judged -> decide(request, doubted, judged));
         return true;
     }
 
-    private List<Deletion> doubted(Request request, LinkView view) {
+    private <T> void onceAnswered(Request request, CompletableFuture<T> asked, Consumer<T> next) {
+        asked.whenCompleteAsync(
+                (answer, failure) -> {
+                    if (failure == null) {
+                        next.accept(answer);
+                    } else {
+                        broker.requests().fail(request, new NotLeaderOrFollowerException("A coordinator is silent."));
+                    }
+                },
+                broker.threads().workers());
+    }
+
+    private List<Deletion> doubted(Request request, LinkView view, int failover) {
+        boolean follows = listeners.followed(request) != null;
+        boolean uninformed = Objects.requireNonNullElse(informed.get(request.context().connectionId), 0) < failover;
         List<Deletion> doubted = new ArrayList<>();
         for (var topic : request.body(DeleteRecordsRequest.class).data().topics()) {
             Link link = view.linkOfTopic(topic.name());
             Long since = link == null ? null : failovers.nanos(link);
             boolean recent = since != null && System.nanoTime() - since < GroupMark.Failover.RECENT.toNanos();
-            boolean byStreams = since != null
-                    && topic.name().endsWith("-repartition")
-                    && Clients.isFrameworkAdmin(request.context());
-            if (link == null || since == null || !mayDelete(request, topic.name())) {
+            boolean byStreams = topic.name().endsWith("-repartition") && Clients.isFrameworkAdmin(request.context());
+            if (link == null || !mayDelete(request, topic.name())) {
                 continue;
             }
-            boolean follows = listeners.followed(request) != null;
             boolean direct = !follows && !link.spec().followingListeners().isEmpty();
-            boolean uninformed = follows && informed.get(request.context().connectionId) == null;
             for (var partition : topic.partitions()) {
                 int index = partition.partitionIndex();
                 if (!uninformed) {
                     refusedNanos.remove(new TopicPartition(topic.name(), index));
                 }
                 Survivors survivors = uninformed
-                        ? survivors(view, link, new TopicPartition(topic.name(), index), partition.offset())
+                        ? survivors(view, link, new TopicPartition(topic.name(), index), partition.offset(), failover)
                         : null;
                 // A negative offset asks for the end of the log, and so rests on no commit.
-                if (partition.offset() > 0 && (recent || byStreams || survivors != null)) {
+                if (partition.offset() > 0 && (recent || (byStreams && since != null) || survivors != null)) {
                     doubted.add(new Deletion(
                             topic.name(), index, partition.offset(), recent, byStreams, direct, survivors));
                 }
@@ -199,12 +219,19 @@ public final class StaleDeletions implements Component {
     }
 
     /** Null if nothing would be deleted, or the log has moved past its cut. */
-    private @Nullable Survivors survivors(LinkView view, Link link, TopicPartition partition, long offset) {
+    private @Nullable Survivors survivors(
+            LinkView view, Link link, TopicPartition partition, long offset, int failover) {
         var log = broker.server().replicaManager().localLog(partition);
         if (log.isEmpty()) {
             return null;
         }
         long start = log.get().logStartOffset();
+        if (failover < link.generation()) {
+            var led = broker.server().replicaManager().onlinePartition(partition);
+            Position end = led.isEmpty() ? null : BandEnds.of(led.get(), failover - 1);
+            // The epochs give the log's start for any cut that it has reached, and for a log that is newer.
+            return end == null || offset <= start || start >= end.offset() ? null : new Survivors(start, end.offset());
+        }
         Position cut = view.cuts(link)
                 .map(cuts -> cuts.positions().get(LinkView.id(log.get())))
                 .orElse(null);
@@ -321,7 +348,7 @@ public final class StaleDeletions implements Component {
                 .sorted()
                 .limit(MAX_NAMED)
                 .toList();
-        if (!names.isEmpty() && failovers.nanos(link) != null) {
+        if (!names.isEmpty() && link.phase().writerSide()) {
             report.problems()
                     .add(
                             new Problem(
