@@ -1,33 +1,16 @@
 """Members with "latest" run before the link is created, and have no offset in a partition in which they are behind. More records
 for it cross later, and the link degrades and fails over while they are busy. Their successors must get them all."""
 
-import time
-
-from confluent_kafka import Consumer, TopicPartition
+from confluent_kafka import TopicPartition
 from confluent_kafka.admin import NewTopic
 
-from lib import QUIET, admin, attempt, create_topic, main, missing, named, need, pair, read, until, write
-from polling import Polling, finish
-
-OFFSETS = "__consumer_offsets"
+from lib import admin, attempt, create_topic, main, missing, named, need, pair, read, until, write
+from polling import Polling, await_starts, finish
 
 
 def member(servers, protocol):
     settings = {"client.id": protocol, "group.protocol": protocol, "enable.auto.commit": False}
     return Polling(servers, protocol, lambda c: c.subscribe(["t"]), **settings, **{"enable.partition.eof": True})
-
-
-def await_starts(p, groups):
-    """A key ends with the note's name and the partition. If they never come, the skipped records tell."""
-    due = {f"start:t:{group}".encode() + (1).to_bytes(4, "big") for group in groups}
-    consumer = Consumer({"bootstrap.servers": p.east, "group.id": "probe", "enable.auto.commit": False, **QUIET})
-    partitions = consumer.list_topics(OFFSETS, 30).topics[OFFSETS].partitions
-    consumer.assign([TopicPartition(OFFSETS, index, -2) for index in partitions])
-    deadline = time.monotonic() + 30
-    while due and time.monotonic() < deadline:
-        for message in consumer.consume(1000, 0.2):
-            due = {end for end in due if not (message.key() or b"").endswith(end)}
-    consumer.close()
 
 
 def check():
@@ -46,7 +29,7 @@ def check():
         peers = ("--standby", clusters["west"]["peer"], "--witness", clusters["east"]["witness_url"])
         p.command("link create", p.east, *peers, "--writer", clusters["east"]["peer"], "--follow-listener", "CLIENTS")
         until(lambda: attempt("check", "--bootstrap-server", p.west).returncode == 0, "west is ready", 120)
-        await_starts(p, members)
+        await_starts(p.east, members, 1)
         kept = named("kept", 0, 50)
         write(p.east, "t", kept, 1)
         until(lambda: read(p.west, "t", 1)[-1] == kept[-1], "the records on the standby")

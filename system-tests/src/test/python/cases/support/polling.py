@@ -94,3 +94,16 @@ def stranded(servers, topic, **settings):
     while not all(member.seen for member in members) and time.monotonic() < end:
         time.sleep(0.3)
     return [i for i, member in enumerate(members) if not member.seen]
+
+
+def await_starts(servers, groups, partition):
+    """In topic t. A key ends with the note's name and the partition. If they never come, the skipped records tell."""
+    due = {f"start:t:{group}".encode() + partition.to_bytes(4, "big") for group in groups}
+    consumer = Consumer({"bootstrap.servers": servers, "group.id": "probe", "enable.auto.commit": False, **QUIET})
+    partitions = consumer.list_topics("__consumer_offsets", 30).topics["__consumer_offsets"].partitions
+    consumer.assign([TopicPartition("__consumer_offsets", index, -2) for index in partitions])
+    deadline = time.monotonic() + 30
+    while due and time.monotonic() < deadline:
+        for message in consumer.consume(1000, 0.2):
+            due = {end for end in due if not (message.key() or b"").endswith(end)}
+    consumer.close()
