@@ -116,4 +116,4 @@ def check():
         return "each application is right"
 
 
-main(check, mode="async")
+main(check, mode="async" if CONTROL else None)

@@ -81,4 +81,4 @@ def check():
         return "each record has its schema, and each order its result"
 
 
-main(check, mode="async")
+main(check)

@@ -36,4 +36,4 @@ def check():
         return f"{COMMITS} commits took {round_trips:.0f} round trips"
 
 
-main(check, mode="async")
+main(check)

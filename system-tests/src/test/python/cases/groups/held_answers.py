@@ -65,4 +65,4 @@ def check():
         return "the link waited, and the bystanders did not"
 
 
-main(check, mode="async")
+main(check)

@@ -35,4 +35,4 @@ def check():
         return "the lists waited"
 
 
-main(check, mode="async")
+main(check)

@@ -21,4 +21,4 @@ def check():
         return "every member reads"
 
 
-main(check, mode="async")
+main(check)

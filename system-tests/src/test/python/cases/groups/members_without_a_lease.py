@@ -41,4 +41,4 @@ def check():
         return "neither skipped a record"
 
 
-main(check, mode="async")
+main(check)

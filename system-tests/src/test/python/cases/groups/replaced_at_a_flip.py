@@ -1,11 +1,12 @@
 """After a switchover, a consumer that replaces a dead one does not wait out its session, in either protocol.
-A living member whose heartbeats are far apart keeps its place, although a newcomer is there first."""
+A living member whose heartbeats are far apart keeps its place, although a newcomer is there first.
+One that dies before two heartbeats has shown no pace. Its successor reads once its session has run out."""
 
 import subprocess
 import sys
 import time
 
-from lib import Java, admin, main, need, pair, patiently, until, write
+from lib import Java, admin, comes_true, main, need, pair, patiently, until, write
 from logs import configure
 from polling import Polling
 
@@ -20,6 +21,9 @@ consumer.subscribe(["in"])
 while True:
     consumer.poll(1)
 """
+
+
+BRIEF = "import os" + DOOMED.replace('["in"]', '["in"], on_assign=lambda *_: os._exit(0)')
 
 
 def settings(protocol, client):
@@ -71,7 +75,11 @@ def check():
             for process in doomed:
                 process.kill()
         p.settle()
+        brief = {"bootstrap.servers": p.clients, "group.id": "classic-brief", "client.id": "brief"}
+        subprocess.run([sys.executable, "-c", BRIEF % brief], timeout=120, check=True)
         p.command("switchover", p.west)
+        need(holders(p.west, "classic-brief") == ["brief"], "inconclusive: the brief member did not cross")
+        patient = member(p, "classic-brief", "successor")
         write(p.clients, "in", ["after"])
         for group in slow:
             member(p, group, "newcomer")
@@ -85,6 +93,7 @@ def check():
         time.sleep(3)
         expelled = [group for group in slow if "slow" not in clients(p.west, group)]
         need(not expelled, f"living members lost their places in {expelled}")
+        need(comes_true(lambda: patient.seen == ["after"], 90), "a member without a pace is never replaced")
         return f"the successors read after {waited:.1f} s"
 
 

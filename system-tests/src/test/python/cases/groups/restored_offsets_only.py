@@ -44,4 +44,4 @@ def check():
         return "the standby gave up the commits that the backup lacked"
 
 
-main(check, mode="async")
+main(check)

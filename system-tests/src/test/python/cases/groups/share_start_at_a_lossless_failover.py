@@ -39,4 +39,4 @@ def check():
         return "it skipped nothing"
 
 
-main(check, mode="async")
+main(check)

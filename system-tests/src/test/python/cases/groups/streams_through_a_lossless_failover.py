@@ -44,4 +44,4 @@ def check():
         return "each is right"
 
 
-main(check, mode="async")
+main(check, mode="async" if CONTROL else None)

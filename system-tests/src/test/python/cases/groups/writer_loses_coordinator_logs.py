@@ -54,4 +54,4 @@ def check():
         return "the link waited, and the standby kept both logs"
 
 
-main(check, mode="async")
+main(check)
