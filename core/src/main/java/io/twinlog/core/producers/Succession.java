@@ -77,7 +77,16 @@ public record Succession(Judge own, List<Judge> others, boolean exact, boolean s
         TransactionalId id = whole && fate != Fate.LOST ? theirs.id() : heard;
         boolean aborted = Stream.concat(Stream.of(own), judges.size() == 1 ? judges.stream() : Stream.empty())
                 .anyMatch(judge -> judge.abortedProducers().contains(id.producerId()) && (judge == own || !whole));
-        return carry(id, whole, fate, aborted);
+        return aborted && endsWithAnothersCommit(theirs) ? id.doubted(false) : carry(id, whole, fate, aborted);
+    }
+
+    /** Under one epoch, this link's cut may have aborted the transaction before that commit, or the one after it. */
+    private boolean endsWithAnothersCommit(Sighting theirs) {
+        return isLossy()
+                && !theirs.id().epochPerTransaction()
+                && theirs.id().claimsCommit()
+                && others.stream()
+                        .anyMatch(other -> other.link().equals(theirs.link()) && fate(theirs, other) != Fate.LOST);
     }
 
     /** @param theirs null if the other cluster has never heard of the ID, as far as the shadows tell */
@@ -91,7 +100,10 @@ public record Succession(Judge own, List<Judge> others, boolean exact, boolean s
         boolean goesOn = exact && !missed && !closedThere;
         boolean aborted = own.abortedProducers().contains(ours.producerId());
         TransactionalId kept;
-        if (theirs != null && closedThere && !aborted && !ours.claimsCommit() && claimsSameTransaction(theirs, ours)) {
+        if (theirs != null
+                && !ours.claimsCommit()
+                && claimsSameTransaction(theirs, ours)
+                && ((closedThere && !aborted) || endsWithAnothersCommit(theirs))) {
             kept = theirs.id().doubted(false);
         } else {
             Fate fate = missed || isInDoubt(ours, theirs) ? Fate.UNKNOWN : Fate.KEPT;

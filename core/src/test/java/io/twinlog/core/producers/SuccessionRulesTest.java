@@ -3,6 +3,7 @@ package io.twinlog.core.producers;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.core.producers.Judge.Stage;
+import io.twinlog.core.producers.TransactionalId.Standing;
 import io.twinlog.core.producers.TransactionalId.State;
 import java.util.List;
 import java.util.Set;
@@ -64,6 +65,23 @@ class SuccessionRulesTest {
                 .isFalse();
         assertThat(rules.prefers(new Sighting(later, 0, 0, true, other), false, earlier.retired(OTHER)))
                 .isTrue();
+    }
+
+    @Test
+    void oneLinksCutDoesNotDenyACommitOfTheSameEpochInAnother() {
+        UUID other = new UUID(0, 4);
+        Judge cut = new Judge(OWN, Stage.FAILED_OVER, false, seen -> true, Set.of(7L));
+        Succession rules = new Succession(cut, List.of(promoted(other)), false, true, true);
+        TransactionalId paid = entry(5, State.COMMITTED, false);
+        TransactionalId open = entry(5, State.OPEN, false).retired(Marking.tag(OWN));
+        Sighting elsewhere = new Sighting(paid, 0, 0, true, other);
+
+        assertThat(List.of(
+                        rules.adopt(elsewhere, paid),
+                        rules.keep(open, open, elsewhere),
+                        rules.adopt(new Sighting(paid, 0, 0, true, OWN), paid)))
+                .extracting(id -> id.standing(7, (short) 5))
+                .containsExactly(Standing.DOUBTFUL, Standing.DOUBTFUL, Standing.MUST_ABORT);
     }
 
     @Test
