@@ -2,12 +2,15 @@
 
 import glob
 import os
+import struct
 from pathlib import Path
 
 from books import other
 from lib import need, read, until
+from logs import state
 from nodes import nodes
 from settling import Payer
+from wire import Wire, compact, text
 
 
 def segment(p, cluster, topic):
@@ -17,6 +20,28 @@ def segment(p, cluster, topic):
 def reboot(p, cluster):
     """Its killed broker will find that the machine went down with it."""
     Path(nodes(p, cluster)[0]["log_dir"], "twinlog-boot").write_text("before the loss of power")
+
+
+def place(servers, topic, *brokers):
+    """Moves a topic's first partition to these brokers, of which the first then leads it."""
+    name = b"\x02" + compact(topic) + struct.pack(">bi", 2, 0)
+    replicas = struct.pack(f">b{len(brokers)}i", len(brokers) + 1, *brokers)
+    timeout = struct.pack(">i", 30_000)
+
+    def has_moved():
+        Wire(servers).error(45, 0, b"\0" + timeout + name + replicas + bytes(3), 5)
+        Wire(servers).error(43, 2, bytes(2) + name + b"\0" + timeout + b"\0", 5)
+        now = state(servers, topic)
+        return (now.leader, now.replicas, len(now.isrs)) == (brokers[0], list(brokers), len(brokers))
+
+    until(has_moved, f"the move of {topic}")
+
+
+def gather(east, *topics):
+    """Has the first of east's three brokers lead these topics and the only transaction log, since a `Wire` asks no other."""
+    until(lambda: Wire(east).error(10, 1, text("any") + b"\x01", 4) == 0, "a coordinator")
+    for topic in ("__transaction_state", *topics):
+        place(east, topic, 101, 102, 103)
 
 
 def batches(file):

@@ -66,6 +66,8 @@ final class CoordinatorCalls {
         requireLoaded(call.logs(), call.last() ? FINAL_LANDING_LIMIT : Duration.ZERO);
         if (call.last()) {
             finishDecided(link);
+        } else {
+            broker.service(Handover.class).requireSettled(link);
         }
         Duration patience = Duration.ofMillis(Math.min(call.patienceMs(), Patience.MOST.toMillis()));
         markers.gate().hold(call.round(), link.spec().id(), Patience.holdLimit(patience));

@@ -54,6 +54,10 @@ final class SimApplication {
     boolean alters;
     /** On, to show that the model notices. */
     boolean marksAtEachAlter;
+    /** Whether a coordinator may be loaded, and yet unable to settle. */
+    boolean shadowsFail;
+    /** Off, to show that the model notices. */
+    boolean pointsWait = true;
 
     private final Random random;
     private final boolean perTransaction;
@@ -243,8 +247,9 @@ final class SimApplication {
     private void mirror(UUID link) {
         SimCoordinator writer = writer(link);
         Side standby = writer.peer.side(link);
-        // A point needs the writer's coordinators, which settle within a second of loading.
-        if (standby.stage == Stage.STANDBY && !writer.side(pay).owed && !writer.side(logs).owed) {
+        // A coordinator settles within a second of loading, unless that link's shadow is offline.
+        boolean settling = !shadowsFail && (writer.side(pay).owed || writer.side(logs).owed);
+        if (standby.stage == Stage.STANDBY && !settling && !(pointsWait && writer.side(link).owed)) {
             standby.copied = writer.log.size();
             standby.point = standby.blind || random.nextBoolean() ? standby.copied : standby.point;
             standby.blind = false;

@@ -1,12 +1,14 @@
 package io.twinlog.core.producers;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -79,6 +81,25 @@ class SuccessionTest {
     void anAlterMustNotSetAsideAnotherLinksIds(boolean perTransaction) {
         assertThat(brokenByAlters(perTransaction, false)).isEmpty();
         assertThat(brokenByAlters(perTransaction, true)).isNotEmpty();
+    }
+
+    @Test
+    void aPointMustWaitForTheWritersSettlement() {
+        assertThat(broken(seed -> withFailingShadows(seed, false)))
+                .contains("a commit is confirmed although a cut took its records");
+    }
+
+    /** A point waits only for its own link's settlement. Nine of the first 300,000 seeds break a rule for that. */
+    @Test
+    void knownIssueAPointBesideAnotherLinksUnsettledCoordinator() {
+        assertThatThrownBy(withFailingShadows(43_641, true)::run).hasMessage("a fenced instance can go on");
+    }
+
+    private static SimApplication withFailingShadows(int seed, boolean pointsWait) {
+        SimApplication run = new SimApplication(seed, true, rules -> rules);
+        run.shadowsFail = true;
+        run.pointsWait = pointsWait;
+        return run;
     }
 
     private static Set<String> brokenByAlters(boolean perTransaction, boolean marksAll) {
