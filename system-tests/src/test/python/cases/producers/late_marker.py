@@ -1,11 +1,13 @@
 """The network holds a coordinator's request for markers, and delivers it after its retry, in the middle of the producer's
-next transaction. Under transaction version 1 that marker looks like the next transaction's own."""
+next transaction. Under transaction version 1 that marker looks like the next transaction's own.
+Then a request stalls inside the broker, after its check, and its connection ends."""
 
 import socket
 import struct
 import threading
 
-from lib import main, need, pair, read, until
+from holding import Hold
+from lib import comes_true, main, need, pair, read, until
 from nodes import SPARE, configure, nodes, restart
 from settling import Payer
 
@@ -17,6 +19,7 @@ class Delay:
 
     def __init__(self, port, to):
         self.to, self.armed, self.kept, self.answered = to, False, None, threading.Event()
+        self.last_sender = None
         self.server = socket.create_server(("127.0.0.1", port))
         threading.Thread(target=self.accept, daemon=True).start()
 
@@ -30,7 +33,9 @@ class Delay:
                 threading.Thread(target=self.answer, args=[far, near], daemon=True).start()
                 while size := stream.read(4):
                     request = size + stream.read(struct.unpack(">i", size)[0])
-                    if self.armed and struct.unpack_from(">h", request, 4)[0] == WRITE_TXN_MARKERS:
+                    has_markers = struct.unpack_from(">h", request, 4)[0] == WRITE_TXN_MARKERS
+                    self.last_sender = near if has_markers else self.last_sender
+                    if self.armed and has_markers:
                         self.armed, self.kept = False, (far, request)
                         near.shutdown(socket.SHUT_RDWR)
                         self.answered.wait()
@@ -85,6 +90,23 @@ def check():
             until(lambda: "r3" in read(cluster, "pay"), "the last commit")
             log = read(cluster, "pay")
             need(log == ["r0", "r1", "r3"], f"r2 was aborted, and a read-committed consumer gets {log}")
+
+        stalled = Hold(p, node, "kafka.server.KafkaApis", "handleWriteTxnMarkersRequest")
+        write(4)
+        need(payer.finish(True) == 0, "inconclusive: it cannot commit")
+        stalled.wait()
+        delay.last_sender.shutdown(socket.SHUT_RDWR)
+        is_overtaken = comes_true(lambda: "r4" in read(p.east, "pay"), 5)
+        if is_overtaken:
+            write(5)
+        stalled.release()
+        if is_overtaken:
+            comes_true(lambda: "r5" in read(p.east, "pay"), 5)
+        else:
+            write(5)
+        need(payer.finish(False) == 0, "inconclusive: it cannot abort")
+        log = read(p.east, "pay")
+        need(log[3:] == ["r4"], f"r5 was aborted, and a read-committed consumer gets {log}")
         return "the late marker ended nothing"
 
 

@@ -1,8 +1,10 @@
-"""A replay pays once although its settings name an interceptor. Under a client quota it is slowed down, stops at SIGTERM, and finishes."""
+"""A replay pays once although its settings name an interceptor, and a Java agent adds a header.
+Under a client quota it is slowed down, stops at SIGTERM, and finishes."""
 
 import subprocess
 import tempfile
 import time
+from pathlib import Path
 
 from books import bulk, come_back, create, fail_over, replay, replay_args, settle, stop_mirroring, twice, values
 from lib import CONTROL, JARS, PROGRAMS, RELEASE, TWINLOG, main, need, pair, until
@@ -11,13 +13,30 @@ TRACED = [f"traced-{i}" for i in range(20)]
 RECORDS = [f"{i}-" + "x" * 1000 for i in range(5000)]
 
 
+def tracer(p):
+    """Builds the agent, and returns its options."""
+    folder, asm = tempfile.mkdtemp(dir=p.folder), "--add-exports=java.base/jdk.internal.org.objectweb.asm=ALL-UNNAMED"
+    subprocess.run(["javac", asm, "-cp", f"{RELEASE}/lib/*", "-d", folder, f"{PROGRAMS}/Tracer.java"], check=True)
+    Path(folder, "manifest").write_text("Premain-Class: Tracer\n")
+    subprocess.run(["jar", "-cfm", f"{folder}.jar", "manifest", "."], cwd=folder, check=True)
+    return [asm, f"-javaagent:{folder}.jar"]
+
+
 def with_an_interceptor(p):
     with tempfile.NamedTemporaryFile("w") as settings:
         print("interceptor.classes=Stamping", file=settings, flush=True)
-        program = ["java", "-XX:TieredStopAtLevel=1", "-cp", f"{RELEASE}/lib/*", f"{PROGRAMS}/Stamping.java"]
+        program = [
+            "java",
+            "-XX:TieredStopAtLevel=1",
+            *tracer(p),
+            "-cp",
+            f"{RELEASE}/lib/*",
+            f"{PROGRAMS}/Stamping.java",
+        ]
         chosen = ["--topic", "traced", "--writer-command-config", settings.name]
         done = subprocess.run([*program, *replay_args(p, "east", "west", *chosen)], capture_output=True, text=True)
     need(done.returncode == 0, f"the replay with an interceptor failed: {done.stderr[-400:]}")
+    need("stamped" in done.stderr, "inconclusive: the agent saw no record")
     replay(p, "east", "west", "--topic", "traced")
     log = values(p.west, "traced")
     need(log == TRACED, f"after two replays the writer has {len(log)} records, and {len(twice(log))} of them twice")
