@@ -18,7 +18,6 @@ import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -49,12 +48,7 @@ final class Webhook {
             String kind,
             String summary,
             @Nullable Boolean lossless,
-            String text) {
-        /** A failover is told again if its verdict changes. */
-        boolean repeats(Message other) {
-            return id.equals(other.id) && Objects.equals(lossless, other.lossless);
-        }
-    }
+            String text) {}
 
     private record Waiting(Message message, long untilNanos, CompletableFuture<Done> ended) {}
 
@@ -82,7 +76,8 @@ final class Webhook {
         Boolean lossless =
                 report != null && report.kind() == FlipReport.Kind.FAILOVER ? Boolean.valueOf(report.lossless()) : null;
         return new Message(
-                clusterId + "/" + event.id(),
+                // A verdict that is withdrawn must not pass for a repeat.
+                clusterId + "/" + event.id() + (Boolean.TRUE.equals(lossless) ? "/lossless" : ""),
                 Instant.ofEpochMilli(event.timeMs()).toString(),
                 clusterId,
                 event.link(),
@@ -112,7 +107,7 @@ final class Webhook {
 
     private CompletableFuture<Done> add(Message message) {
         for (Waiting told : known) {
-            if (told.message().repeats(message)) {
+            if (told.message().id().equals(message.id())) {
                 return told.ended();
             }
         }
