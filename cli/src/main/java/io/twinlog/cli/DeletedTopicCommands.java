@@ -1,10 +1,13 @@
 package io.twinlog.cli;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.twinlog.core.call.DeletedTopics.Doubts;
 import io.twinlog.core.call.DeletedTopics.ListDeletedTopics;
 import io.twinlog.core.call.DeletedTopics.RestoreTopic;
 import io.twinlog.core.call.DeletedTopics.Summary;
 import io.twinlog.core.call.Operator.AcceptDeletion;
+import io.twinlog.core.store.Json;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
@@ -18,6 +21,12 @@ import picocli.CommandLine.Option;
 /** The commands about the copies that a cluster keeps of topics that its writer deleted. */
 final class DeletedTopicCommands {
     private DeletedTopicCommands() {}
+
+    /** A copy that is known to be empty is not kept, so one without offsets is one whose leaders did not answer. */
+    static JsonNode shown(Summary kept) {
+        ObjectNode json = Json.TEXT.valueToTree(kept);
+        return kept.offsets() == 0 ? json.putNull("offsets") : json;
+    }
 
     @Command(
             name = "deleted-topics",
@@ -37,7 +46,7 @@ final class DeletedTopicCommands {
                             each.id(),
                             time(each.deletedMs()),
                             time(each.expiresMs()),
-                            each.offsets(),
+                            each.offsets() == 0 ? "unknown" : each.offsets(),
                             each.groups()),
                     "TOPIC",
                     "ID",
@@ -46,7 +55,10 @@ final class DeletedTopicCommands {
                     "OFFSETS",
                     "GROUPS");
             output.result(
-                    Map.of("topics", kept), () -> kept.isEmpty() ? "This cluster keeps no deleted topic." : table);
+                    Map.of(
+                            "topics",
+                            kept.stream().map(DeletedTopicCommands::shown).toList()),
+                    () -> kept.isEmpty() ? "This cluster keeps no deleted topic." : table);
         }
 
         private static Instant time(long ms) {
@@ -80,7 +92,7 @@ final class DeletedTopicCommands {
             String name = Objects.requireNonNullElse(as, topic);
             Summary restored = cluster.order(new RestoreTopic(topic, id, name, acceptPartial));
             output.result(
-                    Map.of("restored", name, "from", restored),
+                    Map.of("restored", name, "from", shown(restored)),
                     () -> "Restored '" + name + "', with the offsets of " + Text.count(restored.groups(), "group") + "."
                             + toReconcile(restored.doubts()));
         }
