@@ -23,15 +23,17 @@ But a writer that cannot log in to the standby served a revoked user for as long
 
 A standby's backup from its last two stamps, or from behind a cut line, passed for new. So did any backup if the writer was restored too and the witness then restarted, which the simulation reached [at seed 2231](../only-a-named-cause-degrades.md#checks).
 A broker whose files are copies now refuses the witness's word. That alone would miss a volume's snapshot, so a standby's brokers also raise the pulse that a writer's do, and take the word only if their disks have the last one.
-The simulation has no disks' pulses, and this rule is not in it. Left: a snapshot from the last second, or any once the witness has restarted.
+The simulation has no disks' pulses, and this rule is not in it. Left: a snapshot since the witness last heard of the standby, which is once a second, or any once the witness has restarted.
 
-A broker that is not confirmed also hangs up on a request that describes a linked group. It still lists the names of topics and groups: a short list would be a wrong answer, and none would stop the unlinked applications. It also describes a linked topic that is named; refusing that has not been tried.
+A broker that is not confirmed also hangs up on a request that describes a linked group or topic by name: its members, settings, partitions or producers.
+It still lists the names of groups, and answers Metadata, which has topics' partitions. A short list would be a wrong answer, and an error for one topic makes a Java group rebalance.
 
 ## Test
 
 `cases/permissions/restored_standby_grants.py`. It also requires that the revocation applies again once the line is back.
 `restored_standby_logins.py` has the hang-up; without it the revoked user listed the topic.
-`restored_writer_grants.py` has the writer. `recent_backup_of_a_standby.py` has a snapshot and a copy; without the fixes each served the denied user, and described the group. It ends as the expected failure for a restarted witness.
+`restored_writer_grants.py` has the writer. `recent_backup_of_a_standby.py` has a snapshot and a copy; without the fixes each served the denied user, and described the group. It ends as the expected failure for a restarted witness and for Metadata.
+`snapshot_since_the_last_pulse.py` is the one for the last second, which it stretches by a cut line to the witness.
 
 ## Cost
 

@@ -12,7 +12,7 @@ from confluent_kafka.admin import (
     ResourceType,
 )
 
-from lib import Short, create_topic, need, until, write
+from lib import QUIET, Short, create_topic, need, until, write
 
 PASSWORD = "secret"
 
@@ -55,6 +55,17 @@ def reads(keys, cluster, user, name, password=PASSWORD, silence=None):
         raise Short(f"inconclusive: {user} got neither a record nor a refusal from {name} on {cluster}")
     finally:
         consumer.close()
+
+
+def may_read(servers, name, seconds=60):
+    """For a client without a login. None if it gets no answer."""
+    consumer = Consumer({"bootstrap.servers": servers, "group.id": "probe", "enable.partition.eof": True, **QUIET})
+    consumer.assign([TopicPartition(name, 0, 0)])
+    message = consumer.poll(seconds)
+    consumer.close()
+    if message is None:
+        return None
+    return not message.error() or message.error().code() != KafkaError.TOPIC_AUTHORIZATION_FAILED
 
 
 def unset(keys, cluster, user, kind, name, operation="ALL", pattern="LITERAL", permission="ALLOW"):

@@ -35,6 +35,7 @@ USERS = ("admin", "mover", "alice", "bob", "eve")
 OPEN = {"allow.everyone.if.no.acl.found": "true"}
 STANDARD = "org.apache.kafka.metadata.authorizer.StandardAuthorizer"
 AUTHORIZER = ("--set", f"authorizer.class.name={STANDARD}", "--set", "super.users=User:ANONYMOUS")  # for a sandbox
+ENFORCING = (*AUTHORIZER[:3], "allow.everyone.if.no.acl.found=true")  # for one whose clients obey ACLs
 MODULE = "org.apache.kafka.common.security.plain.PlainLoginModule required"
 
 
@@ -198,7 +199,7 @@ class Node:
         self.admin = AdminClient(self.login())
         until(lambda: self.admin.list_topics(timeout=60).brokers, "a broker answers")
 
-    def second_broker(self, number=2):
+    def second_broker(self, number=2, settings=None):
         """Starts broker 2 of a KRaft source, or a later one. It stops with this node."""
         port = self.port + 2 * number
         other = Node(
@@ -210,6 +211,7 @@ class Node:
                 "controller.quorum.voters": f"1@127.0.0.1:{self.port + 1}",
                 "listeners": f"MAIN://127.0.0.1:{port}",
                 "early.start.listeners": None,
+                **(settings or {}),
             },
         )
         other.cluster, other.jars = self.cluster, self.jars
@@ -362,15 +364,15 @@ def source_and_destination(version=None, zookeeper=False, source=None, destinati
 
 
 @contextmanager
-def cluster(brokers):
+def cluster(brokers, settings=None):
     """One cluster without the agent. Its first node is also the controller."""
     folder = tempfile.mkdtemp(prefix="case-")
-    first = Node(f"{folder}/node", BASE)
+    first = Node(f"{folder}/node", BASE, settings=settings)
     everyone = [first]
     try:
         first.start()
         first.ready()
-        everyone += [first.second_broker(number) for number in range(2, brokers + 1)]
+        everyone += [first.second_broker(number, settings) for number in range(2, brokers + 1)]
         yield everyone
     finally:
         for node in everyone:

@@ -11,8 +11,12 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.message.ConsumerGroupDescribeRequestData;
+import org.apache.kafka.common.message.DescribeConfigsRequestData;
 import org.apache.kafka.common.message.DescribeGroupsRequestData;
+import org.apache.kafka.common.message.DescribeProducersRequestData;
+import org.apache.kafka.common.message.DescribeTopicPartitionsRequestData;
 import org.apache.kafka.common.message.ShareGroupDescribeRequestData;
 import org.apache.kafka.common.message.StreamsGroupDescribeRequestData;
 import org.apache.kafka.common.resource.Resource;
@@ -23,7 +27,7 @@ import org.apache.kafka.network.Request;
 /**
  * Hangs up on a link's users while this broker's metadata may be a backup's, since they may have been revoked. A listener
  * that can also serve unlinked topics stays open, so that an ordinary restart does not close those, but it describes
- * no linked group.
+ * no linked group or topic. Metadata is still answered, since a client asks for all of its topics at once.
  */
 final class UnconfirmedLogins {
     private final Broker broker;
@@ -56,7 +60,8 @@ final class UnconfirmedLogins {
                 && (followed != null
                         ? followed.name().equals(link.name())
                         : (AccessScope.includes(link.spec().topics(), "")
-                                        || describedGroups(request).stream().anyMatch(link.spec()::coversGroup))
+                                        || describedGroups(request).stream().anyMatch(link.spec()::coversGroup)
+                                        || describedTopics(request).stream().anyMatch(link.spec()::coversTopic))
                                 && !administers(request));
     }
 
@@ -67,8 +72,30 @@ final class UnconfirmedLogins {
             case CONSUMER_GROUP_DESCRIBE -> ((ConsumerGroupDescribeRequestData) asked).groupIds();
             case STREAMS_GROUP_DESCRIBE -> ((StreamsGroupDescribeRequestData) asked).groupIds();
             case SHARE_GROUP_DESCRIBE -> ((ShareGroupDescribeRequestData) asked).groupIds();
+            case DESCRIBE_CONFIGS -> settingsOf(ConfigResource.Type.GROUP, (DescribeConfigsRequestData) asked);
             default -> List.of();
         };
+    }
+
+    private static List<String> describedTopics(Request request) {
+        Object asked = request.body().data();
+        return switch (request.header().apiKey()) {
+            case DESCRIBE_TOPIC_PARTITIONS ->
+                ((DescribeTopicPartitionsRequestData) asked)
+                        .topics().stream().map(topic -> topic.name()).toList();
+            case DESCRIBE_PRODUCERS ->
+                ((DescribeProducersRequestData) asked)
+                        .topics().stream().map(topic -> topic.name()).toList();
+            case DESCRIBE_CONFIGS -> settingsOf(ConfigResource.Type.TOPIC, (DescribeConfigsRequestData) asked);
+            default -> List.of();
+        };
+    }
+
+    private static List<String> settingsOf(ConfigResource.Type type, DescribeConfigsRequestData asked) {
+        return asked.resources().stream()
+                .filter(resource -> resource.resourceType() == type.id())
+                .map(resource -> resource.resourceName())
+                .toList();
     }
 
     /** Rights on the cluster do not cross, so the other cluster cannot have revoked them. */
