@@ -32,5 +32,10 @@ Nothing of such a principal crossed any more, so a flip gave an application its 
 
 Super users stay out, and so do the logins by which the clusters call each other, since the mirror needs their grants.
 A model testing this found three flaws in its first form (`MergePlanTest`). A new driver did not know those logins, so it now waits for the other cluster's first call. A revocation from 0.5.0 removed a later grant, so such a one is only named.
-And `check` now names a grant that the writer has made again.
-`revocation_of_a_mighty_user.py` fails without this. Left: its password and its rights on the cluster are each cluster's own, and nothing compares them.
+And a grant that the writer deleted and made again, as tools do, stayed away from the standby. Its stamp there now says that it was `forfeited`, and only such a grant comes back.
+`revocation_of_a_mighty_user.py` fails without this.
+
+## Left
+
+Its password and its rights on the cluster are each cluster's own, and nothing compares them.
+A revocation from 0.5.0 looks the same whether the standby's grant came before or after it, since that has no stamp. `check` fails until an operator decides, and `MergePlanTest` expects it.

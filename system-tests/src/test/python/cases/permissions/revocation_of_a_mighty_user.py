@@ -1,7 +1,13 @@
 """Two applications have a broker's rights on each cluster. What the writer takes from them, the standby must take too, and
-it must give them nothing. A deleted user, by which brokers could log in, must be named. Principals that a protected link
-gains must have their permissions on the standby whenever it counts as level."""
+it must give them back only that. A deleted user, by which brokers could log in, must be named. Principals that a protected link
+gains must have their permissions on the standby whenever it counts as level.
+A standby that must put a revocation off, since the writer has yet to call it, must not confirm that."""
 
+import re
+import time
+from pathlib import Path
+
+from confluent_kafka import KafkaException
 from confluent_kafka.admin import (
     AclBindingFilter,
     ScramCredentialInfo,
@@ -10,8 +16,8 @@ from confluent_kafka.admin import (
     UserScramCredentialUpsertion,
 )
 
-from lib import admin, attempt, main, pair, until
-from nodes import checked
+from lib import admin, attempt, main, need, pair, until
+from nodes import SPARE, Gateway, checked, configure, nodes
 from stock import AUTHORIZER, acl, acls, need_all, soon
 from synchronous import await_zero_loss, make_synchronous
 
@@ -30,6 +36,51 @@ def revoke(client, *texts):
     finish(client.delete_acls([acl(text, AclBindingFilter) for text in texts]))
 
 
+class Garbling(Gateway):
+    """Stretches the moment in which a new driver has had the writer's other calls, but not the one for its permissions."""
+
+    on = True
+
+    async def serve(self, reader, writer):
+        class Garbled:
+            async def read(self, size):
+                data = await reader.read(size)
+                return data.replace(b"ReadPermissions", b"NoSuchCallAtAll") if Garbling.on else data
+
+        await super().serve(Garbled(), writer)
+
+
+def waits_for_the_standby(p, east):
+    grant, standby = "allow mighty read topic ledger", nodes(p, "west")[0]
+    for client in admin(p.west), east:
+        finish(client.create_acls([acl(grant)]))
+    p.act("stop", "west")
+    settings = Path(standby["dir"], "server.properties").read_text()
+    listeners = re.findall(r"^listeners=(.*)", settings, re.M)[-1]
+    configure(standby, {"listeners": listeners.replace(str(standby["ports"]["PEER"]), str(SPARE))})
+    Garbling(standby["ports"]["PEER"], SPARE)
+    p.act("start", "west")
+    west, asked = admin(p.west), acl(grant, AclBindingFilter)
+    try:
+        east.delete_acls([asked], request_timeout=15)[asked].result()
+    except KafkaException:
+        Garbling.on = False
+        need(soon(lambda: grant not in acls(west), 60), "the revocation never crossed")
+    return grant not in acls(west)
+
+
+def new_password_is_heeded(p, east, west):
+    named = checked(p.west)[1]
+    finish(
+        east.alter_user_scram_credentials(
+            [UserScramCredentialUpsertion("mighty", ScramCredentialInfo(SHA, 8192), b"new")]
+        )
+    )
+    time.sleep(2)
+    theirs = west.describe_user_scram_credentials(["mighty"])["mighty"].result(30).scram_credential_infos[0]
+    return theirs.iterations == 8192 or checked(p.west)[1].count("SCRAM") > named.count("SCRAM")
+
+
 def check():
     with pair("--combined", *AUTHORIZER) as p:
         east, west = admin(p.east), admin(p.west)
@@ -38,6 +89,7 @@ def check():
             password = UserScramCredentialUpsertion("mighty", ScramCredentialInfo(SHA, 4096), b"secret")
             finish(client.alter_user_scram_credentials([password]))
         await_zero_loss(p)
+        heeded = new_password_is_heeded(p, east, west)
         revoke(west, PRUNED)
         revoke(east, *GRANTS)
         finish(east.create_acls([acl(NEW), acl(DENIAL)]))
@@ -49,8 +101,13 @@ def check():
             "a grant crossed": NEW not in acls(west),
             "the standby's deletion reached the writer": PRUNED in acls(east),
         }
-        finish(east.create_acls([acl(text) for text in GRANTS]))
-        checks["a grant that is made again is not named"] = soon(lambda: "User:mirror ALLOW" in checked(p.west)[1])
+        revoke(east, NEW)
+        finish(east.create_acls([acl(text) for text in {*GRANTS, NEW}]))
+        checks["a grant that is made again stays away"] = soon(lambda: acls(west) >= GRANTS)
+        checks["a grant that the standby never had is not named"] = soon(
+            lambda: "User:mighty ALLOW READ GROUP" in checked(p.west)[1]
+        )
+        checks["a grant that the standby never had crossed"] = NEW not in acls(west)
         revoke(east, DENIAL)
         checks["the standby keeps a lifted denial"] = soon(lambda: DENIAL not in acls(west))
 
@@ -64,8 +121,10 @@ def check():
         until(lambda: attempt(*widen).returncode == 0, "the link gains a principal")
         await_zero_loss(p)
         checks["the standby lacks a new principal's grant"] = "allow late read topic pay" in acls(west)
+        checks["a revocation was confirmed while the standby put it off"] = waits_for_the_standby(p, east)
         need_all(checks)
+        need(heeded, "the standby keeps an old password, and nothing says so")
         return "only revocations crossed, and a new principal's grant did in time"
 
 
-main(check)
+main(check, known="^the standby keeps an old password, and nothing says so$")

@@ -81,7 +81,7 @@ public final class MergePlan {
     }
 
     /**
-     * A principal with a broker's rights may be an application. So it loses what a writer takes from it, and gains nothing.
+     * A principal with a broker's rights may be an application. So it loses what a writer takes from it, and regains only that.
      * What a standby does to it stays there, since nothing keeps a tool from pruning that.
      */
     private Permission restricted(Permission ours, Permission theirs) {
@@ -95,9 +95,8 @@ public final class MergePlan {
         }
         String peer = carrying.get(0).spec().peerClusterId();
         boolean follows = carrying.stream().anyMatch(this::mirrors);
-        // A grant goes only by a revocation that is on its way, or this cluster's own from before a restore. An older
-        // one
-        // may have come before the grant, which has no stamp.
+        // A grant goes only by a revocation that is on its way, or this cluster's own from before a restore.
+        // An older one may have come before the grant, which has no stamp.
         boolean byWriter = (follows && ours.entry().denies())
                 || theirs.stamp().pending()
                 || theirs.stamp()
@@ -105,7 +104,15 @@ public final class MergePlan {
                         .filter(last -> !last.equals(peer))
                         .isPresent();
         Permission next = Merge.of(ours, theirs, peer, follows ? Merge.Standing.STANDBY : Merge.Standing.WRITER, false);
-        return byWriter && (ours.entry().denies() || !next.exists()) ? next : kept;
+        if (ours.entry().denies()) {
+            return byWriter ? next : kept;
+        }
+        if (next.exists()) {
+            return follows && stamp.forfeited()
+                    ? next.with(next.value(), next.stamp().asForfeited(false))
+                    : kept;
+        }
+        return byWriter ? next.with(null, next.stamp().asForfeited(ours.exists() || stamp.forfeited())) : kept;
     }
 
     /** What the writer has deleted of such a principal, and only an operator may here: a user, or a grant of unknown age. */

@@ -1,5 +1,6 @@
 package io.twinlog.core.permissions;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -15,24 +16,35 @@ import java.util.TreeMap;
  * @param since of an imported ACL, the {@linkplain Departures era} in which it came
  * @param lifted whether it is a denial on many names that the other cluster removed, and so applies to unlinked ones only
  * @param until the era in which it was lifted
+ * @param forfeited whether it is a grant that does not cross, and that this cluster lost by the other's revocation
  */
 public record Stamp(
-        Map<String, Long> changed, boolean imported, boolean pending, int since, boolean lifted, int until) {
+        Map<String, Long> changed,
+        boolean imported,
+        boolean pending,
+        int since,
+        boolean lifted,
+        int until,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean forfeited) {
     /** Of what nobody has changed since the clusters were linked. */
-    public static final Stamp NONE = new Stamp(Map.of(), false, false, 0, false, 0);
+    public static final Stamp NONE = new Stamp(Map.of(), false, false, 0, false, 0, false);
 
     /** With another history, for the same names. */
     public Stamp after(Map<String, Long> changes, boolean nowPending) {
-        return new Stamp(changes, imported, nowPending, since, lifted, until);
+        return new Stamp(changes, imported, nowPending, since, lifted, until, forfeited);
     }
 
     /** With the same history, for other names. */
     public Stamp reaching(boolean nowImported, int nowSince) {
-        return new Stamp(changed, nowImported, pending, nowSince, false, 0);
+        return new Stamp(changed, nowImported, pending, nowSince, false, 0, false);
     }
 
     Stamp liftedIn(int era) {
-        return new Stamp(changed, imported, pending, since, true, era);
+        return new Stamp(changed, imported, pending, since, true, era, false);
+    }
+
+    Stamp asForfeited(boolean now) {
+        return new Stamp(changed, imported, pending, since, lifted, until, now);
     }
 
     /** Whether its ACL applies to fewer names than Kafka lists. */

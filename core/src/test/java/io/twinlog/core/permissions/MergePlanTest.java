@@ -7,12 +7,18 @@ import io.twinlog.core.sync.AccessEntry;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** The other cluster, east, has revoked a grant of a principal with a broker's rights. */
 class MergePlanTest {
     private static final Set<String> STAYING = Set.of("User:app", "User:login");
+    private static final Permission GRANT = new Permission(
+            AccessEntry.Kind.ACL,
+            List.of("User:app", "ALLOW", "READ", "TOPIC", "LITERAL", "eu.pay", "*"),
+            "",
+            Stamp.NONE);
 
     @ParameterizedTest
     @CsvSource({
@@ -26,8 +32,7 @@ class MergePlanTest {
     })
     void onlyAWritersFreshRevocationIsTakenAndAnOldOneIsNamed(
             String principal, Phase phase, String revokedBy, boolean pending, int taken, int named) {
-        MergePlan plan = new MergePlan(
-                List.of(PlaceholdersTest.link("eu", phase)), STAYING, Set.of("User:login"), Set.of("eu"), Set.of());
+        MergePlan plan = plan(phase);
         var grant = new Permission(
                 AccessEntry.Kind.ACL,
                 List.of(principal, "ALLOW", "READ", "TOPIC", "LITERAL", "eu.pay", "*"),
@@ -39,5 +44,37 @@ class MergePlanTest {
 
         assertThat(plan.between(local, peer)).filteredOn(Update::alters).hasSize(taken);
         assertThat(plan.deletedOnWriter(local, peer, STAYING)).hasSize(named);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, FOLLOWING, true", "false, FOLLOWING, false", "true, WRITING, false"})
+    void aGrantThatTheWriterMakesAgainReturnsOnlyWhereItsRevocationTookIt(boolean had, Phase phase, boolean returns) {
+        Permission revoked = GRANT.with(null, Stamp.NONE.after(Map.of("east", 1L), true));
+        Permission ours = merged(Phase.FOLLOWING, GRANT.with(had ? "" : null, Stamp.NONE), revoked);
+        ours = merged(Phase.FOLLOWING, ours, revoked);
+        assertThat(ours.exists()).isFalse();
+
+        Permission again = GRANT.with("", Stamp.NONE.after(Map.of("east", 2L), false));
+        assertThat(merged(phase, ours, again).exists()).isEqualTo(returns);
+    }
+
+    /** Expected to fail; journal/bugs/all-on-the-cluster.md says why. */
+    @Test
+    void knownIssueAGrantOutlastsARevocationFromBeforeTheUpgrade() {
+        Permission revoked = GRANT.with(null, Stamp.NONE.after(Map.of("east", 1L), false));
+        assertThat(merged(Phase.FOLLOWING, GRANT, revoked).exists()).isTrue();
+    }
+
+    private static Permission merged(Phase phase, Permission ours, Permission theirs) {
+        String fingerprint = ours.entry().fingerprint();
+        return plan(phase).between(Map.of(fingerprint, ours), Map.of(fingerprint, theirs)).stream()
+                .map(Update::next)
+                .findAny()
+                .orElse(ours);
+    }
+
+    private static MergePlan plan(Phase phase) {
+        return new MergePlan(
+                List.of(PlaceholdersTest.link("eu", phase)), STAYING, Set.of("User:login"), Set.of("eu"), Set.of());
     }
 }
