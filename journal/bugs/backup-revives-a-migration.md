@@ -1,7 +1,7 @@
 # A backup from the time of a migration changed the live writer's ACLs
 
 IDs: secure-4
-State: fixed
+State: fixed, but for a fence that bears no mark of its opening
 Found by: a model testing migrations and security
 
 ## How it showed
@@ -16,9 +16,13 @@ A migration's changes of ACLs needed no lease, and were the newest. Nothing ende
 
 They need the lease, as a client's do. A migration follows no topics or ACLs while the source has a fence that it does not know of. A cluster that takes a later writer's link, which covers its copies, forgets the migration and leaves the ACLs alone.
 
+A backup from during a cut-over, or with a given-up one on record, also took the real fence for its own and lifted it. That was found by reading.
+The two fences look alike, so a cut-over that has opened now says so on the source, by a denial for nobody on the made-up group `twinlog-opened-ID`. Nothing is lifted while the source shows that.
+The mark is made only after the opening is stored, so no late request can bring a false one. It has the migration's ID: with the cluster's, a late one could keep the next migration from lifting its own fence.
+
 ## Test
 
-`cases/migration/backup_from_a_migration.py`, which is the finder's script.
+`cases/migration/backup_from_a_migration.py`, which is the finder's script. `late_lifting.py` restores a backup from between two cut-overs, and `CutoverTest` fails without the mark.
 
 ## Cost
 
@@ -26,4 +30,5 @@ A migration into a standby cannot be cut over until the mirrored ACLs have been 
 
 ## Left
 
-By reading: if the backup has a given-up cut-over on record, it takes the later, real fence for a late one and lifts it. A restored cluster that is still the writer keeps the old migration, and `migrate abort` there removes its ACLs.
+The fence is still lifted if its source takes no ACLs, or if the backup is of an aborted migration that was not forgotten, and another migration of those topics has opened since. `CutoverTest` expects that.
+A restored cluster that is still the writer keeps the old migration, with closed copies. `migrate abort` there deletes them and their ACLs, as it always does.

@@ -1,7 +1,7 @@
 # A cut-over fences the destination's idle transactional producers
 
 IDs: secure-5
-State: open; they are now named beforehand
+State: fixed, but for a producer whose ID the migrated topics have too
 Found by: a model testing migrations and security
 
 ## How it showed
@@ -14,9 +14,20 @@ Producer IDs from before a cluster's first link or cut-over may equal the source
 
 ## Fix
 
-`migrate start`, its dry run and the cut-over's question name the cluster's transactional IDs, and the manual says so. Refusing would wait a week for the IDs of producers that are gone.
-Not tried: fence such a producer only when it first adds a migrated topic to a transaction.
+The cut-over asks every replica of the copies for the producer IDs that it remembers, and fences only a producer that has one of those (`CopiedProducers`).
+It does so before the fence, and again once the logs are final. With over 100,000 IDs, or a broker of an earlier release, it fences them all as before.
+`migrate start`, its dry run and the cut-over's question name the cluster's transactional IDs.
+
+| Other form, by reading | Why not |
+|---|---|
+| Refuse the cut-over | It would wait a week for the IDs of producers that are gone |
+| Fence a producer only when it first adds a migrated topic | The list of those topics would have to outlive the migration and cross any later link. And under transaction version 2 the refusal meets a write, after which the client aborts and tries again with the same ID for ever |
+| Make the copies forget the source's producers | A replica that rebuilds its state from the log has them again |
 
 ## Test
 
-`cases/migration/own_things_stay.py` requires the name. `by-hand/cut_over_fences_own_producer.py` is the expected failure.
+`cases/migration/cut_over_fences_own_producer.py`. Without the fix both of its producers are fenced. It ends as the expected failure for the one whose ID clashes. `own_things_stay.py` requires the name.
+
+## Cost
+
+One more call to each broker while writes are paused, on a cluster that issued producer IDs before its first link or migration.

@@ -16,14 +16,14 @@ Whatever the source lacked counted as deleted there. Kafka stores nothing for an
 
 ## Fix
 
-- The driver deletes offsets only of groups that it has copied (`CopiedOffsets`). Going by single offsets kept those that the source deleted while the driver changed, and the group skipped records. Refusing such commits would have broken applications that check a copy.
+- The driver deletes offsets only of groups that it has copied (`CopiedOffsets`), and stores a digest of each for the next driver (`CopiedGroups`). Going by single offsets kept those that the source deleted while the driver changed, and the group skipped records. Refusing such commits would have broken applications that check a copy.
 - The controller notes each ACL that a client repeats (`AdoptedAcls`). A new ID would have lifted it for a moment.
 - An ACL on an ID that this cluster's coordinators have does not cross, and is named. The two producers could not share a cluster anyway.
 
 ## Test
 
-`cases/migration/own_things_stay.py`, which fails in all three ways without the fixes.
+`cases/migration/own_things_stay.py`, which fails in all three ways without the fixes. It also deletes a group while the driver is down.
 
 ## Cost
 
-A whole group that the source deletes while the driver changes stays on the destination, and `migrate status` names it. Storing the copied groups would close that. A group that both clusters have follows the source.
+About 20 bytes of metadata for each copied group, until the migration is forgotten. A group that both clusters have follows the source.

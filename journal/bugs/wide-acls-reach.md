@@ -1,6 +1,6 @@
 # A wide ACL applied to the wrong names
 
-IDs: field-2, field-3, field-7, field-8, field-10, field-15, K78
+IDs: field-2, field-3, field-7, field-8, field-10, field-15, K78, 0.5.0 K70
 State: fixed
 Found by: a model testing permissions and following listeners
 
@@ -20,11 +20,14 @@ Two things were not as foreseen. Kafka refuses a producer ID to any user with a 
 
 The refused 0.4.0 refused `link delete` unless `--widen-grants` was given. Keeping the narrowing needs no flag.
 
-Not changed: without the agent a grant on `*` reads Twinlog's two topics if the operator has not deleted them, as the steps of removal say to.
+Without the agent a grant on `*` read Twinlog's topics, if the operator had not deleted them (0.5.0 K70). A cluster that has no link, such a grant and such a topic now denies everyone Read on the prefix `__twinlog` (`OwnTopicsDenial`).
+The denial goes when any of the three changes. Making it always was rejected: under `allow.everyone.if.no.acl.found` it could be the names' first ACL, and keep the operator from deleting the topics.
+So they are as open as any other name without ACLs there, and a grant that is made after the removal reads them.
 
 ## Test
 
 `ReachTest`; `cases/permissions/wide_acls.py` and `wide_grants_and_own_topics.py`, which on 0.3.0 fail with eight and two wrong verdicts. The first checks that the feature level stays; it starts no plain node.
+`quarantine_without_the_agent.py` does, and without the denial reads the quarantine.
 
 ## Cost
 

@@ -1,6 +1,9 @@
 """A cut-over is given up by a driver that cannot know what became of the last one's requests. One that lifts that fence may
 reach the source after a later cut-over, which this case stands in for. The source must then not go on taking records.
-Behind the fence a super user's transaction must still be able to end, and the smallest record must not pass."""
+Behind the fence a super user's transaction must still be able to end, and the smallest record must not pass.
+A backup of the destination from between the two cut-overs must not take the second fence for a late one, and lift it."""
+
+import shutil
 
 from confluent_kafka import KafkaException, Producer
 from confluent_kafka.admin import ConfigResource
@@ -36,6 +39,14 @@ def aborts(old):
         return False
 
 
+def restart_with(new, origin, target):
+    new.stop()
+    shutil.rmtree(f"{new.folder}/{target}", ignore_errors=True)
+    shutil.copytree(f"{new.folder}/{origin}", f"{new.folder}/{target}", ignore=shutil.ignore_patterns("*index"))
+    new.start()
+    new.ready()
+
+
 def check():
     with source_and_destination() as (old, new):
         old.topic("orders", settings={"compression.type": "uncompressed"})
@@ -52,6 +63,7 @@ def check():
         until(lambda: new.migrate("status")[1].get("state") == "copying", "the cut-over is given up", 120)
         need(soon(lambda: settings(old) == before), "the source's settings were not put back")
         slow.commit_transaction(60)
+        restart_with(new, "data", "backup")
 
         new.cut_over()
         checks = {
@@ -65,6 +77,10 @@ def check():
         old.grant("allow bob read topic other")  # The broker has those changes once it has this one.
         early = takes(Producer(old.login()))
         closed = soon(lambda: settings(old) == fence, 45) and soon(lambda: not takes(Producer(old.login())), 5)
+        restart_with(new, "backup", "data")
+        until(lambda: new.migrate("status")[1].get("state") == "copying", "the backup takes its migration up")
+        until(lambda: "earlier cut-over" in str(new.migrate("status")) or settings(old) != fence, "its first round")
+        checks["a restored backup lifts the fence"] = settings(old) == fence
         need_all({**checks, "the source takes records after the cut-over": closed})
         need(not early, "a record got in before the fence was put back")
         return "the source is fenced again, and its transactions end"

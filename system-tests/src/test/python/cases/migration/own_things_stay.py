@@ -22,7 +22,8 @@ def pays(producer):
 
 def follows_a_reset(old, new):
     new.stop()
-    old.admin.delete_consumer_groups(["shop"])["shop"].result(30)
+    for group in "shop", "retired":
+        old.admin.delete_consumer_groups([group])[group].result(30)
     old.commit("shop", "refunds", 0)
     new.start()
     new.ready()
@@ -35,7 +36,7 @@ def check():
         old.topic("refunds")
         old.write("orders", ["a", "b", "c"])
         old.grant(*MOVED, COPIED, "allow alice write transactional_id billing")
-        for group in "shop", "deleted":
+        for group in "shop", "retired", "deleted":
             old.commit(group, "orders", 1)
         new.topic("ledger")
         own = Producer({**new.login("bob"), "transactional.id": "billing"})
@@ -58,6 +59,8 @@ def check():
                 "the operator's ACLs are gone": set(MOVED) <= new.acls(),
                 "an own producer is locked out": pays(own),
                 "an offset that was deleted while the driver was down stays": follows_a_reset(old, new),
+                "a group that was deleted meanwhile stays": soon(lambda: new.committed("retired", "orders") < 0, 20),
+                "the new driver erases an own group's commit": new.committed("audit", "orders") == 2,
                 "an ACL that does not cross is not named": "LITERAL billing" in str(said),
                 "a producer that the cut-over may fence is not named": "among billing" in str(said),
             }

@@ -56,6 +56,9 @@ public final class MigrationStore {
     /** Adds these ACLs, and removes the others that this migration added. It does as many as fit one batch. */
     public record TakeAcls(Migration.Version at, List<AccessEntry> acls) implements Call<ControllerCalls.Applied> {}
 
+    /** Replaces the {@link CopiedGroups}. */
+    public record NoteGroups(Migration.Version at, Set<Long> digests) implements Call<ControllerCalls.Applied> {}
+
     MigrationStore(MetadataLog log, MirrorTopics topics, MigratedAcls acls, NarrowedAcls narrowed) {
         this.log = log;
         this.topics = topics;
@@ -105,6 +108,7 @@ public final class MigrationStore {
                         .filter(before -> before.spec().id().equals(next.spec().id()))
                         .isEmpty()) {
             LinkStore.write(AdoptedAcls.none(state), batch);
+            LinkStore.write(CopiedGroups.only(Set.of(), state), batch);
         }
         log.hurry();
     }
@@ -190,6 +194,12 @@ public final class MigrationStore {
     Map<String, String> take(TakeAcls call, Batch batch) {
         UUID id = at(call.at()).spec().id();
         return acls.take(id, AdoptedAcls.onlyOf(id, log.quorum().settings(LinkView.STATE)), call.acls(), batch);
+    }
+
+    Map<String, String> note(NoteGroups call, Batch batch) {
+        at(call.at());
+        LinkStore.write(CopiedGroups.only(call.digests(), log.quorum().settings(LinkView.STATE)), batch);
+        return Map.of();
     }
 
     private Migration at(Migration.Version version) {

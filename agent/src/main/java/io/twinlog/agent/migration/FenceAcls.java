@@ -103,6 +103,12 @@ final class FenceAcls {
                 .toList();
     }
 
+    /** On a group that does not exist, so it closes nothing if it is left behind. */
+    static AclBinding opened(Migration migration) {
+        return mark(new ResourcePattern(
+                ResourceType.GROUP, "twinlog-opened-" + migration.spec().id(), PatternType.LITERAL));
+    }
+
     private static Stream<ResourcePattern> resources(FencePlan fence, Level level) {
         if (!fence.acls() || level == Level.NONE) {
             return Stream.empty();

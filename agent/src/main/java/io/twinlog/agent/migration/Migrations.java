@@ -67,6 +67,7 @@ public final class Migrations implements Component {
                     : new CopyReport(List.of(), Set.of(), List.of());
         });
         SyncedCopies.serve(broker);
+        CopiedProducers.serve(broker);
         DroppedRecords.serve(broker);
         new MigrationOrders(state, offsets, source -> connect(source, null), this::driverOf).register(broker.calls());
     }
@@ -102,7 +103,7 @@ public final class Migrations implements Component {
                     source,
                     new CopiedMetadata(broker, intake, source, acls),
                     acls,
-                    new CopiedOffsets(offsets));
+                    new CopiedOffsets(broker, intake, offsets));
             parts = new Parts(
                     spec.id(),
                     source,

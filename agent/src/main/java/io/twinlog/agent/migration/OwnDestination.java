@@ -2,6 +2,7 @@ package io.twinlog.agent.migration;
 
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.sync.Intake;
+import io.twinlog.core.Futures;
 import io.twinlog.core.NoAnswer;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.link.PartitionId;
@@ -85,6 +86,19 @@ record OwnDestination(
                     .map(some -> "the copies of " + Names.some(some) + " are behind"
                             + (report.troubles().isEmpty() ? "" : "; " + Names.first(report.troubles())));
         });
+    }
+
+    @Override
+    public void fenceClashingProducers(Migration migration) {
+        if (!intake.maySharedProducersMeet(migration.spec().sourceClusterId())) {
+            return;
+        }
+        try {
+            intake.fenceClashing(CopiedProducers.everywhere(broker, migration));
+        } catch (Refusal e) {
+            // Behind the fence, a coordinator that is moving must not end the cut-over.
+            throw migration.fence() == null ? e : new NoAnswer(Futures.message(e));
+        }
     }
 
     @Override

@@ -82,6 +82,16 @@ final class PlainSource implements Cutover.Source, AutoCloseable {
     }
 
     @Override
+    public void markOpened(Migration migration) {
+        fence.markOpened(migration);
+    }
+
+    @Override
+    public boolean showsOpened(Migration migration) {
+        return fence.showsOpened(migration);
+    }
+
+    @Override
     public void liftAgain(FencePlan lifted) {
         fence.liftAgain(lifted);
     }

@@ -185,7 +185,7 @@ record Preflight(Broker broker, Intake intake, LocalOffsets local, SourceCluster
         Set<String> ids = UsedIds.here(broker, List.of(UsedIds.EVERY_ID));
         return Optional.of(
                 "This cluster's producers may have the same producer IDs as the source's. The cut-over asks for a restart of those"
-                        + " that are connected, and fences idle transactional ones"
+                        + " that are connected, and fences an idle transactional one if the migrated topics have its ID"
                         + (ids.isEmpty() ? "." : ", perhaps among " + Names.some(ids) + "."));
     }
 

@@ -19,6 +19,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.AlterConfigsOptions;
 import org.apache.kafka.clients.admin.ConfigEntry;
@@ -119,6 +120,10 @@ final class SourceFence {
                 || !isAllowed(stopped, () -> shutsOut.set(new UnguardedNames(source).firstAclShutsOut(migration)))) {
             return new FencePlan(limits, sizes, false, Set.of(), Set.of(), Set.of(), codecs);
         }
+        // After a restore, an operator has lifted the fence of the cut-over that was forgotten.
+        delete(Stream.of(FenceAcls.opened(migration))
+                .filter(acls.get().all()::contains)
+                .toList());
         Set<String> unguarded = new TreeSet<>();
         Set<String> groups = fenceable(readers, acls.get(), stopped);
         // Only on proof: where names without ACLs are closed, these grants would open them to all.
@@ -212,6 +217,17 @@ final class SourceFence {
         return SourceSettings.read(
                 source,
                 fence.sizes() ? source.layout(fence.limits().keySet()).topics().keySet() : Set.of());
+    }
+
+    void markOpened(Migration migration) {
+        FencePlan fence = migration.fence();
+        if (fence != null && fence.acls()) {
+            create(List.of(FenceAcls.opened(migration)));
+        }
+    }
+
+    boolean showsOpened(Migration migration) {
+        return acls().contains(FenceAcls.opened(migration));
     }
 
     boolean hasReturned(FencePlan lifted) {

@@ -7,10 +7,12 @@ import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.broker.PermissionMerges;
 import io.twinlog.agent.call.Access;
 import io.twinlog.agent.controller.ControllerCalls;
+import io.twinlog.agent.controller.OwnTopicsDenial;
 import io.twinlog.agent.controller.PermissionNotes;
 import io.twinlog.core.Call;
 import io.twinlog.core.NoAnswer;
 import io.twinlog.core.call.Address;
+import io.twinlog.core.call.Unsupported;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.permissions.MergePlan;
 import io.twinlog.core.permissions.Ownership;
@@ -32,6 +34,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import org.apache.kafka.image.MetadataDelta;
+import org.apache.kafka.image.MetadataImage;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -52,6 +55,7 @@ public final class Permissions implements Component {
     private final Map<String, PeerPermissions> peers = new ConcurrentHashMap<>();
     private long appliedOffset = -1;
     private @Nullable UUID forgottenAt;
+    private long guardedOffset = -1;
 
     public Permissions(Broker broker) {
         this.broker = broker;
@@ -155,6 +159,23 @@ public final class Permissions implements Component {
                 && view.links().isEmpty()
                 && !PermissionNotes.stored(view.image()).isEmpty()) {
             forget(inventory.current());
+        }
+        if (broker.isDriver() && view.image().offset() != guardedOffset) {
+            guardOwnTopics(view);
+            guardedOffset = view.image().offset();
+        }
+    }
+
+    private void guardOwnTopics(LinkView view) {
+        MetadataImage image = view.image();
+        try {
+            OwnTopicsDenial.change(
+                            !view.links().isEmpty(),
+                            image.topics().topicsByName().keySet(),
+                            image.acls().acls())
+                    .ifPresent(due -> change(new OwnTopicsDenial.GuardOwnTopics()));
+        } catch (Unsupported e) {
+            LOG.debug("The controller's release leaves Twinlog's topics to the agent");
         }
     }
 

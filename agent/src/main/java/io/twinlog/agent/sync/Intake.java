@@ -7,7 +7,9 @@ import io.twinlog.core.sync.Catalog;
 import io.twinlog.core.sync.Names;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** What a cluster does to take in another's topics, for a migration as for a link. Its methods block. */
 public final class Intake {
@@ -37,7 +39,11 @@ public final class Intake {
             throw new Refusal("These producers on this cluster use producer IDs that the source may have issued too: "
                     + Names.some(sharing) + "; restart them, which now gives them new IDs.");
         }
-        producers.fenceIdle();
+    }
+
+    /** Fences the idle transactional producers that have one of these IDs of the source's, or with null any that it may have issued. */
+    public void fenceClashing(@Nullable Set<Long> ids) {
+        producers.fenceIdle(ids);
     }
 
     /** Returns once this broker has applied the change, with Kafka's reason for each part that it declined. */

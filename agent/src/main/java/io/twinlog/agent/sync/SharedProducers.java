@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.internals.Topic;
@@ -28,6 +29,7 @@ import org.apache.kafka.common.requests.ProduceRequest;
 import org.apache.kafka.common.resource.ResourceType;
 import org.apache.kafka.image.TopicImage;
 import org.apache.kafka.network.Request;
+import org.jspecify.annotations.Nullable;
 import scala.jdk.javaapi.CollectionConverters;
 
 /**
@@ -84,13 +86,18 @@ final class SharedProducers {
 
     /** Blocks until no transactional producer of this cluster can use a shared ID again. */
     void fenceIdle() {
+        fenceIdle(null);
+    }
+
+    /** @param among the only IDs to fence; null for all */
+    void fenceIdle(@Nullable Set<Long> among) {
         TopicImage log = broker.view().image().topics().getTopic(Topic.TRANSACTION_STATE_TOPIC_NAME);
-        if (log == null) {
+        if (log == null || (among != null && among.isEmpty())) {
             return;
         }
         List<SharedIds.Fenced> answers;
         try {
-            answers = metadata.askEveryBroker(new SharedIds.FenceSharedIds());
+            answers = metadata.askEveryBroker(new SharedIds.FenceSharedIds(among));
         } catch (Unsupported e) {
             // A link is made as before while a broker runs an earlier release.
             return;

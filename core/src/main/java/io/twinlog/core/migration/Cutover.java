@@ -38,6 +38,8 @@ public final class Cutover {
     /** The state up to which this driver alone has fenced the source, with an answer to each request. */
     private Migration.@Nullable Version answered;
 
+    private boolean marked;
+
     public interface Source {
         /** Finds out how the source can be fenced. It stops nobody. */
         FencePlan plan(Migration migration);
@@ -55,6 +57,12 @@ public final class Cutover {
 
         /** Lifts just those parts. */
         void liftAgain(FencePlan lifted);
+
+        /** Leaves a mark there that the topics have opened here. It lasts until the next {@link #plan}. */
+        void markOpened(Migration migration);
+
+        /** If so in any step but the last, this cluster is a backup from before its cut-over, whose fence must stay. */
+        boolean showsOpened(Migration migration);
 
         /**
          * By transactional ID, the undecided transactions in the topics; empty only if every marker has landed.
@@ -102,6 +110,9 @@ public final class Cutover {
         /** Gives the topics, and the groups whose offsets are here, the access that they have on the source but for its fence. */
         void takeAccess(Migration migration);
 
+        /** Fences its own idle transactional producers whose IDs the copies know as the source's. */
+        void fenceClashingProducers(Migration migration);
+
         /** Puts the copies and the offsets on the replicas' disks. */
         void sync(Migration migration);
     }
@@ -141,6 +152,16 @@ public final class Cutover {
         answered = next.step() == Step.FENCING || now.at().equals(answered) ? next.at() : null;
         unconfirmed = null;
         followed = next.step() == Step.FENCING || !next.step().isUnderWay() ? null : next.at();
+        if (next.step() == Step.OPEN) {
+            markOpened(next);
+        }
+    }
+
+    private void markOpened(Migration opened) {
+        if (!marked) {
+            source.markOpened(opened);
+            marked = true;
+        }
     }
 
     /** For each round without an order: undoes what is left of those that were given up. Returns the state after that. */
@@ -163,11 +184,12 @@ public final class Cutover {
             confirm(now);
             source.impose(now, now.fence(), now.step().fence);
         }
+        markOpened(now);
     }
 
     private void keepLifted(Migration now) {
         FencePlan lifted = now.lifted();
-        if (lifted != null && source.hasReturned(lifted)) {
+        if (lifted != null && source.hasReturned(lifted) && !source.showsOpened(now)) {
             // Only now is it certain that what was seen is no later order's fence.
             confirm(now);
             unconfirmed = new Imposed(now.at(), null);
@@ -225,6 +247,7 @@ public final class Cutover {
         awaitOffsetHolders(now, order);
         destination.takeOffsets(now, false);
         destination.takeAccess(now);
+        destination.fenceClashingProducers(now);
         destination.sync(now);
         return now.withLevel(new Migration.Level(askedMs, SourceRange.ends(ranges)))
                 .to(Step.FENCING, order.fenced(fence, wallMillis.getAsLong()));
@@ -243,6 +266,9 @@ public final class Cutover {
     }
 
     private Migration fence(Migration now) {
+        if (now.step().fence == FencePlan.Level.NONE && source.showsOpened(now)) {
+            return now;
+        }
         confirm(now);
         unconfirmed = new Imposed(now.at(), now.fence());
         Migration.Version before = answered;
@@ -282,6 +308,7 @@ public final class Cutover {
         }
         destination.takeAccess(now);
         destination.reach(now, ranges, true);
+        destination.fenceClashingProducers(now);
         destination.sync(now);
         // A tool that manages the source's settings may have taken the fence away.
         source.prove(now);

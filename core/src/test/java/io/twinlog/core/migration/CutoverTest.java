@@ -32,6 +32,7 @@ class CutoverTest {
         NO_MENDING,
         NO_SECOND_LIFTING,
         NO_SECOND_FENCE,
+        NO_MARK_OF_THE_OPENING,
         NO_OUTCOMES,
         NO_WALL_CLOCK
     }
@@ -45,6 +46,22 @@ class CutoverTest {
     @Test
     void aLateLiftingLeavesTheNextCutoversSourceFenced() {
         IntStream.range(0, SEEDS).forEach(seed -> new World(seed, Set.of()).runTwice());
+    }
+
+    @Test
+    void aRestoredBackupLeavesTheFenceOfTheCutoverThatItForgot() {
+        assertThat(IntStream.range(0, SEEDS)
+                        .mapToObj(seed -> new World(seed, Set.of()))
+                        .filter(World::runTwice))
+                .isNotEmpty();
+    }
+
+    /** Expected to fail; journal/bugs/backup-revives-a-migration.md says why. */
+    @Test
+    void knownIssueARestoredBackupLiftsAFenceThatItsMigrationHasNotMarked() {
+        assertThatThrownBy(() -> IntStream.range(0, SEEDS)
+                        .forEach(seed -> new World(seed, Set.of(Weakening.NO_MARK_OF_THE_OPENING)).runTwice()))
+                .hasMessageContaining("after a restore");
     }
 
     @Test
@@ -98,6 +115,7 @@ class CutoverTest {
 
         private long abortedFrom = -1;
         private long fencedNanos;
+        private boolean markedOpened;
 
         World(int seed, Set<Weakening> weakened) {
             this.seed = seed;
@@ -108,9 +126,12 @@ class CutoverTest {
                     .to(Step.PREPARING, new Migration.Order(TERMS));
         }
 
-        /** Another order after one whose requests may yet arrive. Its lifting then comes after the opening. */
-        void runTwice() {
+        /** Another order after one whose requests may yet arrive. Its lifting then comes after the opening. Returns whether a backup was restored too. */
+        boolean runTwice() {
             if (run() == Step.COPYING && stored.lifted() != null) {
+                Migration backup = random.nextBoolean()
+                        ? stored
+                        : stored.to(Step.LIFTING, new Migration.Order(TERMS).fenced(stored.lifted(), 0));
                 late = null;
                 // The first order is judged before its late request lands.
                 torn = false;
@@ -118,7 +139,17 @@ class CutoverTest {
                 assertThat(run() != Step.OPEN || stored.outcome().liftingMayCome())
                         .as("seed %d", seed)
                         .isTrue();
+                return stored.step() == Step.OPEN && restore(backup);
             }
+            return false;
+        }
+
+        private boolean restore(Migration backup) {
+            stored = backup;
+            drive();
+            tidy();
+            assertThat(ordered).as("the fence of seed %d after a restore", seed).isEqualTo(Level.EVERYTHING);
+            return true;
         }
 
         Step run() {
@@ -250,6 +281,21 @@ class CutoverTest {
             meanwhile();
             ordered = Level.NONE;
         }
+
+        @Override
+        public void markOpened(Migration migration) {
+            meanwhile();
+            markedOpened = !weakened.contains(Weakening.NO_MARK_OF_THE_OPENING);
+        }
+
+        @Override
+        public boolean showsOpened(Migration migration) {
+            meanwhile();
+            return markedOpened;
+        }
+
+        @Override
+        public void fenceClashingProducers(Migration migration) {}
 
         @Override
         public void prove(Migration migration) {
