@@ -21,4 +21,4 @@ The backup went on dialling the old ID, and an answer under another ID counted a
 
 ## Test
 
-`cases/links/backup_before_a_new_cluster_id.py`, and `by-hand/backup_of_an_earlier_link.py`.
+`cases/links/backup_before_a_new_cluster_id.py`, and `backup_of_an_earlier_link.py` beside it. That ends as the expected failure for the step by hand.

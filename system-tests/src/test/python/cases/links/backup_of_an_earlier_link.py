@@ -22,13 +22,15 @@ def check():
         need(not acknowledged(p.east, "t", 10), "both clusters take writes")
         writer = p.layout["clusters"]["west"]["peer"]
         done = attempt("link", "replace-standby", "--bootstrap-server", p.west, "--writer", writer)
-        need("link delete --vouch-peer-dead" in done.stderr, f"the refusal names no way on: {done.stderr}")
-        p.command("link delete", p.east, "--vouch-peer-dead")
-        need(not acknowledged(p.east, "t", 5), "the backup opened without its old link")
-        p.command("link replace-standby", p.west, "--writer", writer)
+        if done.returncode:
+            need("link delete --vouch-peer-dead" in done.stderr, f"the refusal names no way on: {done.stderr}")
+            p.command("link delete", p.east, "--vouch-peer-dead")
+            need(not acknowledged(p.east, "t", 5), "the backup opened without its old link")
+            p.command("link replace-standby", p.west, "--writer", writer)
         p.command("rejoin", p.east)
         need(len(read(p.east, "t")) == 100, "the copy is wrong")
+        need(done.returncode == 0, "the earlier link had to be deleted by hand")
         return "the backup became the standby"
 
 
-main(check)
+main(check, known="^the earlier link had to be deleted by hand$")
