@@ -8,10 +8,10 @@ from confluent_kafka.admin import AclBinding, AclBindingFilter
 from books import cut_off_what_follows, transact, values
 from lib import admin, main, named, need, pair, until, write
 from linking import AUTHORIZER
-from logs import trim
+from logs import extent, trim
 
 GRANT = ("TOPIC", "plain", "LITERAL", "User:clerk", "*", "READ", "ALLOW")
-LIMITS = ["a grant is back", "a topic is back", "a commit lacks its cause"]
+LIMITS = ["a grant is back", "a topic is back", "a commit lacks its cause", "the old writer counts lost records"]
 LIMITS += ["a stale deletion passes after the next flip where no record had survived"]
 
 
@@ -35,6 +35,7 @@ def check():
         transact(p.east, "told-by-other-means", ["effect"], ["shipped"])
         until(lambda: values(p.west, "effect"), "the later commit is covered")
         p.lag()
+        write(p.east, "plain", ["lost"])
         next(iter(east.delete_acls([AclBindingFilter(*GRANT)]).values())).result(30)
         east.delete_topics(["deleted"])["deleted"].result(60)
         p.fail_over()
@@ -46,6 +47,7 @@ def check():
             granted,
             "deleted" in west.list_topics(timeout=30).topics,
             values(p.west, "effect") and not values(p.west, "cause"),
+            extent(p.east, "plain", seconds=120)[1] > 0,
         )
         p.command("rejoin", p.east)
         write(p.west, "drained", named("r", 0, 10))
