@@ -87,9 +87,9 @@ def check():
             expect(comes_true(lambda: shown() == due, 20), f"{cluster} shows {shown()}")
 
         compare(p.east)
-        # A restore may have shortened the coordinator's log too, so it proves nothing under version 1.
+        # A restore may have shortened the coordinator's log too, so the history may name transactions that are whole.
         unproven = named_in(p, p.east, "unproven")
-        expect(all(RESTORE and KINDS[name][0] == 1 for name in unproven), f"the history calls {unproven} unproven")
+        expect(RESTORE or not unproven, f"the history calls {unproven} unproven")
         await_zero_loss(p)
         need(p.fail_over()[0]["lossless"], "inconclusive: the failover was not lossless")
         compare(p.west)

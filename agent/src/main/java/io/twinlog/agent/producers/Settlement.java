@@ -115,6 +115,7 @@ final class Settlement {
             if (ours == null
                     || isStray(ours, newest)
                     || hasJoinedLink(ours, newest)
+                    || wasRenewedSince(ours, newest)
                     || (own != null && (isOutdatedByUse(ours, own) || hasOnlyStarted(succession, ours, own)))) {
                 return carried(succession, null, newest);
             }
@@ -343,6 +344,17 @@ final class Settlement {
                         || (!theirs.entry().id().knows(ours.id().producerId())
                                 && StoredLineages.ALL.hasFenced(
                                         theirs.entry().id(), ours.id().producerId())));
+    }
+
+    /** A take-back has only its own old entry. Another link's shadow may show the ID at work under a later producer ID. */
+    private boolean wasRenewedSince(Entry ours, @Nullable Logged theirs) {
+        return first
+                && terms.takenBack()
+                && terms.lossy()
+                && ours.isRetiredBy(link)
+                && theirs != null
+                && theirs.entry().id().mark() == null
+                && StoredLineages.ALL.succeeds(theirs.entry().id(), ours.id());
     }
 
     /** An ID in use here always stays. When settling is repeated, the dormant shadow may be older than other marks too. */

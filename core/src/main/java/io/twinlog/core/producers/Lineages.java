@@ -30,6 +30,12 @@ public final class Lineages {
         return earlier.size() >= KEPT || earlier.contains(clientId);
     }
 
+    /** Whether an entry's producer ID has taken another's over. Kafka forgets the previous one at the first transaction. */
+    public boolean succeeds(TransactionalId entry, TransactionalId other) {
+        return entry.producerId() != other.producerId()
+                && of(entry.producerId()).contains(other.producerId());
+    }
+
     /** An instance starts or is renewed, and so fences whoever holds this entry's IDs. */
     public void takeOver(TransactionalId entry, long nextId) {
         learn(
