@@ -41,6 +41,24 @@ Counting only across unbroken sequence numbers mended the first in part, and mis
 That a late marker is harmless to the standby. Its finder of recovery points matches markers to commits by counting, and would have given this one to the producer's next commit. That was seen by reading.
 It now leaves any marker that ends records from before an election to a round.
 
+That a completion proves its epoch's outcome once compaction has removed the decision, and so the list of partitions. A coordinator's log that lost its end issued an epoch twice, and after a compaction and a restart the dead instance's record
+was committed (`epoch_issued_twice.py`). Such a completion now counts only if that log cannot have lost its end.
+
+## Can it be prevented?
+
+While the link holds its answers it is: a coordinator hears of its marker only once the standby has it. So this takes a degraded or asynchronous link, and a fault in which Kafka itself loses acknowledged writes.
+Without the agent and with no failover, the same two lost markers left one commit hanging for good, and the other torn by its producer's next abort (`STOCK=1`). A failover only adds that the hanging part is aborted, and named.
+
+| Option, by reasoning | Finding |
+|---|---|
+| While degraded, the leader syncs its log before it answers a marker | A sync for each partition of each transaction. It does nothing at an unclean election, and every replica would have to do it |
+| The producer's next transaction waits until the standby has the marker | That is `--degrade-after never`, for transactions |
+| The failover is not lossless while such a part is known | The lossy one aborts that part too, and every commit beyond the recovery point with it |
+
+## Checks
+
+`by-hand/markers_lost_at_an_election.py` passed on three brokers a side: a real unclean election took markers of commits and aborts of both versions, and a lossless failover followed. So it did after a backup was restored and accepted.
+
 ## Cost
 
 After such an election, a producer with an open transaction waits in that partition for a sweep, 250 ms apart, and for one reading of its coordinator's log. If that does not decide, it waits for the standby too: 10 s at most, unless the link's writes wait anyway.
@@ -50,8 +68,11 @@ A commit that straddles any election or switchover joins the recovery point only
 
 - A version 1 marker without the standby's note is not written again if its epoch has had both outcomes in the partition, has a transaction under way there, or began before a flip or a compaction of its coordinator's log.
   Nor is it after a loss of power, which may have shortened that log too. The history names it, and `check` fails while it hangs. Its producer's next transaction takes it in, and a lossless failover aborts it.
-  `version_1_marker_that_never_crossed.py` is the expected failure.
+  `version_1_marker_that_never_crossed.py` is the expected failure of both.
+- A lossless failover commits a hanging part of version 2 by its epoch alone. That is wrong if a coordinator's log that lost its end had issued the epoch twice, and right if it had only lost that part's adding.
+  The shadow shows the same decision in both. `check` fails beforehand, and `epoch_issued_twice.py` is the expected failure.
 - The standby notes no dropped abort markers, and none of offsets.
 - A loss that the disks do not show, and that nobody chose, is found only when the standby compares. The producer may have written by then.
 - A writer that has no standby yet stores no doubt, so a second election before the repair ends the hold.
-- A version 1 transaction that lost nothing can be named as `unproven` too, if it was open at such an election.
+- A version 1 transaction that lost nothing can be named as `unproven` too, if it was open at such an election or restore. Nothing tells it from one that has taken an earlier one in, so the event only says that a marker may have been lost.
+  The first expected failure has that too.

@@ -37,3 +37,6 @@ Unless the link covers everything, `kafka-transactions.sh describe` shows no sta
 
 `CoordinatorSimulationTest` also runs with a link of some topics and two unlinked pipelines. It fails if offsets do not wait for their owner's record, if the owner goes by the group, or if the gate cannot ask for it.
 Its gates are the real ones, but the storing of the owner is a model. The drill has no unlinked pipelines yet.
+
+By hand, on 2 x 3 brokers, eight unlinked librdkafka pipelines on both clusters made 3,140 commits through six switchovers and two failovers of a live writer. None got an error, and every group ended at its last offset.
+On a standby, a fenced unlinked pipeline of either library is told so at once. Five Java producers whose epochs ran out at a switchover or a lossless failover went on, and only the open transaction was aborted.

@@ -1,6 +1,6 @@
 # `lost` and replay guessed what had become of a record
 
-IDs: accounts-1, accounts-2, accounts-3, accounts-4, accounts-5, accounts-6, history-6, more-11, core-4, bgroups-3, K18
+IDs: accounts-1, accounts-2, accounts-3, accounts-4, accounts-5, accounts-6, history-6, more-11, core-4, bgroups-3, K18, 0.5.0 K28
 State: fixed; open for two payments that are equal down to the millisecond of their timestamps
 Found by: a model testing `lost`, reports and replay, and one testing random load
 
@@ -33,6 +33,10 @@ if all of its producer's lost timestamps in that partition are whole seconds. A 
 
 Calling every such repeat doubtful was rejected. Each retry of a producer that is not idempotent would make `lost` incomplete, and `--write-doubtful`, given for other records, would pay those twice. Two payments that
 are equal to the millisecond leave the same bytes in both logs as a repeat does, and still pass for one.
+
+A narrower rule was then built and run (0.5.0 K28): doubtful only if the lost record's producer was idempotent, and the lookalike has another producer ID. No library's own retry looks so.
+But an application that starts again and repeats its work does. In `fates.py` all 3,000 resent records became doubtful, and `lost` and the replay ended with 1.
+The replay still left the twin out, and `--write-doubtful` would have paid the 3,000 twice. So it was taken out.
 
 ## Test
 

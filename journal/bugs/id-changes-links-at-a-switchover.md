@@ -24,8 +24,22 @@ Only a rejoin marks the old writer's idle entries as given up. A settlement neve
 Under version 1 the epochs can be equal, and the unfinished transaction wins. If that one is really older, the producer aborts once more; a repeat of its last commit would then be told to abort too.
 That takes a lossy failover of one link, and a lossless one of the other after the producer has gone on.
 
+## With a transaction that was open
+
+The old writer's entry is then an open transaction of the first link. It holds the ID until that link has rejoined or failed over too, which by then is lossy. Two repeats of a visible commit in the second link were called abortable.
+
+| The first link had moved by | Cause | Fix |
+|---|---|---|
+| A switchover, under version 1 | The cut aborted a transaction of that producer, and under one epoch that was taken for its last | With another link's commit as the last record, the outcome is unknown, and the repeat is fenced (`Succession`) |
+| A lossy failover, under version 2 | The producer had a new ID by then. Kafka forgets the previous one at the first transaction, so the take-back kept its own entry. The model keeps it, and so missed this | The stored lineage tells which is later (`Settlement.wasRenewedSince`) |
+
 ## Test
 
 `links/id_changes_links_at_a_switchover.py`. Without its aborting switchover, which the earlier build refuses to fail over from, it failed there with the commit above.
 It also has a commit and an open transaction of version 2, which needed no further fix.
-Not staged: an entry that was still open at the handover, which can only have ended if the link degraded.
+
+`by-hand/id_changes_links_in_a_transaction.py` has the two forms above, and each failed before its fix. `SuccessionRulesTest` has the first.
+
+## Cost
+
+Under version 1, a producer is fenced and not asked to abort if a cut took its transaction before any shadow had the adding, and its last commit was another link's.

@@ -19,7 +19,7 @@ After the copying, a save reads the index again, and the entry that is there sta
 A save that waited for a thread does not begin once its broker no longer leads (`Leader.save`), and an entry that has not changed is not written again.
 
 By reading, the index append itself could be held up until after a replay or a purge (0.5.0 K147). It now says how far its sender had read the index, and the index's leader voids it if the key was written since (`LateEntries`). A save that comes second removes its own pieces if it sees the other's entry. After a purge they stay on the disk, since an entry that is not seen is no proof.
-`LateEntriesTest` has the rule. That race was not staged on processes.
+`LateEntriesTest` has the rule. `by-hand/late_index_entry.py` holds the thread past a purge. Both fail with the rule taken out: the purged range is back.
 
 ## Test
 

@@ -1,7 +1,7 @@
 # A batch that overtook another was stored across the gap
 
 IDs: history-3, more-1, 0.5.0 K144
-State: fixed; open for a producer with no earlier batch in the partition
+State: fixed; open for a stall of over 5 s, or just after a lossy failover. Stock Kafka has it at any stall
 Found by: a model testing random load and faults
 
 ## How it showed
@@ -22,13 +22,25 @@ Only the retry of the lowest such batch is judged (`Overtaking`); librdkafka's i
 the generation before a switchover never crosses.
 
 Only the last cut is stored, so for an older last batch the leader asks the coordinators' mark whether any lossy failover has come since. For a producer that has none, the retries are evidence and no proof:
-one whose state has expired sends the same, and Kafka lets it start anywhere. There, a client thread that stalls at that very instruction through two back-offs, about 300 ms, could still be overtaken.
+one whose state has expired sends the same, and Kafka lets it start anywhere. There, a client thread that stalled at that very instruction through two back-offs was still overtaken (K144).
+
+A slow log callback stages that with librdkafka itself. Both records were reported as delivered, and only the second was in the log: on stock Kafka after a stall of 0.3 s at most, and with the agent within 3 s.
+The loss is silent only if the thread wakes between the second batch's append and its answer. If it wakes later, the first record fails as out of order.
+
+So in a leader's first ten minutes such a batch is refused for 5 s. Only a former leader can have had the earlier one. In the ten minutes after a lossy failover such gaps are the rule, and two back-offs still decide.
+
+| Other way | Why not, by librdkafka's source |
+|---|---|
+| Refuse it for good | Every producer that was idle for a day loses a send, after its whole delivery timeout |
+| Answer "unknown producer", and let the client decide | It dies of that at any retry |
+| Answer "out of order" | It dies of that if the batch is its first, as when its state has expired |
 
 ## Test
 
 `cases/producers/overtaking_batches.py`. On 0.3.0 three of its four overtaking batches at the switchover were stored, and the
-fourth made its transaction abort. `through_two_lossless_flips.py` has the older batch.
+fourth made its transaction abort. `through_two_lossless_flips.py` has the older batch, and a stall of 3 s, which failed before.
+`by-hand/stalled_first_batch.py` has the real client. It is the expected failure with `STOCK=1` or `STALL_S=7`.
 
 ## Cost
 
-Two back-offs for a librdkafka producer's first batch in a partition after a loss, or after its state has expired.
+Two back-offs for a librdkafka producer's first batch in a partition after a loss, or after its state has expired. At a new leader that is 5 s, and a send with a shorter timeout or few `retries` fails.

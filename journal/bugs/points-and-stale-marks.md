@@ -20,7 +20,7 @@ A round asks the leaders for the epoch of the last record read. The finder needs
 To fill in the epoch on the writer would cost no wait, but the coordinator's metadata can be stale too, and clients would read back what they had not committed.
 
 A leader refuses a coordinator's request if its last came over another connection. Only a live connection brings the retry. Correlation IDs would not do, since they start again with the sender.
-The check and the append are not one step, so the retry also waits until the earlier request has been answered (`MarkerOrder`). Only `MarkerOrderTest` has that stall; it was not staged on real processes.
+The check and the append are not one step, so the retry also waits until the earlier request has been answered (`MarkerOrder`). `MarkerOrderTest` has that stall, and so has the case, which holds the broker's thread. With the wait taken out, it shows an aborted record.
 
 ## Test
 

@@ -14,11 +14,11 @@ A copy is known by a digest of its content, headers included, so the changed cop
 
 ## Fix
 
-The replay's producer ignores `interceptor.classes`. A Java agent in the command's own JVM that adds headers would do the same harm (0.5.0 K197). So the replay's serializer, which Kafka calls after any such agent, puts the headers back (`ExactHeaders`). It has a unit test, and has not run beside a real agent.
+The replay's producer ignores `interceptor.classes`. A Java agent in the command's own JVM that adds headers would do the same harm (0.5.0 K197). So the replay's serializer, which Kafka calls after any such agent, puts the headers back (`ExactHeaders`).
 
 ## Test
 
-The first step of `cases/replay/replay_under_quota.py`.
+The first step of `cases/replay/replay_under_quota.py`, which also loads such an agent. On 0.5.0 it stores all 20 records twice.
 
 ## Cost
 

@@ -18,7 +18,7 @@ It looks for the holder too, if it has served a member of that group on a direct
 
 ## Test
 
-`cases/groups/standbys_own_share_group.py`.
+`cases/groups/standbys_own_share_group.py`. With the fix taken out, its last wait runs out.
 
 ## Cost
 

@@ -20,9 +20,17 @@ A link that has degraded now lets it go only if all have, and a lossless failove
 A link that is alone after its failover lets it go too. At first it did not, and `promotion_beside_a_held_link.py` hung behind the other link.
 An ID whose last transaction was unlinked does not wait, even if its next one is a link's.
 
+That remainder has no fix within the promises. The new writer has the same bytes with and without such a start, so only two rules can work. Both were judged by reasoning.
+
+| Rule | What it breaks |
+|---|---|
+| That start waits for the link too | An isolated writer cannot degrade, so its unlinked applications could not start again. They must not wait for a link |
+| A failover fences every ID that last wrote outside the links | Unlinked transactions raise the epoch unseen, so it must fence the live instance too, even if there was no start. After a lossless failover no producer may need a restart |
+
 ## Test
 
 `cases/producers/lossless_on_a_link_of_some_topics.py` and `start_beside_two_links.py`. `start_beside_a_paused_link.py` has the degraded link, and `start_that_crossed_elsewhere.py` the other shadow.
+`start_of_an_unlinked_id.py` is the expected failure.
 
 ## Cost
 

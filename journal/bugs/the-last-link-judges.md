@@ -29,10 +29,10 @@ the next flip. So a cluster that writes another link prefers its own entry to a 
 
 `cases/producers/links_that_flip_apart.py` and `take_back_keeps_ids.py`, each in both transaction versions. `SuccessionTest`
 models one ID with two links that lag apart, take-backs and missed coordinators, and catches two weakened rules. A million seeds of each
-version gave no untrue answer.
+version gave no untrue answer. The first case also passed once with 50 partitions in each coordinators' log, rolled and compacted every second.
 
-The model has no compaction, and no producer that goes on under its old ID. It takes no point
-from a writer with an unsettled coordinator, which a real standby can do while that coordinator's shadow is offline. It
+The model has no compaction, and no producer that goes on under its old ID. That it took no point
+from a writer with an unsettled coordinator [hid a bug](point-before-the-settlement.md). It
 accepts that a closed entry which crosses another failover admits any producer ID.
 
 ## Cost

@@ -19,7 +19,7 @@ Offsets are no longer admitted unjudged while their transaction's coordinator ha
 
 ## Test
 
-`cases/producers/spanning_by_a_race.py` pauses a follower, so that the adding stays pending.
+`cases/producers/spanning_by_a_race.py` pauses a follower, so that the adding stays pending. By hand, Java sent to a linked and an unlinked topic on two leaders at once, and all 100 transactions were refused.
 
 ## Cost
 

@@ -1,7 +1,7 @@
 # A loss of power just after a lossless failover tore a commit, and stopped share groups
 
 IDs: record-1, record-2
-State: fixed; open for the offsets of a version 1 commit
+State: fixed; open for version 1 offsets if the failover came within a moment of a switchover
 Found by: a model checking records of clients' requests against the promises
 
 ## How it showed
@@ -18,12 +18,15 @@ The promotion stores which parts its coordinators are about to commit (`Outcomes
 At first that took any part which the decision listed, and `UncrossedAddingIT` caught it committing the producer's next transaction. The epoch must match too.
 Every broker syncs `__share_group_state` before the crossed state counts as in force. Installing again whenever Kafka's state looks old could not tell that from an operator's reset.
 
-The offsets of a version 1 commit have no such proof, and are aborted if their marker is lost.
+That left the offsets, which the stored outcomes do not name. Once staged, it went wrong both ways: the producer's next abort took a commit's offset with it, and its next commit took in an offset that the failover had aborted.
+The transaction log's shadow is synced before the opening, and stays until the next flip. So offsets that precede the group coordinator's mark now end as that shadow shows (`CarriedOffsets`), and nothing new is stored.
+A [stale shadow](../stale-shadows.md) shows nothing. Such offsets are judged as [any version 1 part](../lost-markers.md#left) is after a loss of power.
+
 A broker that takes over 3 s for that sync is not waited for. What a share group acknowledges later is as safe from a loss of power as in Kafka alone.
 
 ## Test
 
-`cases/producers/power_loss_after_a_lossless_failover.py`.
+`cases/producers/power_loss_after_a_lossless_failover.py`. Both of its offsets were wrong before.
 
 ## Cost
 
