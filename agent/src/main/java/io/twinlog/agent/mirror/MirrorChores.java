@@ -64,9 +64,8 @@ final class MirrorChores {
             forEachLink(mirror.shortWriters::ask);
         });
         broker.threads().repeat("stalled-stamps", Restores.EVERY, () -> forEachConfirmedLink(mirror.restores::standIn));
-        UnappliedStarts starts = new UnappliedStarts();
         broker.threads().repeat("lost-marks", Duration.ofSeconds(2), () -> {
-            forEachLink(link -> starts.tidy(link, mirror.copies(link)));
+            forEachLink(link -> UnappliedStarts.tidy(broker, link, mirror.copies(link)));
             forEachLink(this::compareClosedAgain);
             forEachLink(link -> mirror.marks.tidy(link, mirror.copies(link)));
         });

@@ -10,11 +10,15 @@ import io.twinlog.core.Futures;
 import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.PartitionId;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.Map;
 import java.util.WeakHashMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import kafka.cluster.Partition;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.acl.AclOperation;
@@ -31,11 +35,17 @@ import org.apache.kafka.storage.internals.log.UnifiedLog;
  * once, and the commits of those that it resets would cross ahead of it.
  */
 final class EarlyStarts {
+    /** For Kafka to apply a request that it has been given back. Its answer has the standby store the start again. */
+    private static final Duration APPLYING = Duration.ofSeconds(2);
+
     private final Broker broker;
     private final Confirmations confirmations;
     /** With the offset that stood for the end of each log that a request named so. */
     private final Map<Request, Map<DeleteRecordsPartition, Long>> admitted =
             Collections.synchronizedMap(new WeakHashMap<>());
+
+    /** The starts of each request that may yet be applied. */
+    private final Map<Request, Map<Link, Map<PartitionId, Long>>> underWay = new ConcurrentHashMap<>();
 
     EarlyStarts(Broker broker, Confirmations confirmations) {
         this.broker = broker;
@@ -58,6 +68,7 @@ final class EarlyStarts {
             ends.forEach(DeleteRecordsPartition::setOffset);
             return false;
         }
+        underWay.put(request, starts);
         Futures.all(starts.entrySet().stream()
                         .map(of -> confirmations.storedStarts(of.getKey(), of.getValue()))
                         .toList())
@@ -72,8 +83,25 @@ final class EarlyStarts {
                                 broker.requests().resume(request);
                             }
                         },
-                        broker.threads().workers());
+                        broker.threads().workers())
+                .whenCompleteAsync(
+                        (done, failure) -> underWay.remove(request),
+                        CompletableFuture.delayedExecutor(APPLYING.toMillis(), TimeUnit.MILLISECONDS, Runnable::run));
         return true;
+    }
+
+    /** The highest start that a request may yet give a log; 0 if there is none. */
+    long highestUnderWay(PartitionId log) {
+        return underWay.values().stream()
+                .flatMap(starts -> starts.entrySet().stream())
+                .filter(of -> stillTakesWrites(of.getKey()))
+                .mapToLong(of -> of.getValue().getOrDefault(log, 0L))
+                .reduce(0, Math::max);
+    }
+
+    private boolean stillTakesWrites(Link link) {
+        Link now = broker.view().link(link.name());
+        return now != null && now.phase().takesWrites();
     }
 
     /** Only those that Kafka will take, since a lossless failover applies whatever the standby has stored. */

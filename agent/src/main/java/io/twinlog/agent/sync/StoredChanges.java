@@ -5,6 +5,8 @@ import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.call.Access;
 import io.twinlog.agent.log.Logs;
 import io.twinlog.agent.mirror.cut.ConfirmedStarts;
+import io.twinlog.agent.mirror.cut.UnappliedStarts.AskTakenStarts;
+import io.twinlog.agent.mirror.cut.UnappliedStarts.Taken;
 import io.twinlog.agent.mirror.writer.Restores;
 import io.twinlog.core.Call;
 import io.twinlog.core.Futures;
@@ -23,13 +25,15 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Function;
+import java.util.function.ToLongBiFunction;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import kafka.cluster.Partition;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.image.TopicImage;
 import org.jspecify.annotations.Nullable;
 
-/** The standby's side of {@link Confirmations}. */
+/** The standby's side of {@link Confirmations}, and the writer's word on the starts that it has had stored. */
 final class StoredChanges {
     private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
@@ -53,6 +57,9 @@ final class StoredChanges {
 
     /** To a broker of the standby, for the logs that it leads. */
     record StoreLogStarts(LinkVersion link, Positions starts) implements Call<Stored> {}
+
+    /** To a broker of the writer, for the logs that it leads. The answer's starts are as in {@link Taken}. */
+    record AskLeadersStarts(List<PartitionId> logs) implements Call<Stored> {}
 
     /**
      * @param starts the lowest among each log's live replicas, for the logs whose leaders answered
@@ -78,9 +85,25 @@ final class StoredChanges {
         this.copier = copier;
     }
 
-    void register() {
+    /** @param underWay the highest start that a request to this broker may yet give a log */
+    void register(ToLongFunction<PartitionId> underWay) {
         broker.calls().serveOnDriver(ConfirmChanges.class, Access.NODE, (call, caller) -> confirm(call));
-        broker.calls().serve(AskLogStarts.class, Access.NODE, (call, caller) -> ledStarts(call.logs()));
+        broker.calls()
+                .serve(
+                        AskLogStarts.class,
+                        Access.NODE,
+                        (call, caller) -> ledStarts(call.logs(), (log, led) -> led.lowWatermarkIfLeader()));
+        broker.calls()
+                .serve(
+                        AskTakenStarts.class,
+                        Access.NODE,
+                        (call, caller) -> new Taken(starts(call.logs(), AskLeadersStarts::new)));
+        broker.calls()
+                .serve(
+                        AskLeadersStarts.class,
+                        Access.NODE,
+                        (call, caller) -> ledStarts(
+                                call.logs(), (log, led) -> Math.max(underWay.applyAsLong(log), led.logStartOffset())));
         broker.calls()
                 .serve(
                         StoreLogStarts.class,
@@ -143,13 +166,13 @@ final class StoredChanges {
                 .orElse(-1);
     }
 
-    private Stored ledStarts(List<PartitionId> logs) {
+    private Stored ledStarts(List<PartitionId> logs, ToLongBiFunction<PartitionId, Partition> start) {
         Map<PartitionId, Position> starts = new HashMap<>();
         for (PartitionId log : logs) {
             topic(log)
                     .flatMap(topic -> Logs.partition(broker, new TopicPartition(topic.name(), log.index())))
                     .filter(Partition::isLeader)
-                    .ifPresent(led -> starts.put(log, new Position(led.lowWatermarkIfLeader(), -1)));
+                    .ifPresent(led -> starts.put(log, new Position(start.applyAsLong(log, led), -1)));
         }
         return new Stored(new Positions(starts));
     }

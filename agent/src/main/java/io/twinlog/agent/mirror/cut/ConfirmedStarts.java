@@ -96,20 +96,34 @@ public final class ConfirmedStarts {
                 .orElse(own);
     }
 
-    static Optional<Confirmed> stored(LinkView view, Link link, Leader leader) {
+    private static Optional<Confirmed> stored(LinkView view, Link link, Leader leader) {
         return view.attachment(link.name(), key(leader.id()), Confirmed.class);
     }
 
+    /** The note by which a flip would delete records that the copy still has. */
+    static Optional<Confirmed> untaken(Link link, Leader leader) {
+        LinkView view = leader.broker().view();
+        return stored(view, link, leader)
+                .filter(note -> leader.leads()
+                        && startOf(view, link, leader) > leader.log().logStartOffset());
+    }
+
     /** Blocks. One that has been raised meanwhile stays. */
-    static synchronized void lower(Link link, Leader leader, Confirmed note, long start) {
-        Broker broker = leader.broker();
-        if (stored(broker.view(), link, leader).equals(Optional.of(note))) {
-            Confirmed lower = new Confirmed(
-                    note.log(),
-                    note.generation(),
-                    note.restore(),
-                    Logs.lineage(leader.log()).position(start));
-            Attachments.store(broker, link, Map.of(key(leader.id()), Json.write(lower)));
+    static synchronized void lower(Broker broker, Link link, Map<Leader, Confirmed> notes, Positions starts) {
+        Map<String, String> lowered = new HashMap<>();
+        notes.forEach((leader, note) -> {
+            Position start = starts.get(leader.id());
+            if (start != null
+                    && start.offset() < note.start().offset()
+                    && untaken(link, leader).equals(Optional.of(note))) {
+                Position place = Logs.lineage(leader.log()).position(start.offset());
+                lowered.put(
+                        key(leader.id()),
+                        Json.write(new Confirmed(note.log(), note.generation(), note.restore(), place)));
+            }
+        });
+        if (!lowered.isEmpty()) {
+            Attachments.store(broker, link, lowered);
             broker.service(Restores.class).awaitCommitted();
         }
     }

@@ -131,6 +131,7 @@ public final class Cutter {
         if (link.phase().mirrors() && !link.state().releasing()) {
             throw new Refusal("Link " + link.name() + " is still mirroring; only a flip may cut it.");
         }
+        UnappliedStarts.beforeCut(broker, link, leaders);
         cutting.entrySet()
                 .removeIf(
                         cut -> !cut.getKey().leader().leads() || cut.getValue().isCompletedExceptionally());

@@ -1,43 +1,73 @@
 package io.twinlog.agent.mirror.cut;
 
+import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.log.Leader;
 import io.twinlog.agent.mirror.copy.Copy;
-import io.twinlog.agent.mirror.copy.Tap;
 import io.twinlog.agent.mirror.cut.ConfirmedStarts.Confirmed;
+import io.twinlog.core.Call;
+import io.twinlog.core.call.Address;
 import io.twinlog.core.link.Link;
+import io.twinlog.core.link.Order;
+import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Phase;
+import io.twinlog.core.link.Positions;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.WeakHashMap;
+import java.util.stream.Stream;
 
-/** Takes back the {@link ConfirmedStarts} that the writer never applied, so that no later flip deletes records which it still serves. */
+/** Takes back the {@link ConfirmedStarts} that the writer never applied, so that no flip deletes records which it still serves. */
 public final class UnappliedStarts {
-    /** Longer than a request waits on the writer. */
-    private static final Duration PATIENCE = Duration.ofSeconds(75);
+    /** A switchover's pause includes it. */
+    private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
-    private final Map<Copy, Seen> seen = new WeakHashMap<>();
+    /** To any broker of the writer. */
+    public record AskTakenStarts(List<PartitionId> logs) implements Call<Taken> {}
 
-    private record Seen(Confirmed note, int sourceEpoch, long nanos) {}
+    /** @param starts the highest that each leader has applied, or has a request under way for */
+    public record Taken(Positions starts) {}
 
-    /** Blocks. For one thread. */
-    public void tidy(Link link, Collection<Copy> copies) {
-        for (Copy copy : link.phase() == Phase.FOLLOWING ? copies : List.<Copy>of()) {
-            ConfirmedStarts.stored(copy.leader.broker().view(), link, copy.leader)
-                    .ifPresent(note -> review(link, copy, note));
+    private UnappliedStarts() {}
+
+    /** Blocks. */
+    public static void tidy(Broker broker, Link link, Collection<Copy> copies) {
+        if (link.phase() == Phase.FOLLOWING) {
+            review(
+                    broker,
+                    link,
+                    copies.stream().filter(copy -> isUnheard(link, copy)).map(copy -> copy.leader));
         }
     }
 
-    private void review(Link link, Copy copy, Confirmed note) {
-        Tap tap = copy.tap();
-        Seen now =
-                new Seen(note, tap == null || !tap.isLive() ? -1 : tap.route().sourceEpoch(), System.nanoTime());
-        Seen first = seen.merge(copy, now, (earlier, later) -> earlier.note().equals(note) ? earlier : later);
-        // A request ends with the leader that had it.
-        boolean ended = now.sourceEpoch() != first.sourceEpoch() || now.nanos() - first.nanos() > PATIENCE.toNanos();
-        long start = copy.heardStart().orElse(Long.MAX_VALUE);
-        if (ended && start < note.start().offset() && copy.leader.leads()) {
-            ConfirmedStarts.lower(link, copy.leader, note, start);
+    private static boolean isUnheard(Link link, Copy copy) {
+        return ConfirmedStarts.untaken(link, copy.leader)
+                .filter(note ->
+                        copy.heardStart().orElse(Long.MAX_VALUE) < note.start().offset())
+                .isPresent();
+    }
+
+    /** Blocks. A switchover's fence refuses the requests that were waiting for this cluster's word. */
+    static void beforeCut(Broker broker, Link link, List<Leader> leaders) {
+        Order order = link.state().order();
+        if (link.phase() == Phase.PROMOTING && order != null && order.keepsTransactions() && !order.takesBack()) {
+            review(broker, link, leaders.stream());
         }
+    }
+
+    /** Without the writer's answer a start stays, since a client may have been told of it. */
+    private static void review(Broker broker, Link link, Stream<Leader> leaders) {
+        Map<Leader, Confirmed> notes = new HashMap<>();
+        leaders.forEach(leader -> ConfirmedStarts.untaken(link, leader).ifPresent(note -> notes.put(leader, note)));
+        if (notes.isEmpty()) {
+            return;
+        }
+        var call = new AskTakenStarts(notes.keySet().stream().map(Leader::id).toList());
+        Positions taken = broker.network()
+                .call(Address.peer(link.spec()), call, TIMEOUT)
+                .handle((answer, failure) -> failure == null ? answer.starts() : Positions.NONE)
+                .join();
+        ConfirmedStarts.lower(broker, link, notes, taken);
     }
 }
