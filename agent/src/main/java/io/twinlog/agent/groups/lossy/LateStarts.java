@@ -27,11 +27,13 @@ public final class LateStarts implements Component {
 
     private record Waiter(OwedResets.Client client, PartitionId partition, int generation) {}
 
+    private record Look(LinkView view, boolean wanted) {}
+
     private final Broker broker;
     private final Recent<Waiter, Boolean> waiters = new Recent<>(MAX_REMEMBERED);
 
     /** Spares every other fetch the look at its partitions. */
-    private volatile boolean wanted;
+    private volatile @Nullable Look look;
 
     public LateStarts(Broker broker) {
         this.broker = broker;
@@ -39,18 +41,25 @@ public final class LateStarts implements Component {
         broker.requests().before(ApiKeys.FETCH, this::fetching);
     }
 
-    @Override
-    public void beforeMetadata(LinkView previous, LinkView view) {
-        wanted = view.links().stream()
-                .flatMap(link -> view.cuts(link).stream())
-                .anyMatch(cuts -> cuts.lossy()
-                        && !(cuts.pending().isEmpty()
-                                && cuts.starts().byPartition().isEmpty()));
+    /** The requests that waited for an opening see its view before any component is told of it. */
+    private boolean isWanted(LinkView view) {
+        Look last = look;
+        if (last == null || !last.view().equals(view)) {
+            last = new Look(
+                    view,
+                    view.links().stream()
+                            .flatMap(link -> view.cuts(link).stream())
+                            .anyMatch(cuts -> cuts.lossy()
+                                    && !(cuts.pending().isEmpty()
+                                            && cuts.starts().byPartition().isEmpty())));
+            look = last;
+        }
+        return last.wanted();
     }
 
     private boolean checking(Request request) {
         OffsetsForLeaderEpochRequest check = request.body(OffsetsForLeaderEpochRequest.class);
-        if (!wanted || check.replicaId() >= 0) {
+        if (check.replicaId() >= 0 || !isWanted(broker.view())) {
             return false;
         }
         LinkView view = broker.view();
@@ -70,7 +79,7 @@ public final class LateStarts implements Component {
 
     private boolean fetching(Request request) {
         FetchRequest fetch = request.body(FetchRequest.class);
-        if (!wanted || fetch.isFromFollower()) {
+        if (fetch.isFromFollower() || !isWanted(broker.view())) {
             return false;
         }
         LinkView view = broker.view();
