@@ -9,7 +9,8 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * The offsets that groups had on a topic before Kafka removed them with it, from one partition of an offsets log. A commit
- * without a topic ID may be for a later topic of that name, until a removal follows it.
+ * without a topic ID may be for a later topic of that name, until a removal follows it. One that was removed before this
+ * cluster heard of the deletion may be any namesake's, so the lowest of those counts.
  */
 public final class LastOffsets {
     /** An offset that was removed so long before the topic was removed for a reason of its own. */
@@ -40,6 +41,13 @@ public final class LastOffsets {
     private final Map<Key, Long> removedMs = new HashMap<>();
     private final Map<Long, List<Written>> open = new HashMap<>();
 
+    private final long noticedMs;
+
+    /** @param noticedMs when this cluster set its copy aside. A protected writer deletes the topic only after that */
+    public LastOffsets(long noticedMs) {
+        this.noticedMs = noticedMs;
+    }
+
     /**
      * @param producerId negative outside a transaction
      * @param named whether it has the topic's ID
@@ -64,7 +72,8 @@ public final class LastOffsets {
         Key key = new Key(group, partition);
         Written written = unsure.remove(key);
         if (written != null) {
-            put(written.confirmed());
+            Written rival = timeMs < noticedMs && removedMs.containsKey(key) ? last.get(key) : null;
+            put(rival == null ? written.confirmed() : rival.lower(written.confirmed()));
         }
         open.values().forEach(all -> all.replaceAll(each -> each.key().equals(key) ? each.confirmed() : each));
         removedMs.putIfAbsent(key, timeMs);
@@ -79,7 +88,10 @@ public final class LastOffsets {
 
     /** @param pastDeletion whether the log is known to reach past the topic's deletion, and so to have its removals */
     public List<GroupOffset> offsets(boolean pastDeletion) {
-        long deletedMs = removedMs.values().stream().max(Long::compare).orElse(0L);
+        // A group that only read a successor says nothing of when this topic went.
+        long deletedMs = last.keySet().stream()
+                .mapToLong(key -> removedMs.getOrDefault(key, 0L))
+                .reduce(0, Math::max);
         Map<Key, Written> chosen = new HashMap<>(last);
         chosen.keySet().removeIf(key -> deletedMs - removedMs.getOrDefault(key, deletedMs) >= APART_MS);
         if (!pastDeletion) {

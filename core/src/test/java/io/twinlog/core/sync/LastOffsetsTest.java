@@ -1,12 +1,15 @@
 package io.twinlog.core.sync;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.twinlog.core.call.DeletedTopics.GroupOffset;
 import org.junit.jupiter.api.Test;
 
 class LastOffsetsTest {
-    private final LastOffsets last = new LastOffsets();
+    private static final long NOTICED_MS = 1_000_000;
+
+    private final LastOffsets last = new LastOffsets(NOTICED_MS);
 
     @Test
     void theTopicsDeletionRemovesNoOffsetButAnEarlierRemovalStands() {
@@ -48,14 +51,45 @@ class LastOffsetsTest {
         assertThat(last.offsets(false)).containsExactly(offset("billing", 20));
     }
 
-    /** An open bug: see journal/bugs/restored-with-a-successors-offsets.md. */
     @Test
-    void aSuccessorThatWasDeletedTooStillPassesForTheTopic() {
+    void aSuccessorThatWasDeletedTooMakesNoGroupSkip() {
         last.committed(offset("billing", 20), 0, -1, false);
         last.removed("billing", 0, 1_000);
         last.committed(offset("billing", 80), 2, -1, false);
         last.removed("billing", 0, 2_000);
+
+        assertThat(last.offsets(true)).containsExactly(offset("billing", 20));
+    }
+
+    @Test
+    void aPredecessorDoesNotCountWhereTheStandbyDeletedFirst() {
+        last.committed(offset("billing", 20), 0, -1, false);
+        last.removed("billing", 0, 1_000);
+        last.committed(offset("billing", 80), 2, -1, false);
+        last.removed("billing", 0, NOTICED_MS + 100);
+
         assertThat(last.offsets(true)).containsExactly(offset("billing", 80));
+    }
+
+    @Test
+    void theRemovalOfASuccessorsGroupCostsNoOtherItsOffset() {
+        last.committed(offset("billing", 20), 0, -1, true);
+        last.removed("billing", 0, 1_000);
+        last.removed("newcomer", 0, 600_000);
+
+        assertThat(last.offsets(true)).containsExactly(offset("billing", 20));
+    }
+
+    /** journal/bugs/restored-with-a-successors-offsets.md */
+    @Test
+    void knownIssueAGroupThatOnlyReadTheSuccessorKeepsItsOffset() {
+        last.committed(offset("billing", 20), 0, -1, false);
+        last.removed("billing", 0, 1_000);
+        last.committed(offset("newcomer", 80), 2, -1, false);
+        last.removed("newcomer", 0, 2_000);
+
+        assertThatThrownBy(() -> assertThat(last.offsets(true)).containsExactly(offset("billing", 20)))
+                .hasMessageContaining("newcomer");
     }
 
     private static GroupOffset offset(String group, long offset) {
