@@ -18,7 +18,7 @@ from lib import QUIET, Java, admin, main, missing, named, need, pair, patiently,
 from logs import commit, extent
 from polling import Polling, finish, stored
 from relays import Relay
-from synchronous import await_zero_loss
+from synchronous import await_zero_loss, is_stored
 from wire import Wire, compact, text
 
 ORDERS, NEW = named("order", 0, 100), named("new", 0, 50)
@@ -123,7 +123,8 @@ def judge_old_java(p, new_epoch):
 
 
 def judge_old_writer(p, when):
-    need(extent(p.east, "plain", seconds=120)[1] == 1, "inconclusive: the old writer lacks its suffix")
+    extent(p.east, "plain", seconds=120)  # waits for its leader
+    need(is_stored(p, "plain", b"lost"), "inconclusive: the old writer lacks its suffix")
     reader = Polling(p.east, "probe", lambda c: c.assign([TopicPartition("plain", 0, 0)]))
     # Not a condition, since the record should never come.
     time.sleep(4)

@@ -2,6 +2,7 @@
 they get the new records in order, and nothing from below their commit. CONTROL=1 loses no record."""
 
 import os
+import signal
 import subprocess
 import threading
 import time
@@ -39,8 +40,8 @@ def trickle(producer):
     producer.flush(60)
 
 
-def resume_after_a_loss(client_id):
-    """`client_id` has {} for the member's group."""
+def resume_after_a_loss(client_id, late_s=0):
+    """`client_id` has {} for the member's group. With `late_s`, the members are frozen until so long after the failover."""
     with pair("--mode", "sync", "--combined") as p:
         p.topics(t=1)
         write(p.east, "t", named("old", 0, 100))
@@ -54,11 +55,16 @@ def resume_after_a_loss(client_id):
             write(p.east, "t", named("lost", 0, 50))
             until(lambda: all("lost49" in values for values in seen.values()), "the lost records are read")
         producer = Producer({"bootstrap.servers": p.clients, "enable.idempotence": True, **QUIET})
+        members = Java.started[-1]
+        if late_s:
+            members.send_signal(signal.SIGSTOP)
         p.act("kill", "east")
         for values in seen.values():
             values.clear()
         threading.Thread(target=trickle, args=(producer,), daemon=True).start()
         p.command("failover", p.west, "--accept-loss")
+        time.sleep(late_s)
+        members.send_signal(signal.SIGCONT)
         until(lambda: all(NEW[-1] in values for values in seen.values()), "the new records are read", 120)
         wrong = [
             f"{group} began at {values[0]}, got {len(values)} and skipped {len(set(NEW) - set(values))}"

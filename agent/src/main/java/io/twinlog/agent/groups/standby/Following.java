@@ -129,6 +129,7 @@ public final class Following {
         GroupMark.Failover lossy = writers == null ? null : writers.failover();
         return lossy != null
                 && lossy.generation() == generation
+                && shard.isLive(group)
                 && shard.slots(group).stream().anyMatch(shard::covers);
     }
 
