@@ -63,6 +63,7 @@ The two runs that failed ended in their warm-up, where a producer got `InvalidTx
 |---|---|
 | 817cdf6f | Three runs with the same warm-up, and 18 short ones on a crowded machine |
 | With `AddingRetries` and later | Four short runs, the three above, the two drills, and loops of 20,000 transactions at 60 ms and 53,000 at none |
+| 0.5.1 | The command above, three times on a crowded machine. None failed; they measured 1,689 transactions |
 
 Kafka gives that text in two places: for a write whose verification a marker has cleared, and for the commit of an empty transaction. No order of our changes that leads to either was found by reading.
 Both are logged by the broker, so keep the logs if it shows again.

@@ -1,7 +1,7 @@
 # A producer that changed links just after a switchover lost a commit
 
 IDs: 0.5.0 K145
-State: fixed
+State: fixed; open for a renewed producer ID after further flips, which only the model shows
 Found by: a model reading the design of [stale shadows](../stale-shadows.md)
 
 ## How it showed
@@ -32,6 +32,10 @@ The old writer's entry is then an open transaction of the first link. It holds t
 |---|---|---|
 | A switchover, under version 1 | The cut aborted a transaction of that producer, and under one epoch that was taken for its last | With another link's commit as the last record, the outcome is unknown, and the repeat is fenced (`Succession`) |
 | A lossy failover, under version 2 | The producer had a new ID by then. Kafka forgets the previous one at the first transaction, so the take-back kept its own entry. The model keeps it, and so missed this | The stored lineage tells which is later (`Settlement.wasRenewedSince`) |
+
+Once the model forgets the previous ID as Kafka does, 8 of 100,000 seeds keep the older entry, so that the live instance is fenced or a fenced one goes on. Each has two links and one to three lossy failovers.
+The cure would be to ask the lineage wherever `TransactionalId.isAheadOf` is asked. That was not attempted: a lineage also names an ID whose renewal a cut took and whose producer then got it back, and the model has no such producer.
+`SuccessionTest` has the expected failure.
 
 ## Test
 

@@ -58,6 +58,8 @@ final class SimApplication {
     boolean shadowsFail;
     /** Off, to show that the model notices. */
     boolean pointsWait = true;
+    /** As Kafka does, at the first record after a renewal. */
+    boolean forgetsPreviousId;
 
     private final Random random;
     private final boolean perTransaction;
@@ -148,10 +150,12 @@ final class SimApplication {
     }
 
     private void write(Instance instance, State state, int epoch) {
+        TransactionalId last = writer(pay).entry();
+        long previousId = forgetsPreviousId && last != null ? last.producerId() : instance.previousId;
         writer(pay)
                 .store(
                         new TransactionalId(
-                                instance.producerId, instance.previousId, (short) epoch, state, perTransaction, null),
+                                instance.producerId, previousId, (short) epoch, state, perTransaction, null),
                         pay);
     }
 

@@ -95,6 +95,14 @@ class SuccessionTest {
         assertThatThrownBy(withFailingShadows(43_641, true)::run).hasMessage("a fenced instance can go on");
     }
 
+    /** Eight of the first 100,000 seeds break a rule, each with a lossy failover and a second link. */
+    @Test
+    void knownIssueAnEntryThatForgotItsPreviousIdIsNotSeenToBeLater() {
+        SimApplication run = new SimApplication(25_934, true, rules -> rules);
+        run.forgetsPreviousId = true;
+        assertThatThrownBy(run::run).hasMessage("a fenced instance can go on");
+    }
+
     private static SimApplication withFailingShadows(int seed, boolean pointsWait) {
         SimApplication run = new SimApplication(seed, true, rules -> rules);
         run.shadowsFail = true;
