@@ -1,6 +1,6 @@
 # Three races inside consumers, and a skip at an unclean election
 
-IDs: K39, K70, K85
+IDs: K39 (0.5.0 K121), K70, K85
 State: open after a lossy failover or an unclean election
 Found by: a model testing consumers and groups
 
@@ -21,7 +21,7 @@ Each was tried on Kafka 4.4.0 without the agent.
 | K85 | **The same,** in 9 of 60 dismissals: 12 members, stopped five times for longer than their session | The client's background thread drops the assignment between the two calls |
 | K70, the skip | **The same,** in 2 of 2 runs: 799 records | librdkafka [checks its fetcher's position](../own-positions.md) |
 | K70, the deadlock | Not seen: 12 consumers of 100 partitions, whose new leader froze until it left the metadata | Read in 2.13.2. The handler of a failed position check holds the partition's lock and asks for the client's. `rd_kafka_toppar_forget_leader` takes them in the other order, when a broker is removed |
-| K39 | Not seen in 96 dismissals: 16 threads, stopped six times for longer than their session and transactions. Two died there of `InvalidTxnStateException` | [Read in the client](../dismissing-members.md#kafka-streams-died-of-being-told-twice) |
+| K39 | **The same,** [in 1 of 150 dismissals](../clients-on-stock-kafka.md) at which the group's coordinator answered a moment late. Not seen in 126 without that delay | [Read in the client](../dismissing-members.md#kafka-streams-died-of-being-told-twice) |
 
 ## Fix
 
@@ -32,4 +32,4 @@ The deadlock needs a check that is unanswered when its broker leaves the list. I
 ## Test
 
 K85 is an expected failure in `cases/groups/before_the_next_heartbeat.py`, and the skip in `by-hand/queue_at_an_election.py`.
-The deadlock and K39 have none. Each turns on the order of two threads inside the client, and neither has shown on this tree. `StreamsThreadsIT` guards the 5 s.
+K39 is one in `by-hand/streams_fenced_twice.py`, on stock Kafka. The deadlock has none: it turns on the order of two threads inside the client, and has not shown on this tree. `StreamsThreadsIT` guards the 5 s.

@@ -10,8 +10,8 @@ import threading
 import time
 from collections import Counter
 
-from confluent_kafka import ElectionType, Producer
-from confluent_kafka.admin import NewTopic
+from confluent_kafka import ElectionType, Producer, TopicPartition
+from confluent_kafka.admin import NewTopic, OffsetSpec
 
 from ledgers import STREAMS
 from lib import JARS, Java, create_topic, main, need, say, until
@@ -169,6 +169,25 @@ def fenced_twice(nodes):
         threads.process.send_signal(signal.SIGCONT)
         time.sleep(20)
     return [threads]
+
+
+def greatest_timestamp(nodes):
+    """A follower is frozen, so the newest record lies above the high watermark, as one does that waits for the standby."""
+    admin, log = nodes[0].admin, TopicPartition("held", 0)
+    create_topic(admin, NewTopic("held", 1, replica_assignment=[[SURVIVOR, OTHERS[0]]]))
+
+    def look_up():
+        return admin.list_offsets({log: OffsetSpec.max_timestamp()})[log].result(60).offset
+
+    producer = Producer({**nodes[0].login(), "acks": 1})
+    for frozen in [], nodes[1:2]:
+        send(frozen, signal.SIGSTOP)
+        producer.produce("held", b"x", partition=0)
+        producer.flush(30)
+        time.sleep(1)
+        say(f"with {len(frozen)} frozen, the greatest timestamp is at offset", look_up())
+    send(nodes[1:2], signal.SIGCONT)
+    return []
 
 
 def check():

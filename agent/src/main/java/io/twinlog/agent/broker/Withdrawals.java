@@ -35,6 +35,16 @@ public final class Withdrawals {
                 .getErrorResponse(0, error(request.header().apiKey()).exception());
     }
 
+    /** Java before 4.0 fails these at the error that sends later releases on to the writer, but repeats them after a hang-up. */
+    static boolean needsHangUp(Request request, AbstractResponse response) {
+        return switch (request.header().apiKey()) {
+            case ALTER_CONFIGS, INCREMENTAL_ALTER_CONFIGS, CREATE_ACLS, DELETE_ACLS ->
+                Clients.isJavaBefore4(request.context())
+                        && response.errorCounts().containsKey(Errors.NOT_CONTROLLER);
+            default -> false;
+        };
+    }
+
     /** Java repeats a request that failed as a whole at the same broker. */
     private static AbstractResponse ofEachPartition(ShareAcknowledgeRequest request) {
         var answer = new ShareAcknowledgeResponseData();
