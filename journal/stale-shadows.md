@@ -83,4 +83,4 @@ My first form of the third knew only the epoch. The case showed that the first s
 ## Left
 
 1. If the instance that such a start had fenced comes to the new writer first, it goes on, and its successor can be fenced. The new writer has the same bytes as without that start. `TransactionalIdTest` shows it.
-2. Not staged: a coordinator that settles late on either side. A share group kept its acknowledgements in one run by hand, with a stale offsets shadow. The log simulation stores no `StaleShadows`.
+2. Not staged: a transaction coordinator that settles late. A late group coordinator lost nothing on either side, in `by-hand/late_coordinators.py`. A share group kept its acknowledgements in one run by hand, with a stale offsets shadow. The log simulation stores no `StaleShadows`.

@@ -23,7 +23,7 @@ At first that also left `by_duration` with no time to count back from, and such 
 ## Test
 
 `by-hand/busy_through_two_failovers.py` and `by_duration_second_failover.py`. `NoteTest` has the run of failovers, and `cases/groups/unknown_starts.py` a leader without earlier ends.
-No case has unread records below the first of two cuts.
+`by-hand/unread_through_two_failovers.py` has unread records below the first of two cuts. On 0.5.0 both its members skip all 50.
 
 ## Cost
 

@@ -26,6 +26,8 @@ Starts that 0.5.0 noted have none, and stay as they were until their members are
 
 ## Test
 
+`cases/groups/start_from_before_the_link.py` shows that such a member keeps its start at a lossless flip.
+
 `cases/groups/members_before_the_link.py`. It used to ask that no older record is given, which no broker can tell from this skip.
 
 ## Cost

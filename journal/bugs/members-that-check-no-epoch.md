@@ -31,8 +31,10 @@ At first that lasted for the dismissed members' sessions. A model testing it fou
 
 **Cost:** such a member waits for the rest of those 15 s.
 
-**Left:** a namesake that first reaches the new writer later, as from a silent region, fetches at its old position as before.
+**Left:** a namesake that first reaches the new writer later, as from a silent region, fetches at its old position as before. 14 of 16 did, which were frozen until 20 s after the failover. They read out of order, and skipped nothing.
+One attempt counted the 15 s from each connection's first fetch that names no epoch. 15 of 16 still failed. By reading, a dismissed member is listed only for its session, which had run out, so a client ID of its own would not help either.
+To list it for longer would hold up every sound successor of that name.
 
 ## Test
 
-`cases/groups/members_without_epochs.py`, which fails on 0.5.0, and `namesakes_without_epochs.py`, which was the expected failure. `OldPositionsTest` has the early request.
+`cases/groups/members_without_epochs.py`, which fails on 0.5.0, and `namesakes_without_epochs.py`, which was the expected failure. `OldPositionsTest` has the early request. `by-hand/late_namesakes.py` is expected to fail.

@@ -56,7 +56,7 @@ The failover's runbook has the steps that keep these applications right.
 
 ## Test
 
-`cases/groups/degraded_link_fails_over.py` has the pipelines, and failed for them before the fix. It has the next flip too.
+`cases/groups/degraded_link_fails_over.py` has the pipelines, and failed for them before the fix. It has the next flip too. `by-hand/past_five_minutes.py` is expected to fail for what is left.
 `cases/groups/paused_buffers.py`, which is expected to fail only for the lost records in the buffer, `by-hand/unopened_buffer.py` and `by-hand/paused_through_failback.py`.
 `cases/groups/own_positions.py` is expected to fail, and so is `unopened_buffer.py` with `LATE=1`.
 

@@ -45,5 +45,6 @@ The cases `results_lost_with_power`, `results_on_an_absent_broker` and `resets_a
 After such a failover plain groups read about 10 to 20 s again, also if only one broker had rebooted, or was killed with the only copy of a partition.
 If that partition had records without a mark, every plain group goes back to before them, and so by the broker's whole outage: 92 s in one run (blink3-1). Any later commit may rest on those records.
 That stays (K30), as the safe answer: a group that wrote those records and one that wrote none send the same requests. `results_on_an_absent_broker` is expected to fail for it.
+A second reader proposed to withhold the later offsets until the broker returns. That was not built: one closed partition would then stop every plain group, where the manual promises that it holds up no other.
 `rewound_groups` names them. Left to try: count no reboot of a follower that led nothing and has caught up.
 A log start takes one more pass of the point to cross, and a round if a leader of the writer has changed. The metadata log gets one more record every 2 to 10 s.

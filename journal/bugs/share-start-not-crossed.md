@@ -30,7 +30,7 @@ If its members were all restarted too, nothing tells it from a new group. So for
 
 ## Test
 
-`cases/groups/share_start_not_crossed.py`. Without the fix its three groups skipped 150, 100 and 100 records. `degraded_link_fails_over.py` has the group that no member returns to.
+`cases/groups/share_start_not_crossed.py`. Without the fix its three groups skipped 150, 100 and 100 records. `degraded_link_fails_over.py` has the group that no member returns to. `by-hand/past_five_minutes.py` is expected to fail for one that comes later.
 
 ## Cost
 

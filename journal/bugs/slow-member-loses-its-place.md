@@ -28,7 +28,8 @@ so the writer measures it, and notes each generation in which all of a group's m
 
 ## Test
 
-`cases/groups/replaced_at_a_flip.py`, which failed for both protocols before the fix.
+`cases/groups/replaced_at_a_flip.py`, which failed for both protocols before the fix. It also has a member that dies before two heartbeats.
+`by-hand/member_frozen_at_a_flip.py` is expected to fail for a quick member that comes late.
 
 ## Cost
 

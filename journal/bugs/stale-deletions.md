@@ -41,7 +41,7 @@ To refuse there too would stop every sound deletion for good. A connection that 
 ## Test
 
 `cases/groups/degraded_link_fails_over.py`, which failed for this before the fix, and `cases/producers/stale_requests.py`. The tester's Streams application made all 1,000 results, in one run.
-`by-hand/late_deletion.py` has the five minutes, with a restart, and `StaleDeletionsTest` the rules. `cases/flips/limits_of_a_lossy_failover.py` is expected to fail for a log that starts at its cut.
+`by-hand/late_deletion.py` has the five minutes, with a restart, and `StaleDeletionsTest` the rules. `cases/flips/limits_of_a_lossy_failover.py` is expected to fail for a log that starts at its cut, and `by-hand/past_five_minutes.py` for a connection that has listed offsets.
 
 ## Cost
 

@@ -1,14 +1,19 @@
 """A share group must be listed and described at every moment around a switchover. A call may fail, but not deny that
-the group exists. One that never had a start offset must not keep a consumer group of its name from crossing back."""
+the group exists. One that never had a start offset must not keep a consumer group of its name from crossing back.
+And one whose member has yet to join again cannot be deleted."""
 
+import signal
 import struct
 from collections import Counter
 
-from lib import Java, Short, main, need, pair, until, write
+from lib import Java, Short, comes_true, main, need, pair, until, write
 from linking import commit
 from polling import stored
 from synchronous import await_zero_loss
 from wire import Wire, compact
+
+LONG_SESSIONS = [f"--set=group.share.{name}session.timeout.ms=300000" for name in ("", "max.")]
+NON_EMPTY_GROUP = 68
 
 
 def pass_through(servers, group, topic):
@@ -22,7 +27,7 @@ def pass_through(servers, group, topic):
 
 
 def check():
-    with pair("--mode", "sync", "--combined") as p:
+    with pair("--mode", "sync", "--combined", *LONG_SESSIONS) as p:
         p.topics(jobs=1)
         member = Java(p, "member", "ShareReader", p.clients, "jobs")
         until(lambda: write(p.clients, "jobs", ["one"]) or "one" in member.lines, "the share group's first record")
@@ -32,7 +37,14 @@ def check():
         unused = {"bare": "absent", "unfetched": "jobs"}
         for group, topic in unused.items():
             pass_through(p.east, group, topic)
+        member.process.send_signal(signal.SIGSTOP)
         p.command("switchover", p.west)
+        need(
+            not comes_true(lambda: Wire(p.west).delete_group("queue") == 0, 5),
+            "a share group was deleted under its member",
+        )
+        member.process.send_signal(signal.SIGCONT)
+        until(lambda: Wire(p.west).delete_group("queue") == NON_EMPTY_GROUP, "the member has joined again")
         wrong = []
         for group in unused:
             commit(p.west, group, "jobs", 1)

@@ -79,6 +79,9 @@ class Wire:
         body = text(self.name) + struct.pack(">hii", -1, timeout_ms, 1) + text(topic)
         return self.error(0, 7, body + struct.pack(">iii", 1, partition, len(batch)) + batch, 14 + len(topic))
 
+    def delete_group(self, group):
+        return self.error(42, 1, struct.pack(">i", 1) + text(group), 10 + len(group))
+
     def identity(self):
         return text(self.name) + struct.pack(">qh", self.producer_id, self.epoch)
 

@@ -174,13 +174,18 @@ final class GroupGate {
         requireType(shard, name, type);
     }
 
-    void shareMember(GroupCoordinatorShard coordinator, String name, String memberId, boolean joins) {
+    void shareMember(GroupCoordinatorShard coordinator, String name, String memberId, int memberEpoch) {
+        boolean joins = memberEpoch == 0;
         Shard shard = servingMembers(coordinator, name, memberId);
         if (shard != null && !joins) {
             returns.heardFrom(shard, name, memberId, false);
         }
         if (shard != null && shard.link().phase().writerSide() && ShareGroups.awaitsOffsets(shard, name)) {
             throw flipping(shard);
+        }
+        Note expected = Note.expected(name, memberId);
+        if (shard != null && memberEpoch <= 0 && shard.notes().get(expected) != null) {
+            returns.next(shard, name, (later, records) -> later.notes().delete(expected, records));
         }
         if (shard != null && !joins) {
             requireType(shard, name, Group.GroupType.SHARE);

@@ -53,8 +53,7 @@ public final class GroupHooks {
                     () -> gate.streamsMember(shard, beat.groupId(), beat.memberId(), beat.memberEpoch()));
         } else if (request instanceof ShareGroupHeartbeatRequestData beat) {
             ifLinked.accept(
-                    beat.groupId(),
-                    () -> gate.shareMember(shard, beat.groupId(), beat.memberId(), beat.memberEpoch() == 0));
+                    beat.groupId(), () -> gate.shareMember(shard, beat.groupId(), beat.memberId(), beat.memberEpoch()));
         } else if (request instanceof HeartbeatRequestData beat) {
             ifLinked.accept(beat.groupId(), () -> gate.classicHeartbeat(shard, beat.groupId(), beat.memberId()));
         } else if (request instanceof JoinGroupRequestData join) {

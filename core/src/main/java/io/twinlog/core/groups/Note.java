@@ -48,6 +48,8 @@ public record Note(Kind kind, String group, Slot subject) {
         RESUMED,
         /** In the generation in its offset, all members of this classic group send their heartbeats often. */
         QUICK,
+        /** That member of a share group was running at a lossless flip, and has yet to join here. */
+        EXPECTED,
         /** The start that was noted at the time in its offset stands in for an earlier one, which nobody knows. */
         PREDATES;
 
@@ -66,6 +68,10 @@ public record Note(Kind kind, String group, Slot subject) {
     public static Note dismissed(String group, String memberId) {
         UUID digest = UUID.nameUUIDFromBytes(memberId.getBytes(StandardCharsets.UTF_8));
         return new Note(Kind.DISMISSED, group, new Slot(digest.toString(), 0));
+    }
+
+    public static Note expected(String group, String memberId) {
+        return dismissed(group, memberId).as(Kind.EXPECTED);
     }
 
     /** @param holder as in a {@link Start} */

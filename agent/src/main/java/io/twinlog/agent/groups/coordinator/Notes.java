@@ -200,7 +200,7 @@ public final class Notes {
             case START -> isNeededStart(note, group, retentionMs);
             case REJOINED -> isRejoinNoted();
             case AWAITED, LOST_TAIL, CLEARED, REFUSED, RESUMED -> isYoungerThan(note, retentionMs);
-            case RETURNED, DELETING -> isYoungerThan(note, WINDOW_MS);
+            case RETURNED, DELETING, EXPECTED -> isYoungerThan(note, WINDOW_MS);
             case DISMISSED -> isYoungerThan(note, Memberships.pollLimitMs(group));
             case BEHIND -> group != null || get(Note.on(Note.Kind.LOST_TAIL, "")) != null;
             case UNPROVEN, DELIVERED -> holdsOffset(note);

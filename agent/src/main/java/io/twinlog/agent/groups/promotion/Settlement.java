@@ -8,6 +8,7 @@ import io.twinlog.agent.groups.lossy.AwayMembers;
 import io.twinlog.agent.groups.lossy.CarriedMembers;
 import io.twinlog.agent.groups.lossy.HeldPipelines;
 import io.twinlog.agent.groups.lossy.UnprovenOffsets;
+import io.twinlog.agent.groups.share.ExpectedMembers;
 import io.twinlog.agent.groups.share.ShareGroups;
 import io.twinlog.agent.groups.standby.CopiedStarts;
 import io.twinlog.agent.groups.standby.Copies;
@@ -19,6 +20,7 @@ import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.core.groups.Commit;
 import io.twinlog.core.groups.GroupAccess;
 import io.twinlog.core.groups.GroupMark;
+import io.twinlog.core.groups.Note;
 import io.twinlog.core.groups.OpenOffset;
 import io.twinlog.core.groups.ShareOffsets;
 import io.twinlog.core.groups.Slot;
@@ -76,7 +78,7 @@ public final class Settlement {
     public Set<String> run(Link link) {
         if (reader.readsAll(link) && !showsSuccessor(link) && !reader.hasShrunk()) {
             keepOwn();
-            mark(null);
+            mark(null, coordinator.read(ExpectedMembers::present));
             return Set.of();
         }
         if (!reader.readsAll(link)) {
@@ -142,7 +144,7 @@ public final class Settlement {
                 return Done.DONE;
             }));
         }
-        mark(reader.mark());
+        mark(reader.mark(), cuts.lossy() ? Set.of() : reader.shareMembers());
         return rewound;
     }
 
@@ -185,10 +187,11 @@ public final class Settlement {
                 .forEach(producer -> ending.kept(log, producer.producerId(), (short) producer.producerEpoch()));
     }
 
-    private void mark(@Nullable GroupMark theirs) {
+    private void mark(@Nullable GroupMark theirs, Set<Note> shareMembers) {
         coordinator.run(unlessOpen(Done.DONE, (shard, records) -> {
             StoredOffsets.clampAll(shard, cuts, true, records);
             ShareGroups.arrive(shard, records);
+            ExpectedMembers.note(shard, shareMembers, records);
             CarriedMembers.await(
                     shard, cuts.generation(), coordinator.lossMs(shard.link(), cuts.generation()), records);
             records.add(shard.marking(GroupMark.settled(cuts, theirs, shard.mark(), System.currentTimeMillis())));

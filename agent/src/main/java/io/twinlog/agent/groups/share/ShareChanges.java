@@ -105,9 +105,18 @@ final class ShareChanges {
         return admitAfter(
                 request,
                 ShareFetches.askCoordinator(
-                        broker,
-                        group,
-                        new ShareFetches.AwaitShareGroup(link.spec().id(), link.generation(), group)));
+                                broker,
+                                group,
+                                new ShareFetches.AwaitShareGroup(link.spec().id(), link.generation(), group))
+                        .thenCompose(served -> awaitMembers(link, group)));
+    }
+
+    private CompletableFuture<Done> awaitMembers(Link link, String group) {
+        Coordinator coordinator = coordinators.of(link, group);
+        int sessionMs = broker.server().config().getInt("group.share.session.timeout.ms");
+        return coordinator == null
+                ? CompletableFuture.completedFuture(Done.DONE)
+                : coordinator.ask(shard -> ExpectedMembers.requireNone(shard, group, sessionMs));
     }
 
     /** Until then Kafka lacks a share group that has crossed, or has it as in this cluster's last turn. */
@@ -124,6 +133,9 @@ final class ShareChanges {
             Coordinator coordinator = link != null && promoted ? coordinators.of(link, group) : null;
             if (coordinator != null) {
                 ready.add(coordinator.ask(shard -> requireArrived(shard, group)));
+            }
+            if (link != null && promoted && request.header().apiKey() == ApiKeys.DELETE_GROUPS) {
+                ready.add(awaitMembers(link, group));
             }
             if (request.header().apiKey() == ApiKeys.DELETE_GROUPS
                     && link != null

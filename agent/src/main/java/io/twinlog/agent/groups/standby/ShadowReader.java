@@ -45,6 +45,7 @@ import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 import org.apache.kafka.coordinator.group.generated.OffsetCommitKey;
 import org.apache.kafka.coordinator.group.generated.OffsetCommitValue;
+import org.apache.kafka.coordinator.group.generated.ShareGroupMemberMetadataKey;
 import org.apache.kafka.image.TopicImage;
 import org.apache.kafka.server.common.ApiMessageAndVersion;
 import org.jspecify.annotations.Nullable;
@@ -67,6 +68,9 @@ public final class ShadowReader {
 
     /** The starts that the writer has deleted for a first commit, which does not count here yet. */
     private final Set<Note> superseded = new HashSet<>();
+
+    /** No flip installs these, so the ledger lacks them. */
+    private final Set<Note> shareMembers = new HashSet<>();
 
     /** The groups that have committed in a transaction. */
     private final Set<String> pipelines = new HashSet<>();
@@ -134,6 +138,7 @@ public final class ShadowReader {
             waiting = new WaitingCommits();
             extent = new ShadowExtent();
             superseded.clear();
+            shareMembers.clear();
             lastEpoch = -1;
             reachedEnd = false;
             whole = false;
@@ -207,6 +212,11 @@ public final class ShadowReader {
 
     public GroupLedger<CoordinatorRecord> ledger() {
         return ledger;
+    }
+
+    /** The members of the writer's share groups. */
+    public Set<Note> shareMembers() {
+        return Set.copyOf(shareMembers);
     }
 
     /** The mark of the writer's coordinator. */
@@ -330,6 +340,13 @@ public final class ShadowReader {
     private void apply(RecordBatch batch, long logOffset, CoordinatorRecord record) {
         if (record.key() instanceof OffsetCommitKey key) {
             applyOffset(batch, logOffset, key, record.value());
+        } else if (record.key() instanceof ShareGroupMemberMetadataKey member) {
+            Note expected = Note.expected(member.groupId(), member.memberId());
+            if (record.value() == null) {
+                shareMembers.remove(expected);
+            } else {
+                shareMembers.add(expected);
+            }
         } else if (!GroupRecords.isShare(record)) {
             ledger.membership(
                     GroupRecords.groupOf(record),
