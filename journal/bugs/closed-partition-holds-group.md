@@ -22,7 +22,7 @@ An offset that is not covered may lie past the cut to come, and such an applicat
 
 ## Test
 
-`cases/groups/closed_partition.py`.
+`cases/groups/closed_partition.py`, which is expected to fail only for the cost below.
 
 ## Cost
 

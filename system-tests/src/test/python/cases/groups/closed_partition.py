@@ -4,12 +4,12 @@ offset in the closed one. Once that opens, the member must skip nothing there.
 
 Another group's offsets lie below the logs' starts, of which one is past a gap. Only there may it be raised. So must that of
 a Java and a librdkafka member that join while the partition is closed, or they would jump to its end. The same holds for a Java
-consumer with assign()."""
+consumer with assign(). That such a consumer waits for all its offsets, if one is past the cut to come, is an open bug."""
 
 from confluent_kafka import Consumer, TopicPartition
 from confluent_kafka.admin import NewTopic
 
-from lib import QUIET, Java, Short, admin, main, missing, named, need, pair, until, write
+from lib import QUIET, Java, Short, admin, comes_true, main, missing, named, need, pair, until, write
 from logs import extent, named_in, state, trim
 from polling import Polling, finish, stored
 
@@ -67,6 +67,8 @@ def check():
             ) from None
         need(tool.lines == ["failed"], f"the admin client listed only {tool.lines}")
 
+        own = ("group.id=g", "client.id=uncovered", "assign=all", "enable.auto.commit=false")
+        uncovered = Java(p, "uncovered", "Reader", alive, "t", *own)
         early = {
             "java": Java(p, "early", "Reader", alive, "t", "group.id=java").lines,
             "assigned": Java(p, "assigned", "Reader", alive, "t", "group.id=assigned", "assign=all").lines,
@@ -74,6 +76,10 @@ def check():
         }
         for group, seen in early.items():
             until(lambda: "new99" in seen, f"{group} reads the open partition", 120)
+
+        write(alive, "t", ["open"], opened)
+        waits = not comes_true(lambda: "open" in uncovered.lines, 5)
+        uncovered.process.kill()
 
         member.tell("hold")
         until(lambda: "holding" in member.lines, "the member is busy")
@@ -94,7 +100,8 @@ def check():
         finish(p.west, "t", early.values(), closed)
         skipped = {group: gone for group, seen in early.items() if (gone := missing(named("old", 20, 100), seen))}
         need(not skipped, f"members that joined while the partition was closed: {skipped}")
+        need(not waits, "a consumer with assign() waits for all its offsets")
         return "the closed partition held up no other"
 
 
-main(check, mode="async")
+main(check, known="^a consumer with assign", mode="async")
