@@ -1,5 +1,6 @@
-"""The old writer is restored from a backup from before `link alter` added a topic. Even behind a cut line
-it takes no writes to that topic, but does to its own. And it still has the topic's records if it must take the link back."""
+"""The old writer is restored from a backup from before `link alter` added a topic. It takes no writes to
+that topic, even if it reaches nobody. With the witness alone it does to its own.
+And it still has the topic's records if it must take the link back."""
 
 from books import fail_over, settle
 from lib import attempt, main, named, need, pair, read, until, write
@@ -22,9 +23,18 @@ def check():
         await_ready(p.west, "main")
         fail_over(p, "east")
         p.act("restore", "east")
+        p.act("isolate", "east")
+        p.act("start", "east")
+        need(not acknowledged(p.east, "added", 10), "the backup takes writes to the added topic without the witness")
+        need("topics-missed" in checked(p.east)[1], "check does not say why writes are refused")
+        p.act("kill", "east")
+        p.act("start", "east")
+        need(not acknowledged(p.east, "added", 10), "a second start opens the added topic")
+        p.act("kill", "east")
+        p.act("heal", "east")
         p.lag()
         p.act("start", "east")
-        need(not acknowledged(p.east, "added", 15), "the backup takes writes to the added topic behind a cut line")
+        need(not acknowledged(p.east, "added", 10), "the backup takes writes to the added topic behind a cut line")
         need(acknowledged(p.east, "own", 30), "the backup takes no write to an unlinked topic")
         p.act("heal", "east")
         until(lambda: "deposed" in checked(p.east)[1], "east is deposed")

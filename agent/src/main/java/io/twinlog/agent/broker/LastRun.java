@@ -13,4 +13,10 @@ public interface LastRun {
 
     /** The metadata log has that doubt now, for every log that it concerns. Blocks, the first time. */
     void doubtNoted();
+
+    /** Whether its files are copies, as a backup's are. Later starts say so too, until {@link #linksConfirmed}. */
+    boolean mayBeBackup();
+
+    /** The cluster's links have the topics that the other cluster's have. Blocks, the first time. */
+    void linksConfirmed();
 }

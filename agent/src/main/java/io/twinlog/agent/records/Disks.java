@@ -26,6 +26,7 @@ final class Disks implements LastRun {
     private static final String BOOT = "twinlog-boot";
     private static final String RUN = "twinlog-run";
     private static final String DOUBT = "twinlog-doubt";
+    private static final String COPIED = "twinlog-copied";
     private static final String FAILED = "twinlog-failed";
 
     private final List<Path> all;
@@ -38,6 +39,7 @@ final class Disks implements LastRun {
     private final List<Path> used = new ArrayList<>();
     private final @Nullable Flaw flaw;
     private volatile boolean unnoted;
+    private volatile boolean mayBeBackup;
     private boolean stoppedCleanly = true;
     private boolean copied;
 
@@ -61,6 +63,7 @@ final class Disks implements LastRun {
         copied |= found.stream().anyMatch(Custody.Disk::copied);
         flaw = Custody.flawOf(found);
         unnoted = flaw != null || copied || all.stream().anyMatch(disk -> Files.exists(disk.resolve(DOUBT)));
+        mayBeBackup = copied || all.stream().anyMatch(disk -> Files.exists(disk.resolve(COPIED)));
     }
 
     /** Null if this start found the last run's disks, and that run stopped cleanly or its machine stayed up. */
@@ -94,6 +97,19 @@ final class Disks implements LastRun {
         if (unnoted) {
             store(DOUBT, null);
             unnoted = false;
+        }
+    }
+
+    @Override
+    public boolean mayBeBackup() {
+        return mayBeBackup;
+    }
+
+    @Override
+    public void linksConfirmed() {
+        if (mayBeBackup) {
+            store(COPIED, null);
+            mayBeBackup = false;
         }
     }
 
@@ -190,6 +206,9 @@ final class Disks implements LastRun {
     void beginRun() {
         if (unnoted) {
             store(DOUBT, true);
+        }
+        if (mayBeBackup) {
+            store(COPIED, true);
         }
         Run run = new Run(thisRun, all.size());
         for (Path disk : all) {

@@ -10,7 +10,7 @@ import java.util.Set;
 import java.util.UUID;
 
 /**
- * To a link's witness: the topics of all links between its clusters. The answer is the other cluster's last such word, or this one
+ * To a link's witness, or a broker of its other cluster: the topics of all links between its clusters. The answer is the other cluster's last such word, or this one
  * if there is none. No lease depends on it. From release 0.5.1.
  */
 public record LinkedTopics(Seat seat, String clusterId, int generation, List<Selection> links)
@@ -45,7 +45,7 @@ public record LinkedTopics(Seat seat, String clusterId, int generation, List<Sel
      * @param ended the links that it has deleted or given up
      */
     public List<NameFilter> missedBy(Link link, List<Link> all, Set<UUID> ended) {
-        if (!seat.equals(Seat.of(link)) || generation < link.generation()) {
+        if (seat.witnessRevision() < Seat.of(link).witnessRevision() || generation < link.generation()) {
             return List.of();
         }
         return links.stream()
