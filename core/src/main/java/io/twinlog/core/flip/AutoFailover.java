@@ -13,10 +13,12 @@ import io.twinlog.core.link.Phase;
 import io.twinlog.core.report.FlipReport.Kind;
 import io.twinlog.core.sync.Names;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -45,7 +47,8 @@ final class AutoFailover {
     private final Driver.Archive archive;
     private final FailoverPolicy policy;
     private final FailoverOrder failover;
-    private boolean recorded;
+    /** The kinds of event that this silence or loss has had. */
+    private final Set<String> recorded = new HashSet<>();
 
     /**
      * @param leftMs of the writer's last lease; positive also if the answers are too old to act on
@@ -109,7 +112,9 @@ final class AutoFailover {
             pause = withhold(SILENT, inability());
         } else {
             job.withheld = null;
-            recorded &= last == null && !job.contacts.peerLine.answers();
+            if (last != null || job.contacts.peerLine.answers()) {
+                recorded.clear();
+            }
             pause = completedFuture(RECHECK.dividedBy(4));
         }
         pause.exceptionally(failure -> RECHECK).thenCompose(job::sleep).thenRun(this::watch);
@@ -236,17 +241,17 @@ final class AutoFailover {
                 : Optional.empty();
     }
 
-    /** Once for each silence or loss. */
+    /** Each kind once for each silence or loss. */
     private CompletableFuture<Duration> record(String writer, String kind, String what) {
         job.withheld = what;
-        if (recorded) {
+        if (recorded.contains(kind)) {
             return completedFuture(RECHECK);
         }
         String summary = "The writer " + writer + ". This cluster was " + what + ".";
         return job.site
                 .onLoop(archive.record(Logbook.occurrence(job.site, link, kind, summary)))
                 .thenApply(done -> {
-                    recorded = true;
+                    recorded.add(kind);
                     return RECHECK;
                 });
     }

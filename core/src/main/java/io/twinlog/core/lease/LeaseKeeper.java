@@ -44,6 +44,8 @@ public final class LeaseKeeper {
 
     /** A lone writer asks its controller this often in any case, so that a rolling restart keeps {@link OwnGrants}. */
     private static final int TICKS_A_REMINDER = 2;
+    /** A grant that took longer may run out before the next one, so the standby is asked as well. */
+    private static final int PROMPT_TICKS = 2;
 
     /** It ends by either clock, since a suspended machine's monotonic one may have stood still. */
     private record Lease(int generation, long untilNanos, long untilWallMillis) {
@@ -74,7 +76,7 @@ public final class LeaseKeeper {
     private final ConfirmedPins pins;
     private final Map<UUID, Lease> leases = new ConcurrentHashMap<>();
     private final Map<UUID, Degraded> degraded = new ConcurrentHashMap<>();
-    /** The links whose last request the witness has granted. */
+    /** The links whose last request the witness has granted promptly. */
     private final Set<UUID> witnessGranted = ConcurrentHashMap.newKeySet();
 
     private final Map<UUID, LeaseCalls.Alone> alone = new ConcurrentHashMap<>();
@@ -255,7 +257,9 @@ public final class LeaseKeeper {
                     }
                     if (grant.granted() && pinned && link.state().pin().admits(grant.boot())) {
                         keep.accept(grant);
-                        witnessGranted.add(spec.id());
+                        if (loop.nanos() - askedNanos < LeaseRules.renewal(spec).toNanos() * PROMPT_TICKS) {
+                            witnessGranted.add(spec.id());
+                        }
                     }
                 });
     }

@@ -26,6 +26,9 @@ import java.util.function.BiConsumer;
 final class SimNetwork {
     static final CompletionException SILENCE = new CompletionException(new NoAnswer("timed out"));
 
+    /** So many of them meet a broker that has frozen. */
+    int finalPointsToSwallow;
+
     private final World world;
     private final Map<String, Map<String, Long>> cutUntil = new HashMap<>();
     private final Set<SimBroker> tried = new HashSet<>();
@@ -156,6 +159,9 @@ final class SimNetwork {
     }
 
     private void toPeer(SimCluster own, String clusterId, Call<?> call, BiConsumer<Object, Throwable> reply) {
+        if (call instanceof DriverCalls.CatchUp && finalPointsToSwallow-- > 0) {
+            return;
+        }
         SimCluster peer = own.peer();
         BiConsumer<Object, Throwable> back =
                 (result, failure) -> between(peer.id, own.id, () -> reply.accept(result, failure));
@@ -183,8 +189,7 @@ final class SimNetwork {
     private int chooseBroker(SimCluster cluster) {
         int id = world.random.nextInt(cluster.brokers.size());
         SimBroker chosen = cluster.brokers.get(id);
-        boolean silent = chosen.killed || world.clock.millis() < chosen.pausedUntil;
-        return world.calm && silent && !tried.add(chosen) ? (id + 1) % cluster.brokers.size() : id;
+        return world.calm && chosen.killed && !tried.add(chosen) ? (id + 1) % cluster.brokers.size() : id;
     }
 
     private void toBroker(SimBroker caller, int id, Call<?> call, BiConsumer<Object, Throwable> reply) {

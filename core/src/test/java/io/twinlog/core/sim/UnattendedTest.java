@@ -190,6 +190,51 @@ class UnattendedTest extends Stories {
         assertThat(world.west.brokers.get(0).acceptsWrites()).isTrue();
     }
 
+    /** A client stays with a broker until a call to it has failed, so one call after another can meet the same. */
+    @Test
+    void theFinalPointIsSentUntilALiveBrokerHasIt() {
+        world.network.finalPointsToSwallow = 3;
+        order(world.west, Kind.SWITCHOVER, 30_000);
+        runUntil(() -> world.east.link().phase() == Phase.FENCED);
+
+        world.clock.runFor(6000);
+
+        assertThat(world.west.brokers).allMatch(SimBroker::acceptsWrites);
+    }
+
+    /** Its grants arrive, but too late to be of use. */
+    @ParameterizedTest
+    @ValueSource(ints = {1500, 1900, 2200, 2600, 2900})
+    void aSlowWitnessStopsNoWriterThatHasItsStandby(int delayMillis) {
+        for (int leaseMillis : List.of(2000, 3000, 4000)) {
+            world = World.atRest();
+            setPolicy(Mode.OFF, 10_000, leaseMillis);
+            world.witnesses.get(World.FIRST_WITNESS).slowMillis = delayMillis;
+
+            for (int millis = 0; millis < 20_000; millis += 20) {
+                world.clock.runFor(20);
+                assertThat(world.east.brokers)
+                        .as("lease %d, at %d", leaseMillis, millis)
+                        .allMatch(SimBroker::acceptsWrites);
+            }
+        }
+    }
+
+    @Test
+    void observingNotesAFailoverThatWasWithheldAtFirst() {
+        setPolicy(Mode.OBSERVE, 10_000, 4000);
+        world.west.leaderless = List.of("orders-0");
+        world.faults.kill(world.east);
+        world.clock.runFor(6000);
+
+        world.west.leaderless = List.of();
+        world.clock.runFor(10_000);
+
+        assertThat(world.west.history.values())
+                .extracting(event -> event.kind())
+                .containsOnlyOnce("failover-withheld", "failover-observed");
+    }
+
     @Test
     void aHandoverIsTakenBackWithNoOperatorInTheMiddleOfAnUpgradeToo() {
         world.protocol = ProtocolVersion.OLDEST;
