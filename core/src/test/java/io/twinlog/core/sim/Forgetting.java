@@ -31,6 +31,7 @@ final class Forgetting {
                 && peer != null
                 && peer.spec().witness().equals(now.spec().witness())) {
             backupsOf(cluster).add(after);
+            world.pulses.backedUp(cluster, after);
         }
     }
 
@@ -102,6 +103,7 @@ final class Forgetting {
         world.promises.forgot(cluster);
         world.stamps.restored(cluster);
         world.permissions.restored(cluster);
+        world.pulses.restored(cluster, backup);
         cluster.restoredAt = world.clock.millis() + SHORTEST_OUTAGE_MILLIS;
         world.clock.after(SHORTEST_OUTAGE_MILLIS + (world.calm ? 0 : world.random.nextInt(6000)), () -> {
             if (!world.calm && world.random.nextBoolean()) {

@@ -48,11 +48,4 @@ class LostStampsTest extends Stories {
 
         assertThat(world.east.brokers).allMatch(SimBroker::lacksStamp);
     }
-
-    private void raiseStamps() {
-        for (int turn = 0; turn < 4; turn++) {
-            world.stamps.turn(world.east);
-            world.clock.runFor(1000);
-        }
-    }
 }

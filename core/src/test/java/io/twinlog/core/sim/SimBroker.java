@@ -105,6 +105,7 @@ final class SimBroker implements LocalCluster, Loop, Driver.Archive, Driver.Logs
                 ProtocolVersion.AskVersion.class,
                 Driver.Audience.NODE_AT_ANY_BROKER,
                 (ask, by) -> CompletableFuture.supplyAsync(() -> new ProtocolVersion(world.protocol, null), this));
+        view.links().forEach(link -> driver.oldMetadata().disksAreCurrent(link, false));
         driver.oldMetadata().startedWith(view.links());
         peerRoutes.start();
         leases.start();
@@ -262,7 +263,8 @@ final class SimBroker implements LocalCluster, Loop, Driver.Archive, Driver.Logs
 
     CompletableFuture<?> handle(Call<?> call) {
         Route route = routes.get(call.getClass());
-        if (call instanceof DriverCalls.AskLogs && world.weakened(Weakening.LEVEL_OUTLIVES_A_RESTART)) {
+        if (call instanceof DriverCalls.AskLogs
+                && (cluster.markMatchesWitness || world.weakened(Weakening.LEVEL_OUTLIVES_A_RESTART))) {
             return completedFuture(new DriverCalls.LogsState(false, null, true));
         }
         if (call instanceof DriverCalls.AskLogs && doubtsItsLogs && world.weakened(Weakening.DOUBT_STAYS_LOCAL)) {

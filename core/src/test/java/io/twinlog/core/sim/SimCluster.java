@@ -56,6 +56,10 @@ final class SimCluster {
 
     /** Whether a broker has stored that its machine went down. */
     boolean powerLossNoted;
+
+    /** See {@link RestartedStandbyTest}. */
+    boolean markMatchesWitness;
+
     /** Whether the controller has yet to notice what happens to its brokers. */
     boolean unnoticed;
 

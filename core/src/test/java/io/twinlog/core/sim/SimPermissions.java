@@ -51,6 +51,7 @@ final class SimPermissions {
         for (SimBroker broker : to.brokers) {
             if (broker.isDriver() && broker.sendsHeartbeats()) {
                 stale = stale == to ? null : stale;
+                world.pulses.excuse(to);
                 broker.permissionsCopied();
             }
         }

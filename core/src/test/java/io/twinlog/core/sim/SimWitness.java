@@ -6,6 +6,7 @@ import io.twinlog.core.call.LeaseCalls.AskWitness;
 import io.twinlog.core.call.LeaseCalls.Grant;
 import io.twinlog.core.call.LeaseCalls.Standing;
 import io.twinlog.core.call.LeaseCalls.TellWitness;
+import io.twinlog.core.lease.Pulse;
 import io.twinlog.core.lease.WitnessLedger;
 import io.twinlog.core.link.Ticket;
 import io.twinlog.core.link.WitnessPin;
@@ -87,6 +88,10 @@ final class SimWitness {
             served.add(call);
         }
         return call instanceof AskWitness ask ? grant(ask) : tell((TellWitness) call);
+    }
+
+    long pulse(Pulse told) {
+        return ledger.pulse(told).count();
     }
 
     private Grant grant(AskWitness ask) {

@@ -80,6 +80,13 @@ abstract class Stories {
         });
     }
 
+    void raiseStamps() {
+        for (int turn = 0; turn < 4; turn++) {
+            world.stamps.turn(world.east);
+            world.clock.runFor(1000);
+        }
+    }
+
     void changeGroups() {
         NameFilter groups = new NameFilter(List.of(".*"), List.of("scratch"));
         world.network.enter(

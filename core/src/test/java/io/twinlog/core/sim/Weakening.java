@@ -34,6 +34,8 @@ enum Weakening {
     WITNESS_EXPECTS_THE_LAST_WORD,
     /** A broker vouches for its cluster's metadata although nobody has confirmed its own. */
     ANY_FELLOW_CONFIRMS,
+    /** A standby takes the witness's word although its disks lack their last pulse. */
+    ANY_DISK_IS_CURRENT,
     /** A standby that is not confirmed takes the writer's stamp. */
     UNCONFIRMED_STAMP_RISES,
     /** A failover waits out the lease of the standby's own settings, whatever the writer asked for. */
@@ -123,6 +125,7 @@ enum Weakening {
                     WITNESS_EXPECTS_THE_LAST_WORD,
                     ANY_FELLOW_CONFIRMS,
                     UNCONFIRMED_STAMP_RISES,
+                    ANY_DISK_IS_CURRENT,
                     RESTORED_WRITER_STAYS -> World.Theme.FORGETTING;
             case LOSS_ENDS_AT_LAST_GRANT, CUT_LINE_IS_SILENCE, HOLD_GRANTS, WITNESS_SEALS_ANYWAY ->
                 World.Theme.UNATTENDED;
@@ -141,6 +144,7 @@ enum Weakening {
             case WRITER_SERVES_FROM_ITS_START,
                     WITNESS_EXPECTS_THE_LAST_WORD,
                     ANY_FELLOW_CONFIRMS,
+                    ANY_DISK_IS_CURRENT,
                     UNCONFIRMED_STAMP_RISES -> Promises.Invariant.OLD_METADATA_SERVES_NOBODY;
             case REHEARSAL_PASSES, UNFIT_COPY_IS_LISTED, ANY_LOOK_PROVES -> Promises.Invariant.SWITCHOVER_LOSES_NOTHING;
             case RESUMES_BY_OWN_GRANTS -> Promises.Invariant.RESUMES_ONLY_IF_UNTOUCHED;

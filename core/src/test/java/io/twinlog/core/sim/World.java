@@ -51,6 +51,7 @@ final class World {
     final Forgetting forgetting = new Forgetting(this);
     final SimStamps stamps = new SimStamps(this);
     final SimPermissions permissions = new SimPermissions(this);
+    final SimPulses pulses = new SimPulses(this);
     final SimReceipts receipts = new SimReceipts(this);
     final SimCauses causes = new SimCauses(this);
     final SimPauses pauses = new SimPauses(this);
@@ -115,6 +116,7 @@ final class World {
         heartbeats();
         sample();
         permissions.start();
+        pulses.start();
         operator.create(east);
     }
 
@@ -220,6 +222,7 @@ final class World {
         west.sample();
         stamps.checkReaders();
         permissions.checkReaders();
+        pulses.checkReaders();
         pauses.check(east, SAMPLE_MILLIS);
         pauses.check(west, SAMPLE_MILLIS);
         clock.after(SAMPLE_MILLIS, this::sample);
