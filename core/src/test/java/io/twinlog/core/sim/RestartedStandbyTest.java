@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.core.call.Operator;
 import io.twinlog.core.report.FlipReport.Kind;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -14,6 +15,11 @@ import org.junit.jupiter.api.Test;
 class RestartedStandbyTest extends SynchronousStories {
     private static final Operator.StartFlip UNLESS_LOSSY =
             new Operator.StartFlip(null, Kind.FAILOVER, false, 0, false, 0, 0, false, false, null, false);
+
+    @BeforeEach
+    void beLevel() {
+        protect(1000);
+    }
 
     @Test
     void knownIssueItHasEverythingAndItsFailoverIsNotLossless() {
