@@ -5,17 +5,15 @@ Then the new writer loses power, and markers that had not crossed. Version 2 is 
 `check` until the operator aborts it."""
 
 import os
-import struct
 
 from books import come_back, lost
 from coordinators import ONE_LOG
 from lib import expect, main, need, pair, read, until, write
-from markers import Unmarked, reboot, segment
+from markers import Unmarked, abort_by_hand, reboot, segment
 from nodes import checked
 from pipelines import stable_offset
 from restores import accept_loss, await_problem
 from synchronous import await_zero_loss, high_watermark, make_synchronous
-from wire import Wire, compact
 
 OFFSETS = "__consumer_offsets"
 
@@ -87,12 +85,6 @@ def through_a_failover(p):
     come_back(p, "east")
     _, saved = lost(p, "west")
     need(saved["unacknowledged"] == 5, f"the quarantine has other than the five aborted records: {saved}")
-
-
-def abort_by_hand(servers, payer, topic):
-    marker = struct.pack(">qh?", payer.producer_id, payer.epoch, False)
-    body = b"\0\x02" + marker + b"\x02" + compact(topic) + b"\x02" + bytes(11)
-    return Wire(servers).error(27, 1, body, -6)
 
 
 def through_a_loss_of_power(p, unproven, unsent):

@@ -1,15 +1,18 @@
 """The network holds a coordinator's request for markers, and delivers it after its retry, in the middle of the producer's
 next transaction. Under transaction version 1 that marker looks like the next transaction's own.
-Then a request stalls inside the broker, after its check, and its connection ends."""
+Then a request stalls inside the broker, after its check, and its connection ends. Last, a marker overtakes a verified write."""
 
 import socket
 import struct
 import threading
+from concurrent.futures import ThreadPoolExecutor
 
 from holding import Hold
 from lib import comes_true, main, need, pair, read, until
+from markers import abort_by_hand
 from nodes import SPARE, configure, nodes, restart
 from settling import Payer
+from wire import NOT_LEADER
 
 WRITE_TXN_MARKERS = 27
 
@@ -61,6 +64,19 @@ class Delay:
         need(self.answered.wait(60), "inconclusive: the late request got no answer")
 
 
+def overtake_write(p, node):
+    payer = Payer(p.east, "overtaken", 1, "pay")
+    need(payer.add("pay") == 0, "inconclusive: it cannot begin")
+    append = Hold(p, node, "kafka.cluster.Partition", "appendRecordsToLeader", "^(?!.*LocalAppend).*RequestHandler")
+    answer = ThreadPoolExecutor().submit(payer.produce, "pay", 0)
+    append.wait()
+    need(abort_by_hand(p.east, payer, "pay") == 0, "inconclusive: no marker")
+    append.release()
+    need(answer.result() == NOT_LEADER, f"a write that a marker has overtaken gets the error {answer.result()}")
+    payer.pay()
+    until(lambda: read(p.east, "pay")[4:] == ["r0"], "its commit")
+
+
 def check():
     with pair() as p:
         node = nodes(p, "east")[0]
@@ -107,6 +123,7 @@ def check():
         need(payer.finish(False) == 0, "inconclusive: it cannot abort")
         log = read(p.east, "pay")
         need(log[3:] == ["r4"], f"r5 was aborted, and a read-committed consumer gets {log}")
+        overtake_write(p, node)
         return "the late marker ended nothing"
 
 

@@ -44,6 +44,12 @@ def gather(east, *topics):
         place(east, topic, 101, 102, 103)
 
 
+def abort_by_hand(servers, payer, topic):
+    marker = struct.pack(">qh?", payer.producer_id, payer.epoch, False)
+    body = b"\0\x02" + marker + b"\x02" + compact(topic) + b"\x02" + bytes(11)
+    return Wire(servers).error(27, 1, body, -6)
+
+
 def batches(file):
     data = Path(file).read_bytes()
     while data:

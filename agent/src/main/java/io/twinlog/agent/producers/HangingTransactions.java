@@ -112,9 +112,20 @@ public final class HangingTransactions {
         }
     }
 
-    /** Kafka did not verify this write since its transaction was open, and would now log an error. Its retry is verified. */
+    /**
+     * A marker came between this write's verification and its append, and Kafka would fail its transaction. A marker that is
+     * written late or twice does that to a sound one. The retry is verified anew.
+     */
     public static void metMarker(UnifiedLog log, MemoryRecords records) {
         refuseIfOld(log, records, ProducerStateEntry::lastDataOffset);
+        RecordBatch batch = records.firstBatch();
+        Broker broker = Broker.running();
+        if (batch != null
+                && broker != null
+                && batch.isTransactional()
+                && broker.view().linkOfTopic(log.topicPartition().topic()) != null) {
+            throw new NotLeaderOrFollowerException("A marker has overtaken this write.");
+        }
     }
 
     private static void refuseIfOld(
