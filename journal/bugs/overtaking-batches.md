@@ -1,7 +1,7 @@
 # A batch that overtook another was stored across the gap
 
-IDs: history-3, more-1, 0.5.0 K144
-State: fixed; open for a stall of over 5 s, or just after a lossy failover. Stock Kafka has it at any stall
+IDs: history-3, more-1, 0.5.0 K144, ends-1
+State: fixed; open for a stall of over 3 s, over 30 s after the election, or just after a lossy failover. Stock Kafka has it at any stall
 Found by: a model testing random load and faults
 
 ## How it showed
@@ -27,7 +27,10 @@ one whose state has expired sends the same, and Kafka lets it start anywhere. Th
 A slow log callback stages that with librdkafka itself. Both records were reported as delivered, and only the second was in the log: on stock Kafka after a stall of 0.3 s at most, and with the agent within 3 s.
 The loss is silent only if the thread wakes between the second batch's append and its answer. If it wakes later, the first record fails as out of order.
 
-So in a leader's first ten minutes such a batch is refused for 5 s. Only a former leader can have had the earlier one. In the ten minutes after a lossy failover such gaps are the rule, and two back-offs still decide.
+So in a leader's first 30 s such a batch is refused for 3 s. Only a former leader can have had the earlier one. In the ten minutes after a lossy failover such gaps are the rule, and two back-offs still decide.
+
+The first form waited 5 s in each partition, for ten minutes. A model testing it showed that this adds up (ends-1): after a clean switchover a quiet producer took 72 s to flush 14 partitions, its transaction timed out,
+and a send with a timeout of 5 s failed. Now a producer that has waited in vain does not wait on that broker again until the next election.
 
 | Other way | Why not, by librdkafka's source |
 |---|---|
@@ -38,9 +41,9 @@ So in a leader's first ten minutes such a batch is refused for 5 s. Only a forme
 ## Test
 
 `cases/producers/overtaking_batches.py`. On 0.3.0 three of its four overtaking batches at the switchover were stored, and the
-fourth made its transaction abort. `through_two_lossless_flips.py` has the older batch, and a stall of 3 s, which failed before.
+fourth made its transaction abort. `through_two_lossless_flips.py` has the older batch, and a stall of 2 s. It failed before either form.
 `by-hand/stalled_first_batch.py` has the real client. It is the expected failure with `STOCK=1` or `STALL_S=7`.
 
 ## Cost
 
-Two back-offs for a librdkafka producer's first batch in a partition after a loss, or after its state has expired. At a new leader that is 5 s, and a send with a shorter timeout or few `retries` fails.
+Two back-offs for a librdkafka producer's first batch in a partition after a loss, or after its state has expired. At a new leader that is 3 to 4 s on each broker, and a send with a shorter timeout fails.

@@ -1,8 +1,8 @@
 """A librdkafka producer's first batch is lost on its way, and the leader changes. The thread that has the batch stalls in the
 application's log callback. The second batch reaches the new leader first. No record may be reported as delivered and be in no log.
 
-STALL_S is the longest stall, 3 by default. STOCK=1 runs Kafka without the agent, which loses the record at any stall. With the agent that
-takes over 5 s. Run it with src/test/python/cases/run.
+STALL_S is the longest stall, 2 by default. STOCK=1 runs Kafka without the agent, which loses the record at any stall. With the agent that
+takes over 3 s. Run it with src/test/python/cases/run.
 """
 
 import ctypes as c
@@ -21,7 +21,7 @@ from logs import state
 from nodes import SPARE, Gateway, configure, nodes
 
 STOCK = bool(os.environ.get("STOCK"))
-STALL_S = float(os.environ.get("STALL_S", 3))
+STALL_S = float(os.environ.get("STALL_S", 2))
 COPY = 2
 
 
@@ -128,4 +128,4 @@ def check():
         return "both are stored in order"
 
 
-main(check, known="^both were delivered" if STOCK or STALL_S > 5 else None)
+main(check, known="^both were delivered" if STOCK or STALL_S > 3 else None)

@@ -4,7 +4,8 @@
 2. librdkafka can abort a transaction whose only adding the old writer refused.
 3. A transaction that the failover aborts takes no more writes, not even in a partition that it had only added.
 4. No lossless flips explain a gap, however often the batch beyond it comes.
-5. A producer's first batch in a partition is awaited for seconds. If it never comes, as when the producer's state has expired, the next is taken.
+5. A producer's first batch in a partition is awaited for seconds. If it never comes, as when the producer's state has expired, the next is taken,
+   and its other partitions do not wait again.
 """
 
 import time
@@ -16,7 +17,7 @@ from synchronous import await_zero_loss
 from wire import Wire
 
 REUSED, ABORTING, ADDED, GAPPED, UNKNOWN = range(5)
-STALL_S = 3
+STALL_S = 2
 
 
 def reuse_numbers(p):
@@ -38,7 +39,9 @@ def overtake_first_batch(p):
         time.sleep(0.1)
     for sequence in (0, 1):
         until(lambda sequence=sequence: stalled.produce("t", sequence, UNKNOWN) == 0, "the stalled batches")
-    return [] if comes_true(lambda: expired.produce("t", 1, UNKNOWN) == 0, 20) else ["an idle producer cannot go on"]
+    if not comes_true(lambda: expired.produce("t", 1, UNKNOWN) == 0, 20):
+        return ["an idle producer cannot go on"]
+    return [] if 0 in [expired.produce("t", 1, GAPPED) for _ in range(3)] else ["an idle producer waits again"]
 
 
 def check():
