@@ -30,7 +30,7 @@ The old writer waited for the whole `--timeout`, 30 s by default, before it reop
 The new promise's first form failed twice for the simulation's own reasons: a driver whose metadata lagged behind its own reopening, and a pause that a second one cut short while its timers stayed held.
 
 **The greetings moved the random draws, and an old story then failed:** a frozen broker of the standby that leads nothing. The final point is sent to any broker, and had by luck never gone to that one. If it does, the call waits for 15 s.
-It is now sent once more after 2 s, and the standby's driver does the work once for both. The story is unchanged, and still fails if both calls meet the frozen broker, which a real client avoids.
+It was then sent once more after 2 s, and the standby's driver does the work once for both. That [was not enough](bugs/switchover-calls-meet-a-frozen-broker.md).
 
 The drill now rejoins a cluster whose switchover was taken back, requires that this drops no record, and orders it again.
 In one such drill on 2 x 3 brokers, at 60 ms on an overloaded machine, each cluster in turn was frozen for 11 s at its cut. Both switchovers were taken back, and every promise held.

@@ -22,6 +22,7 @@ region's witness and driver before it dies now stages it.
 
 30,000 seeds gave three runs with two writers, one of them on an asynchronous link: [a writer was vouched back beside a hold](bugs/vouched-beside-a-hold.md).
 Seed 14762 of that version reported a failover's success while a switchover had already fenced the new writer. It held its lease, so I take that for the check's strictness, and left it.
+For 0.5.1, seeds 0 to 29,999 ran again on 7c1f059c, with 16,304 switchovers and 17,461 failovers, and broke no promise.
 
 A wrong guess: that an old writer which is level from its handover may fail over losslessly while it rejoins. A lossless promotion leaves open transactions to the
 coordinators, and its shadows may lack them. It is now a doubt.

@@ -1,7 +1,7 @@
 # A backup from before a change of topics went by the old ones
 
 IDs: op5-3, hist5-5, 0.5.0 K45
-State: fixed, unless the backup reaches neither the other cluster nor a witness that has heard it
+State: fixed, but for a volume's snapshot that reaches nobody, and any backup that reaches only a witness which missed the change
 Found by: a model testing the operator's tools, and one testing histories of clients' requests
 
 ## How it showed
@@ -38,3 +38,12 @@ Writes to unlinked topics wait for that one call, for 5 s at most. The case now 
 Closing every unlinked topic until the link is confirmed would cover a silent witness too. But a cluster that has only restarted would then stop applications that have nothing to do with the link.
 
 The first form knew only its own link. `LostRegionIT` then took the wait for that call for the closing of a backup from before a second link, and saw a write pass after it.
+
+## Copied files that reach nobody
+
+A broker whose files are copies now also asks the other cluster, and takes no unlinked write until it has a word or its link is confirmed. `twinlog-copied` keeps that doubt through a restart.
+The case starts the backup twice in isolation, and fails without the fix. The first form failed it too: a call that the driver had made before its metadata was current ended, and passed for the first call.
+
+It costs the unlinked writes of a cluster whose files were moved, or had their owner set at its start, while both other sites are away. `check` shows `topics-missed` and the command that goes on.
+
+A volume's snapshot is byte for byte a cluster that has restarted, and that one must serve its unlinked topics. `by-hand/snapshot_before_an_added_topic.py` shows both, and is an expected failure.

@@ -30,3 +30,5 @@ That left the cut's first four seconds, and the last three of the writer's life.
 
 A small file and a call to the witness each second, for each broker and link. One broker on an old disk makes `lost` incomplete too, though its replicas may have it all.
 So does a writer that only died behind a cut line, if the witness has restarted or is down.
+
+`CustodyTest` has the snapshot from after the last word, as an expected failure.

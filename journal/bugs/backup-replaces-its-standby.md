@@ -14,4 +14,4 @@ The command is refused until `link accept-restore`. A backup that no grantor kno
 
 ## Test
 
-`LostStampsTest`, which used to require the bug.
+`LostStampsTest`, which used to require the bug. `by-hand/backup_replaces_its_standby.py` has it on processes, and fails on 0.5.0. One run each.

@@ -45,4 +45,14 @@ Once an upgrade has ended, `check` fails with `link-id-unset` while a broker's f
 `backup_with_link_id.py` tests that. A backup from before a second link [hears of it from the witness](backup-before-a-change-of-topics.md#since-051).
 
 A former witness that neither cluster has reached since the change still grants to a backup. It knows just what a witness knows that was cut off from both while the writer restarted, and that one has promised to grant.
-Letting it forget after a silence would break that promise, and `check` cannot tell it from one that is dead for good, which is the usual reason for a change. [Naming the present witness in the agent's file](../arguments-checked-0.5.1.md) is left to try.
+Letting it forget after a silence would break that promise, and `check` cannot tell it from one that is dead for good, which is the usual reason for a change.
+
+`AlikeHistoriesTest` stages it in the simulation. A backup from before the clusters lost the former witness is closed by that witness's stamp. One from after it writes, which is the expected failure; a third story is the restart that looks the same.
+By reading, copied files also keep closed each partition that a standby may have. So it takes a cold image, a new topic, or a writer that had no standby.
+
+| Way out | Why not |
+|---|---|
+| Name the present witness in the agent's file | It protects only those who set it. A `check` that demands it would fail after 0.5.0's steps for a change of witness. Not built |
+| A witness forgets after a silence, or a broker refuses one that missed its last pulses | A writer that restarts while both other sites are away would not resume when the witness returns, as promised. Not built |
+| The same, only on copied files | A change of the files' owner at each start looks like a copy, so the same promise would break there. Not built |
+| Note the witness's revision in the machine's temporary folder | It breaks no promise, but helps only a rollback of the volumes with no reboot and no new container. Not built |

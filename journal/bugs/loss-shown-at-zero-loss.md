@@ -14,4 +14,4 @@ The gauge is 0 at `zero-loss`. `loss_ms` in `status` keeps its meaning. `HeldRec
 
 ## Test
 
-`cases/platform/monitoring.py`.
+`cases/platform/monitoring.py`. On 0.5.0 it fails with a `LossMs` of 72. No test has a held commit.

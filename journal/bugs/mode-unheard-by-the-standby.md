@@ -18,4 +18,4 @@ It fails until the standby has the mode, also if that is unarmed. The change sta
 
 ## Test
 
-`cases/links/never_means_never.py` and `NamedCausesTest`.
+`cases/links/never_means_never.py` and `NamedCausesTest`. Its story of an unheard change of principals fails once `LinkChanges` stops waiting for the standby.

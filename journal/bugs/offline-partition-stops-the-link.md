@@ -16,6 +16,13 @@ Any partition without a leader counted as one that may come back short, with no 
 
 A partition no longer counts once the standby has raised its stamp since it went offline (`ShortLogs`). [The options](../only-a-named-cause-degrades.md#a-partition-that-is-offline) and what is left are in the design's entry.
 
+## Why the rest stays
+
+Nobody can tell whether a crashed broker will return with its disk. If the writer goes on and the partition returns short, only the standby has its tail, and only the writer has the other partitions' new records.
+Either choice of a copy then takes acknowledged records out of the log. A wait of any fixed length only moves that case, and a sync when the standby falls silent does not cover a lost disk.
+Copying the tail back from the standby would give both, but that is [a second mirror](../last-replica.md#options). So the writer waits, which costs only time.
+
 ## Test
 
 `cases/links/short_writer_keeps_waiting.py`, which fails without it.
+`by-hand/crash_while_the_standby_is_away.py` is the expected failure. With `CONTROL=1` it goes on without the standby, and shows the loss.

@@ -35,10 +35,11 @@ A restored writer takes no writes while the standby is away or the link is pause
 
 [The standby is the last replica](../last-replica.md) closes a backup by its disks, whatever the stamps say: they come from a running broker under another boot, or their files were copied.
 `WritersDiskIT` and `cases/logs/restored_writer_lacks.py` now wait for `writer-in-doubt`, and need the operator's word before the backup writes.
-A cold image of every disk, the controllers' too, restored block by block shows neither sign. The standby still keeps its copy from it. That remainder is reasoned, not staged.
+A cold image of every disk, the controllers' too, restored block by block shows neither sign. The standby still keeps its copy from it.
 
 ## Since 0.5.1
 
 The writer's own words raise the stamp that the witness names, so the standby's line to it no longer matters. `LostStampsTest` fails without that. The two tests that need a backup which writes now isolate it, and vouch.
 
 If neither cluster has reached the witness since the image, both the image and the witness are just as they would be after a plain restart with a dead standby. That writer must write, so no default can close it.
+`AlikeHistoriesTest` has that as an expected failure.

@@ -1,6 +1,6 @@
 # A synchronous link overdraws its throttle
 
-State: fixed
+State: fixed in part
 Found by: a whole run of the suite, once `groups/own_groups.py` ran on a default link
 
 ## How it showed
@@ -17,4 +17,9 @@ A copy that is behind asks for an eighth of the limit in each answer, or 256 KiB
 
 ## Test
 
-`cases/links/throttle_is_overdrawn.py`.
+`cases/links/throttle_is_overdrawn.py`. It fails above 5 MB, and ends as an expected failure above 1 MB.
+
+## Left
+
+A smaller answer than 256 KiB would help only with small batches, since each answer has a whole one. Fewer requests under way would delay the receipts of every other copy on that connection.
+The cure is a connection of its own for a throttled backlog, with one request at a time. None of the three was built.

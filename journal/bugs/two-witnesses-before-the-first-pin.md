@@ -18,6 +18,7 @@ A writer that dies before both clusters have met the witness needs `--vouch-peer
 
 ## Test
 
+`by-hand/two_witnesses_before_the_pin.py` has it on processes: 0.5.0 gave two writers, and now the failover is refused. One run each.
 Two stories of `PinnedWitnessTest` fail without it. The random runs now bring the twin from the start, and alter and delete the link beside it.
 
 The weakened rule `ARMS_AT_ONCE` then broke nothing in 20,000 seeds. Its stand-in dropped the pin, and settling a new one made up for it. It now keeps the pin. My first guess, a fault aimed at that moment, did not help alone, and stays in the runs.

@@ -18,7 +18,7 @@ Each message is stored with its link until it has arrived or is given up, and an
 
 ## Test
 
-`cases/platform/settings_are_obeyed.py`.
+`cases/platform/settings_are_obeyed.py`. Its last step, run alone on 0.5.0 with a receiver that answered 503, failed: the event was never sent.
 
 ## Cost
 

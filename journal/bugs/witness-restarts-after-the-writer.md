@@ -1,6 +1,6 @@
 # No lossless failover if the witness restarts after the writer's death
 
-State: open; no fix can exist for the witness's restart while it stores nothing, and [one is left to try](../arguments-checked-0.5.1.md) for the standby's
+State: open; no fix can exist for the witness's restart while it stores nothing, and the attempt for the standby's failed
 IDs: 0.5.0 K75
 Found by: a model reading the project's records
 
@@ -23,6 +23,17 @@ The standby and the new witness know the same in both, so the failover cannot be
 | Give the witness a disk | An old disk would hide a degraded lease. Callers could expose it as they do [an old memory](witness-resumed-from-a-snapshot.md), but the one who knows is dead |
 | Trust a restarted standby that has the witness's stamp | A stamp is a second old, so a backup of that second has it too |
 
+## The attempt for the standby
+
+A standby whose writer is silent would sync, and leave one mark on its disks and at the witness. Disks with the witness's mark would be whole. `RestartedStandbyTest` runs the real failover with a stand-in for that mark.
+It makes the plain restart lossless. It also breaks `LOSSLESS_TAKES_NOTHING_BACK`:
+
+1. An image is taken of the marked standby.
+2. Both clusters lose the witness. The writer returns on the standby's lease, takes writes, and dies.
+3. The standby goes back to the image, and reaches the witness, which still has the mark.
+
+To be safe the standby would have to refuse every lease until the witness has dropped the mark. But a writer is promised to resume with its standby alone. So nothing went into the product.
+
 ## Test
 
-`cases/flips/witness_restarts_after_the_writer.py` is an expected failure.
+`cases/flips/witness_restarts_after_the_writer.py` is an expected failure, and so is `RestartedStandbyTest`'s first story.

@@ -19,3 +19,5 @@ An old writer that has restarted, or had no answer since the snapshot, has nothi
 ## Test
 
 `PinnedWitnessTest`, which fails without it. It was not staged on a real machine.
+
+`AlikeHistoriesTest` has the old writer that has restarted, as an expected failure. Both are shown only in the simulation, since no sandbox can put a process back to an old memory.

@@ -18,7 +18,8 @@ def check():
         time.sleep(3)
         copied = sum(file.stat().st_size for file in Path(nodes(p, "west")[0]["log_dir"]).glob("large-0/*.log"))
         need(copied < 5_000_000, f"{copied} bytes crossed in seconds")
+        need(copied < 1_000_000, f"the answers under way overdrew the limit: {copied} bytes crossed")
         return f"the throttle let {copied} bytes cross"
 
 
-main(check)
+main(check, known="the answers under way overdrew", race=True)

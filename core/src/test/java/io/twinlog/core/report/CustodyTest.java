@@ -49,6 +49,24 @@ class CustodyTest {
         }
     }
 
+    /** Asserts the bug; journal/bugs/backup-behind-a-cut-line.md says why it stays. */
+    @Test
+    void knownIssueASnapshotFromAfterTheWitnessLastHeardPassesForWhole() {
+        Life life = new Life(0, Weakness.NONE);
+        life.write();
+        long lastHeard = life.witness;
+        List<Volume> snapshot = life.disks.stream().map(Volume::image).toList();
+        life.write();
+
+        life.witness = lastHeard;
+        life.disks.clear();
+        life.disks.addAll(snapshot);
+        life.start();
+
+        assertThat(life.disks).noneMatch(disk -> disk.records.contains(life.written));
+        assertThat(life.custody.isProven()).isTrue();
+    }
+
     private static List<Integer> falseProofs(Weakness weakness) {
         return IntStream.range(0, SEEDS)
                 .filter(seed -> new Life(seed, weakness).provesFalsely())
