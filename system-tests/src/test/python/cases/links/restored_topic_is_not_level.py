@@ -1,10 +1,11 @@
 """A deleted topic is restored into a link that never degrades, and that region dies while the topic is being copied. Its
-records were all acknowledged, so the failover must not pass for lossless. Once the copy is whole, it does."""
+records were all acknowledged, so the failover must not pass for lossless. Once the copy is whole, it does.
+Meanwhile readers get all of it."""
 
 import os
 
 from deleting import kept_copies, plain_failover, send_signal
-from lib import admin, committed, main, need, pair, patiently, until, write
+from lib import admin, committed, main, need, pair, patiently, read, until, write
 from linking import commit
 from nodes import nodes
 from synchronous import await_zero_loss, high_watermark, make_synchronous
@@ -27,6 +28,8 @@ def check():
 
         p.act("slow", "west", "--to", "east", "--rate", "100KB")
         p.command("link restore-topic", p.west, "--topic", "orders")
+        shown = len(read(p.west, "orders"))
+        need(shown == COUNT, f"a reader is told that the restored topic ends after {shown} of {COUNT} records")
         send_signal(nodes(p, "west"))
         if plain_failover(p.east):
             need(False, f"a lossless failover kept {high_watermark(p.east, 'orders')} of {COUNT} restored records")
