@@ -1,13 +1,17 @@
 """A deleted topic comes back with its group's last offset: if the group is in another link, and if it committed while the
-link was paused. In that case both the writer's copy and the standby's must have it."""
+link was paused. In that case both the writer's copy and the standby's must have it. A topic whose records had all been
+deleted comes back too, and the offset of a group that was deleted a minute earlier does not."""
 
 import time
 
-from deleting import kept_copies
-from lib import admin, committed, main, named, need, pair, patiently, until, write
-from linking import await_ready, commit, create_topics, link
+from confluent_kafka import TopicPartition
 
-TOPICS = ("b-other-link", "a-paused")
+from deleting import kept_copies
+from lib import admin, committed, expect, main, named, need, pair, patiently, until, write
+from linking import await_ready, commit, create_topics, link
+from synchronous import high_watermark
+
+TOPICS = ("b-other-link", "a-paused", "a-drained")
 
 
 def delete(p, topic):
@@ -16,12 +20,40 @@ def delete(p, topic):
     until(lambda: topic in kept_copies(p, p.west), "the kept copy")
 
 
+def drained_comes_back(p):
+    tool = admin(p.east)
+    (deleted,) = tool.delete_records([TopicPartition("a-drained", 0, 50)]).values()
+    deleted.result(60)
+    tool.delete_topics(["a-drained"])["a-drained"].result(60)
+    if expect("a-drained" in kept_copies(p, p.west), "a topic without records is not kept"):
+        p.command("link restore-topic", p.west, "--topic", "a-drained", "--as", "drained")
+        found = high_watermark(p.west, "drained"), committed(p.west, "a-billing", "drained")
+        expect(found == (50, 30), f"a topic without records came back with this end and offset: {found}")
+
+
+def delete_group(p):
+    write(p.east, "a-searched", named("order", 0, 50))
+    patiently(lambda: commit(p.east, "a-search", "a-searched", 40))
+    tool = admin(p.east)
+    tool.delete_consumer_groups(["a-search"])["a-search"].result(60)
+    return time.monotonic()
+
+
+def group_stays_deleted(p, since):
+    time.sleep(max(0, since + 61 - time.monotonic()))
+    delete(p, "a-searched")
+    p.command("link restore-topic", p.west, "--topic", "a-searched", "--as", "searched")
+    offset = committed(p.west, "a-search", "searched")
+    expect(offset < 0, f"a deleted group came back with offset {offset}")
+
+
 def check():
     with pair("--no-link", "--combined") as p:
-        create_topics(p, *TOPICS, "a-stays", "b-stays")
+        create_topics(p, *TOPICS, "a-searched", "a-stays", "b-stays")
         for name in "ab":
             link(p, name, "--mode", "sync", "--topics", f"{name}-.*", "--groups", f"{name}-.*")
         await_ready(p.west, "a", "b")
+        since = delete_group(p)
         for topic in TOPICS:
             write(p.east, topic, named("order", 0, 50))
             patiently(lambda: commit(p.east, "a-billing", topic, 50 if topic == "a-paused" else 30))
@@ -42,6 +74,8 @@ def check():
                 p.command("link restore-topic", servers, "--topic", topic, "--as", f"saved-{topic}")
                 offsets[cluster, topic] = committed(servers, "a-billing", f"saved-{topic}")
         need(set(offsets.values()) == {30}, f"the group had committed 30 in each, and has {offsets}")
+        drained_comes_back(p)
+        group_stays_deleted(p, since)
         return "each copy has its group's offset"
 
 

@@ -63,8 +63,8 @@ final class DeletedCopies {
         this.notes = notes;
     }
 
-    /** Blocks. A copy that is known to be empty is dropped. One that the controller refuses stays where it is. */
-    void setAside(Link link, List<TopicSpec> copies, Map<UUID, Outlasting> outlasting) {
+    /** Blocks. A copy that is known never to have had a record is dropped. One that the controller refuses stays where it is. */
+    void setAside(Link link, List<TopicSpec> copies, WriterCatalog.Offer writer, long offeredMs) {
         Steps.Reconciled contents = look(link, copies);
         Map<String, List<Suffix>> ranges = contents.suffixes().stream().collect(Collectors.groupingBy(Suffix::topic));
         List<UUID> empty = new ArrayList<>();
@@ -72,7 +72,10 @@ final class DeletedCopies {
         long now = System.currentTimeMillis();
         for (TopicSpec copy : copies) {
             List<Suffix> held = ranges.getOrDefault(copy.name(), List.of());
-            if (held.isEmpty() && contents.done().containsAll(TopicSpec.partitionsOf(List.of(copy)))) {
+            Map<Integer, Mark> marks = marks(link, copy);
+            if (held.isEmpty()
+                    && contents.done().containsAll(TopicSpec.partitionsOf(List.of(copy)))
+                    && marks.values().stream().allMatch(mark -> mark.position().offset() == 0)) {
                 empty.add(copy.id());
             } else {
                 successor(metadata, copy.id())
@@ -85,10 +88,11 @@ final class DeletedCopies {
                                 copy.settings(),
                                 held,
                                 null,
-                                marks(link, copy),
+                                marks,
                                 false,
                                 false,
-                                outlasting.get(copy.id()))));
+                                writer.outlasting().get(copy.id()),
+                                writer.leaving().contains(copy.id()) ? offeredMs : 0)));
             }
         }
         if (!empty.isEmpty()) {
@@ -137,7 +141,8 @@ final class DeletedCopies {
                     ends,
                     true,
                     false,
-                    outlasting.get(topic.id())));
+                    outlasting.get(topic.id()),
+                    now));
         }
         Map<String, String> refused = kept.isEmpty() ? Map.of() : keep(link, kept, now);
         if (!refused.isEmpty()) {

@@ -25,6 +25,7 @@ public interface DeletedTopics {
      * @param own whether the writer kept it, since its standby lacked a part
      * @param provisional whether the offsets are from a shadow that had yet to reach the deletion
      * @param outlasting the transactions that were open at the deletion, as far as this cluster was told of them
+     * @param aliveMs when the writer still had the topic, by its clock, if that was just before the deletion; otherwise 0
      */
     record Kept(
             UUID id,
@@ -38,15 +39,40 @@ public interface DeletedTopics {
             @Nullable Map<Integer, Mark> marks,
             boolean own,
             boolean provisional,
-            @Nullable Outlasting outlasting) {
+            @Nullable Outlasting outlasting,
+            long aliveMs) {
         public Kept with(List<GroupOffset> collected, boolean early) {
             return new Kept(
-                    id, link, topic, topicId, deletedMs, settings, ranges, collected, marks, own, early, outlasting);
+                    id,
+                    link,
+                    topic,
+                    topicId,
+                    deletedMs,
+                    settings,
+                    ranges,
+                    collected,
+                    marks,
+                    own,
+                    early,
+                    outlasting,
+                    aliveMs);
         }
 
         public Kept with(@Nullable Outlasting known) {
             return new Kept(
-                    id, link, topic, topicId, deletedMs, settings, ranges, offsets, marks, own, provisional, known);
+                    id,
+                    link,
+                    topic,
+                    topicId,
+                    deletedMs,
+                    settings,
+                    ranges,
+                    offsets,
+                    marks,
+                    own,
+                    provisional,
+                    known,
+                    aliveMs);
         }
     }
 

@@ -41,10 +41,15 @@ public final class LastOffsets {
     private final Map<Key, Long> removedMs = new HashMap<>();
     private final Map<Long, List<Written>> open = new HashMap<>();
 
+    private final long aliveMs;
     private final long noticedMs;
 
-    /** @param noticedMs when this cluster set its copy aside. A protected writer deletes the topic only after that */
-    public LastOffsets(long noticedMs) {
+    /**
+     * @param aliveMs when the writer is last known to have had the topic; 0 if never
+     * @param noticedMs when this cluster set its copy aside. A protected writer deletes the topic only after that
+     */
+    public LastOffsets(long aliveMs, long noticedMs) {
+        this.aliveMs = aliveMs;
         this.noticedMs = noticedMs;
     }
 
@@ -91,7 +96,7 @@ public final class LastOffsets {
         // A group that only read a successor says nothing of when this topic went.
         long deletedMs = last.keySet().stream()
                 .mapToLong(key -> removedMs.getOrDefault(key, 0L))
-                .reduce(0, Math::max);
+                .reduce(aliveMs, Math::max);
         Map<Key, Written> chosen = new HashMap<>(last);
         chosen.keySet().removeIf(key -> deletedMs - removedMs.getOrDefault(key, deletedMs) >= APART_MS);
         if (!pastDeletion) {

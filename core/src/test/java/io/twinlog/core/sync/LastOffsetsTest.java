@@ -4,12 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.twinlog.core.call.DeletedTopics.GroupOffset;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class LastOffsetsTest {
     private static final long NOTICED_MS = 1_000_000;
 
-    private final LastOffsets last = new LastOffsets(NOTICED_MS);
+    private final LastOffsets last = new LastOffsets(0, NOTICED_MS);
 
     @Test
     void theTopicsDeletionRemovesNoOffsetButAnEarlierRemovalStands() {
@@ -18,6 +19,23 @@ class LastOffsetsTest {
         last.removed("gone", 0, 1_000);
         last.removed("billing", 0, 600_000);
         assertThat(last.offsets(true)).containsExactly(offset("billing", 5));
+    }
+
+    @Test
+    void anEarlierRemovalStandsWhereNoOtherGroupDatesTheDeletion() {
+        assertThat(afterALoneRemoval(new LastOffsets(NOTICED_MS, NOTICED_MS))).isEmpty();
+    }
+
+    /** journal/bugs/restore-revives-deleted-offsets.md */
+    @Test
+    void knownIssueAStandbyThatHeardLateTakesALoneRemovalForTheTopics() {
+        assertThatThrownBy(() -> assertThat(afterALoneRemoval(last)).isEmpty()).hasMessageContaining("gone");
+    }
+
+    private static List<GroupOffset> afterALoneRemoval(LastOffsets last) {
+        last.committed(offset("gone", 1), 0, -1, true);
+        last.removed("gone", 0, 1_000);
+        return last.offsets(true);
     }
 
     @Test

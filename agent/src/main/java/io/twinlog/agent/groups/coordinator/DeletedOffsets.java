@@ -134,7 +134,8 @@ public final class DeletedOffsets {
             return;
         }
         for (Kept kept : byName.getOrDefault(key.topic(), List.of())) {
-            LastOffsets last = found.computeIfAbsent(kept.id(), id -> new LastOffsets(kept.deletedMs()));
+            LastOffsets last =
+                    found.computeIfAbsent(kept.id(), id -> new LastOffsets(kept.aliveMs(), kept.deletedMs()));
             if (decoded.value() == null) {
                 last.removed(key.group(), key.partition(), record.timestamp());
                 continue;
