@@ -4,9 +4,11 @@ import glob
 import os
 import shutil
 import signal
+import time
 
 from lib import attempt, main, named, need, pair, read, say, twinlog, until, write
 from restores import await_problem
+from synchronous import Attempt
 
 VALUES = [value + "x" * 1000 for value in named("v", 0, 400)]
 
@@ -35,8 +37,21 @@ def serve(p, folder):
     return servers, int(open(f"{folder}/served").read())
 
 
+def runs(pid):
+    return bool(glob.glob(f"/proc/{pid}/task/*/fd/*"))
+
+
 def await_ended(pid):
-    until(lambda: not glob.glob(f"/proc/{pid}/task/*/fd/*"), "the clone's node ended")
+    until(lambda: not runs(pid), "the clone's node ended")
+
+
+def ends_before_it_shrinks(pid, segment):
+    with open(segment) as file:
+        size = os.fstat(file.fileno()).st_size
+        while os.fstat(file.fileno()).st_size == size:
+            time.sleep(0.02)
+    time.sleep(0.1)  # A process gives up its lock a moment before its other files.
+    need(not runs(pid), "it runs")
 
 
 def check():
@@ -81,8 +96,10 @@ def check():
         p.act("restore", "east")
         p.act("start", "east")
         await_problem(p.east, "writer-restored")
+        in_time = Attempt(lambda: ends_before_it_shrinks(pid, f"{logs}/t-0/{0:020}.log"))
         p.command("link accept-restore", p.east)
         need(ending(p, folder)[0] == "void", "a truncated clone is not void")
+        need(in_time.succeeded(), "the clone went on serving a file that the standby had truncated")
         await_ended(pid)
 
         p.settle()

@@ -106,7 +106,11 @@ public record CloneFolder(Path path) {
 
     /** Gives up on a node that is frozen, which stops when it wakes. */
     public void awaitStopped() {
-        long deadline = System.nanoTime() + STOP_LIMIT.toNanos();
+        awaitStopped(STOP_LIMIT);
+    }
+
+    public void awaitStopped(Duration limit) {
+        long deadline = System.nanoTime() + limit.toNanos();
         while (isRunning() && deadline - System.nanoTime() > 0) {
             LockSupport.parkNanos(POLL.toNanos());
         }

@@ -57,7 +57,7 @@ import org.apache.kafka.storage.internals.log.LogDirFailureChannel;
 
 /** Makes this broker's part of a clone from the logs that it leads, in the steps that the driver calls for. */
 final class CloneBuild {
-    /** With the writer away no newer point comes, and the clone has what a failover would. */
+    /** With the writer away no newer point comes, and the clone has what a lossy failover would. */
     private static final Duration POINT_WAIT = Duration.ofSeconds(10);
 
     private static final Duration POLL = Duration.ofMillis(50);
@@ -103,7 +103,7 @@ final class CloneBuild {
         List<Leader> leaders = Leader.of(broker, link());
         leaders.forEach(leader -> startsBefore.put(leader.id(), leader.log().logStartOffset()));
         leaders.forEach(leader -> leader.shared(() -> true, () -> ClonedLog.closeSegment(leader.log())));
-        awaitPoint(leaders);
+        boolean covered = awaitPoint(leaders);
         Map<String, String> advertised = new LinkedHashMap<>();
         CloneSettings.advertised(broker.server().config())
                 .forEach(each -> advertised.put(
@@ -121,7 +121,8 @@ final class CloneBuild {
                 folder().path().toString(),
                 CloneSettings.ports(broker.server().config()),
                 advertised,
-                broker.metadataOffset());
+                broker.metadataOffset(),
+                covered);
     }
 
     /** It will hold the broker's settings, so only the broker's user may enter it. */
@@ -138,7 +139,7 @@ final class CloneBuild {
         throw new Refusal("No folder can be made beside or in " + logDir + "; check its permissions.");
     }
 
-    private void awaitPoint(List<Leader> leaders) {
+    private boolean awaitPoint(List<Leader> leaders) {
         Link link = link();
         List<BooleanSupplier> awaited = new ArrayList<>();
         for (Leader leader : leaders) {
@@ -159,6 +160,7 @@ final class CloneBuild {
         do {
             awaited.removeIf(BooleanSupplier::getAsBoolean);
         } while (!awaited.isEmpty() && pausesBefore(deadline));
+        return awaited.isEmpty();
     }
 
     private boolean pausesBefore(long deadlineNanos) {

@@ -21,8 +21,10 @@ interface CloneCalls {
      * @param ports every port that the broker binds or advertises
      * @param advertised by listener
      * @param metadataOffset of a view that has such a point
+     * @param covered whether that point came in time
      */
-    record Prepared(String folder, Set<Integer> ports, Map<String, String> advertised, long metadataOffset) {}
+    record Prepared(
+            String folder, Set<Integer> ports, Map<String, String> advertised, long metadataOffset, boolean covered) {}
 
     /** Comes before the logs are cloned, so that no offset is past input whose results are missing. */
     record CloneOffsets(String id, Map<String, StoredPoint.Piece> point) implements Call<ClonedOffsets> {}

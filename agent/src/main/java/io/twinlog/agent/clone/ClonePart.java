@@ -31,6 +31,7 @@ record ClonePart(CloneFolder folder, CloneFolder.Terms terms, Loop clock) {
 
     private static final String WATERMARKS = "replication-offset-checkpoint";
     private static final Duration CHECKPOINT_WAIT = Duration.ofSeconds(5);
+    private static final Duration STOP_WAIT = Duration.ofSeconds(1);
     private static final Duration POLL = Duration.ofMillis(50);
 
     /**
@@ -57,17 +58,32 @@ record ClonePart(CloneFolder folder, CloneFolder.Terms terms, Loop clock) {
         }
     }
 
-    /** The standby truncates a closed segment when it follows an unclean election, or rejoins. It never waits for a clone. */
+    /** The standby truncates a closed segment when it follows an unclean election, or rejoins. */
     Optional<Ending> ending() {
         return folder.read(Ending.class)
-                .or(() -> folder.read(Origin.class)
-                        .flatMap(Origin::changed)
-                        .map(file -> new Ending(
-                                CloneFolder.time(clock.wallMillis()),
-                                "the standby truncated " + file.getParentFile().getName()
-                                        + ", whose files the clone shares",
-                                true)))
+                .or(() -> folder.read(Origin.class).flatMap(Origin::changed).map(this::truncation))
                 .or(() -> folder.ending(clock.wallMillis()));
+    }
+
+    private Ending truncation(File segment) {
+        return new Ending(
+                CloneFolder.time(clock.wallMillis()),
+                "the standby truncated " + segment.getParentFile().getName() + ", whose files the clone shares",
+                true);
+    }
+
+    /** Has the node stop first if it shares the segment. The standby waits only once, and not for a node that is frozen. */
+    void beforeTruncation(Path segment) throws IOException {
+        Path name = segment.subpath(segment.getNameCount() - 2, segment.getNameCount());
+        for (Path logDir : logDirs()) {
+            Path own = logDir.resolve(name);
+            if (Files.exists(own)
+                    && Files.isSameFile(own, segment)
+                    && folder.read(Ending.class).isEmpty()) {
+                folder.end(truncation(segment.toFile()));
+                folder.awaitStopped(STOP_WAIT);
+            }
+        }
     }
 
     /** Stops the node and frees the disk. The tally stays until the driver has recorded it. */

@@ -124,7 +124,7 @@ final class CloneRounds {
                 topics.size(),
                 partitions.size(),
                 failover(status, aborted),
-                leftOut(view));
+                leftOut(view, status.zeroLoss() && !parts.values().stream().allMatch(Prepared::covered)));
     }
 
     private <R> Map<Integer, R> askAll(Call<R> call) {
@@ -219,7 +219,7 @@ final class CloneRounds {
         return new RehearsalReport.Failover(false, status.protection(), status.doubt(), status.lossMs(), lost, aborted);
     }
 
-    private List<String> leftOut(LinkView view) {
+    private List<String> leftOut(LinkView view, boolean lacksConfirmed) {
         List<String> names = view.topics(link).stream().map(TopicImage::name).toList();
         Map<String, List<String>> missing = new LinkedHashMap<>();
         missing.put(
@@ -236,6 +236,10 @@ final class CloneRounds {
 
         List<String> lines =
                 new ArrayList<>(List.of("How running clients follow a flip, and replication within the cluster."));
+        if (lacksConfirmed) {
+            lines.add("The last confirmed commits of transactions and offsets, and the records after them, "
+                    + "for which the writer gave no recovery point. A real failover keeps them.");
+        }
         missing.values().removeIf(List::isEmpty);
         missing.forEach((what, which) -> lines.add(what + ": " + Names.first(which) + "."));
         return lines;

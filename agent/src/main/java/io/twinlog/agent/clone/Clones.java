@@ -15,6 +15,7 @@ import io.twinlog.agent.clone.CloneCalls.RemoveClone;
 import io.twinlog.agent.clone.CloneCalls.ReviewClone;
 import io.twinlog.agent.clone.CloneCalls.Tally;
 import io.twinlog.agent.clone.CloneCalls.TallyClone;
+import io.twinlog.agent.mirror.Mirror;
 import io.twinlog.client.CloneFolder;
 import io.twinlog.core.NoAnswer;
 import io.twinlog.core.Refusal;
@@ -41,6 +42,7 @@ public final class Clones implements Component {
 
     private final Broker broker;
     private final Loop loop;
+    private final Object truncating = new Object();
     private @Nullable CloneBuild build;
     private boolean watching;
     /** For status, which must not wait for a step. */
@@ -68,6 +70,20 @@ public final class Clones implements Component {
         broker.health().register(this::report);
     }
 
+    /** Comes under a log's lock, which a step may be waiting for. */
+    private void beforeTruncation(Path segment) {
+        try {
+            ClonePart part = part().orElse(null);
+            if (part != null) {
+                synchronized (truncating) {
+                    part.beforeTruncation(segment);
+                }
+            }
+        } catch (IOException | RuntimeException e) {
+            LOG.warn("The rehearsal's clone could not be stopped before a truncation: {}", e.toString());
+        }
+    }
+
     private void report(Link link, Health.Report report) {
         CloneFolder.Terms terms = running;
         if (terms != null) {
@@ -91,6 +107,7 @@ public final class Clones implements Component {
 
     @Override
     public synchronized void start() {
+        broker.service(Mirror.class).beforeTruncating(this::beforeTruncation);
         if (CloneFolder.find(broker.server().config().logDirs()).isPresent()) {
             watchSoon();
         }
