@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.FileRecords;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.Records;
@@ -73,6 +74,12 @@ public final class SuffixAnswers implements Component {
             }
             for (var partition : topic.partitions()) {
                 if (consumer
+                        && partition.errorCode() == Errors.OFFSET_OUT_OF_RANGE.code()
+                        && (Clients.isJava(request.context()) || Clients.isLibrdkafka(request.context()))
+                        && mayBeShort(broker, link, new TopicPartition(name, partition.partitionIndex()))) {
+                    // These check their position after the rejoin. Others notice a truncation only by this error.
+                    partition.setErrorCode(Errors.OFFSET_NOT_AVAILABLE.code());
+                } else if (consumer
                         && FetchResponse.recordsSize(partition) > 0
                         && (link.phase().writerSide()
                                 || awaitsTruncation(
@@ -102,6 +109,13 @@ public final class SuffixAnswers implements Component {
         return link.phase() == Phase.DEPOSED
                 || link.phase() == Phase.REJOINING
                 || (link.phase().takesWrites() && !broker.service(Leases.class).holds(link));
+    }
+
+    /** An old writer may have lost records with its power that a lossless failover has kept. Its end then tells of no truncation. */
+    static boolean mayBeShort(Broker broker, @Nullable Link link, TopicPartition partition) {
+        return link != null
+                && link.spec().synchronous()
+                && (link.phase() == Phase.DEPOSED || awaitsTruncation(broker, link, partition));
     }
 
     /** An old writer's log has lost its suffix once it has a record of the new writer, or the rejoin has ended. */
