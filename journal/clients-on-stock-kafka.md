@@ -9,6 +9,7 @@ Several stalls were called the client's from its source alone. `by-hand/on_stock
 | K184 | A broker stops and starts three times under `listTransactions` | **The same.** "Unexpected key set", 17 times. That lists fail for 5 s after a flip is [our choice](bugs/short-lists.md) |
 | K123 | An unclean election in 400 partitions with four new leaders, and `auto.offset.reset=none` | **In part.** The five consumers logged four discarded errors, and had all read on after 31 s. That is far from 12,000 partitions and 48 leaders, and minutes were not seen |
 | K118 | The frozen brokers, under five Streams applications with short timeouts and a trigger of 2 s | **No.** All worked again within 21 s. None died, also at the 8 s of silence |
+| A lead | A follower is frozen, and a client looks up the greatest timestamp | **The same.** It gets offset -1 while the newest record is above the high watermark |
 | K121 | Ten threads with `group.protocol=streams` are stopped three times for 48 s | **No.** None died in 30 dismissals |
 | K121 | `by-hand/streams_fenced_twice.py`: the same on two brokers with sessions of 2 s, and the group's coordinator wakes 50 to 500 ms after the threads | **The same.** In 150 dismissals one died of "Consumer is not subscribed", and 20 of `InvalidTxnStateException` |
 

@@ -35,7 +35,15 @@ A model testing this found three flaws in its first form (`MergePlanTest`). A ne
 And a grant that the writer deleted and made again, as tools do, stayed away from the standby. Its stamp there now says that it was `forfeited`, and only such a grant comes back.
 `revocation_of_a_mighty_user.py` fails without this.
 
+At first the new driver also confirmed the revocation that it had put off. The same case holds the writer's first call back with a proxy, and fails once that mend is taken out.
+
 ## Left
 
-Its password and its rights on the cluster are each cluster's own, and nothing compares them.
+Its password and its rights on the cluster are each cluster's own, and nothing compares them. `revocation_of_a_mighty_user.py` ends as the expected failure for the password. Neither cure was built:
+
+| Option | Why not |
+|---|---|
+| Let them cross | The manual promises that they do not, and it is this file's first bug again |
+| Have `check` name a newer password | Two clusters salt the same password differently, so only the times can be compared. They would accuse an operator who changed the standby first, as following clients need |
+
 A revocation from 0.5.0 looks the same whether the standby's grant came before or after it, since that has no stamp. `check` fails until an operator decides, and `MergePlanTest` expects it.

@@ -1,6 +1,6 @@
 # A backup did not know the other cluster under its new ID
 
-State: fixed
+State: fixed; secure-8 still needs a step by hand
 IDs: secure-6, secure-7, secure-8
 Found by: a model testing backups and restores
 
@@ -21,4 +21,8 @@ The backup went on dialling the old ID, and an answer under another ID counted a
 
 ## Test
 
-`cases/links/backup_before_a_new_cluster_id.py`, and `backup_of_an_earlier_link.py` beside it. That ends as the expected failure for the step by hand.
+`cases/links/backup_before_a_new_cluster_id.py`, and `backup_of_an_earlier_link.py` beside it. Both fail on 0.5.0, the first already at the vouched failover. The second ends as the expected failure for the step by hand.
+
+## Left
+
+`replace-standby` could delete the earlier link itself, since the writer lists the links that it has deleted. That was not built. It would be a new call by which one cluster ends another's link, past the checks that guard an only copy, and the simulation has no such step.

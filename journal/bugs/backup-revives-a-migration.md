@@ -22,7 +22,7 @@ The mark is made only after the opening is stored, so no late request can bring 
 
 ## Test
 
-`cases/migration/backup_from_a_migration.py`, which is the finder's script. `late_lifting.py` restores a backup from between two cut-overs, and `CutoverTest` fails without the mark.
+`cases/migration/backup_from_a_migration.py`, which is the finder's script, and fails on ac724613. `late_lifting.py` restores a backup from between two cut-overs. It and `CutoverTest` fail without the mark.
 
 ## Cost
 

@@ -18,7 +18,7 @@ The driver makes a TLS handshake with each voter every 30 s. A call that returns
 
 ## Test
 
-`cases/permissions/controller_certificate.py`.
+`cases/permissions/controller_certificate.py`, which fails on 0.5.0.
 
 ## Left
 

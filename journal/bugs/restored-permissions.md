@@ -23,10 +23,11 @@ But a writer that cannot log in to the standby served a revoked user for as long
 
 A standby's backup from its last two stamps, or from behind a cut line, passed for new. So did any backup if the writer was restored too and the witness then restarted, which the simulation reached [at seed 2231](../only-a-named-cause-degrades.md#checks).
 A broker whose files are copies now refuses the witness's word. That alone would miss a volume's snapshot, so a standby's brokers also raise the pulse that a writer's do, and take the word only if their disks have the last one.
-The simulation has no disks' pulses, and this rule is not in it. Left: a snapshot since the witness last heard of the standby, which is once a second, or any once the witness has restarted.
+In the simulation `ANY_DISK_IS_CURRENT` weakens this rule, and breaks `OLD_METADATA_SERVES_NOBODY`; raising the pulse is a stand-in there. Left: a snapshot since the witness last heard of the standby, which is once a second, or any once the witness has restarted.
 
 A broker that is not confirmed also hangs up on a request that describes a linked group or topic by name: its members, settings, partitions or producers.
 It still lists the names of groups, and answers Metadata, which has topics' partitions. A short list would be a wrong answer, and an error for one topic makes a Java group rebalance.
+Hanging up on Metadata that names a linked topic was built and dropped. After an ordinary restart behind a cut line, an entitled client then got no metadata within 20 s, and a client asks for its unlinked topics in the same request. A revoked user would only have had to ask for all topics.
 
 ## Test
 

@@ -22,7 +22,7 @@ The refused 0.4.0 refused `link delete` unless `--widen-grants` was given. Keepi
 
 Without the agent a grant on `*` read Twinlog's topics, if the operator had not deleted them (0.5.0 K70). A cluster that has no link, such a grant and such a topic now denies everyone Read on the prefix `__twinlog` (`OwnTopicsDenial`).
 The denial goes when any of the three changes. Making it always was rejected: under `allow.everyone.if.no.acl.found` it could be the names' first ACL, and keep the operator from deleting the topics.
-So they are as open as any other name without ACLs there, and a grant that is made after the removal reads them.
+So they are as open as any other name without ACLs there, and a grant that is made after the removal reads them. `OwnTopicsDenialTest` expects that.
 
 ## Test
 
