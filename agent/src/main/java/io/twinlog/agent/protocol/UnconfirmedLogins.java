@@ -2,6 +2,7 @@ package io.twinlog.agent.protocol;
 
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Unconfirmed;
+import io.twinlog.agent.broker.Withdrawals;
 import io.twinlog.agent.fence.Listeners;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.sync.AccessScope;
@@ -15,7 +16,7 @@ import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.message.ConsumerGroupDescribeRequestData;
 import org.apache.kafka.common.message.DescribeConfigsRequestData;
 import org.apache.kafka.common.message.DescribeGroupsRequestData;
-import org.apache.kafka.common.message.DescribeProducersRequestData;
+import org.apache.kafka.common.message.DescribeProducersResponseData;
 import org.apache.kafka.common.message.DescribeTopicPartitionsRequestData;
 import org.apache.kafka.common.message.ShareGroupDescribeRequestData;
 import org.apache.kafka.common.message.StreamsGroupDescribeRequestData;
@@ -83,8 +84,9 @@ final class UnconfirmedLogins {
             case DESCRIBE_TOPIC_PARTITIONS ->
                 ((DescribeTopicPartitionsRequestData) asked)
                         .topics().stream().map(topic -> topic.name()).toList();
+            // The request's own list has another type in Kafka 4.3.
             case DESCRIBE_PRODUCERS ->
-                ((DescribeProducersRequestData) asked)
+                ((DescribeProducersResponseData) Withdrawals.answer(request).data())
                         .topics().stream().map(topic -> topic.name()).toList();
             case DESCRIBE_CONFIGS -> settingsOf(ConfigResource.Type.TOPIC, (DescribeConfigsRequestData) asked);
             default -> List.of();
