@@ -74,4 +74,4 @@ def check():
         return f"all {PRODUCERS} producers went on"
 
 
-main(check)
+main(check, known="producers had committed nothing", race=True)
