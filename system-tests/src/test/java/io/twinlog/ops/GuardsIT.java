@@ -123,6 +123,18 @@ class GuardsIT {
     }
 
     @Test
+    @Order(0)
+    void aWarningOfTheJvmStaysOutOfTheAnswer() throws Exception {
+        ProcessBuilder command = new ProcessBuilder(
+                System.getProperty("twinlog.root") + "/dist/target/twinlog/bin/twinlog", "--version");
+        command.environment().put("TWINLOG_OPTS", "-XX:+UseSerialGC -Xmx64m -Xmn128m");
+        assertThat(command.start().inputReader().lines().toList())
+                .singleElement()
+                .asString()
+                .startsWith("Twinlog ");
+    }
+
+    @Test
     @Order(3)
     void aTerminalIsAskedByNameEvenWhenTheOutputIsPiped() throws Exception {
         awaitPromotable(WEST, "main");

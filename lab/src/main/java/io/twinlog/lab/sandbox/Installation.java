@@ -47,7 +47,8 @@ public record Installation(Path home) {
     /** The JVM arguments that run the command line, up to the command's name. */
     List<String> commandLine() {
         List<String> arguments = new ArrayList<>(commandClasses().jvmArguments());
-        arguments.addAll(List.of("-Dtwinlog.home=" + home, "io.twinlog.cli.Twinlog"));
+        // The JVM's warnings would go to standard output.
+        arguments.addAll(List.of("-Xlog:disable", "-Dtwinlog.home=" + home, "io.twinlog.cli.Twinlog"));
         return arguments;
     }
 
