@@ -193,10 +193,10 @@ class LogSimulationTest {
 
     /** Expected to fail; journal/bugs/wide-waivers.md says why. */
     @ParameterizedTest
-    @CsvSource({"4061998, converges", "4074768, last-copy-kept"})
-    void knownIssueAnEmptiedReplicaLeavesNoCopy(long seed, String promise) throws Exception {
+    @CsvSource({"4061998, converges, TORN_SOURCE_LEAVES_A_TRANSACTION_OPEN", "4074768, last-copy-kept, NONE"})
+    void knownIssueAnEmptiedReplicaLeavesNoCopy(long seed, String promise, SimWeakening without) throws Exception {
         // That fix only turns the first seed's schedule away from this fault.
-        assertThat(run(SimWeakening.TORN_SOURCE_LEAVES_A_TRANSACTION_OPEN, seed))
+        assertThat(run(without, seed))
                 .hasValueSatisfying(failure -> assertThat(failure).startsWith(promise));
     }
 
