@@ -9,12 +9,15 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * The offsets that groups had on a topic before Kafka removed them with it, from one partition of an offsets log. A commit
- * without a topic ID may be for a later topic of that name, until a removal follows it. One that was removed before this
+ * without a topic ID may be for a later topic of that name, until a removal follows it. One that was removed well before this
  * cluster heard of the deletion may be any namesake's, so the lowest of those counts.
  */
 public final class LastOffsets {
     /** An offset that was removed so long before the topic was removed for a reason of its own. */
     private static final long APART_MS = TimeUnit.MINUTES.toMillis(1);
+
+    /** An asynchronous standby that is in touch hears of a deletion within this. */
+    private static final long NOTICE_MS = TimeUnit.SECONDS.toMillis(5);
 
     private record Key(String group, int partition) {}
 
@@ -77,7 +80,7 @@ public final class LastOffsets {
         Key key = new Key(group, partition);
         Written written = unsure.remove(key);
         if (written != null) {
-            Written rival = timeMs < noticedMs && removedMs.containsKey(key) ? last.get(key) : null;
+            Written rival = timeMs < noticedMs - NOTICE_MS && removedMs.containsKey(key) ? last.get(key) : null;
             put(rival == null ? written.confirmed() : rival.lower(written.confirmed()));
         }
         open.values().forEach(all -> all.replaceAll(each -> each.key().equals(key) ? each.confirmed() : each));

@@ -80,11 +80,11 @@ class LastOffsetsTest {
     }
 
     @Test
-    void aPredecessorDoesNotCountWhereTheStandbyDeletedFirst() {
+    void aPredecessorDoesNotCountWhereTheStandbyHeardAtOnce() {
         last.committed(offset("billing", 20), 0, -1, false);
         last.removed("billing", 0, 1_000);
         last.committed(offset("billing", 80), 2, -1, false);
-        last.removed("billing", 0, NOTICED_MS + 100);
+        last.removed("billing", 0, NOTICED_MS - 1_000);
 
         assertThat(last.offsets(true)).containsExactly(offset("billing", 80));
     }
