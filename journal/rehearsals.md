@@ -54,5 +54,5 @@ has written all its bytes in the minute before. That would grow with the unsynce
    The guard was not taken out, but its case requires the guard's own message.
 3. A topic that is deleted and made again on the clone is counted from the old one's end in `written`.
 4. The start rolls each busy copy. Like any roll, that leaves a producer snapshot with only each producer's last batch.
-5. A clone can serve from a truncated segment for up to 3 s before it is `void`.
+5. With the writer dead, a clone [lacks the last commits](bugs/rehearsal-lacks-the-last-commits.md).
 6. On Kubernetes, `serve` must run in the broker's pod, and the ports need Services.

@@ -110,7 +110,7 @@ Of the fifteen outside scripts for the losses, 14 passed on cfdb8f3b, once each.
 
 ## What is left
 
-- A flip wastes the first copy, and is refused while following clients use the topic.
+- A flip wastes the first copy, and is refused while following clients use the topic. A switchover could wait for the copy (0.5.0 K5), but 0.5.0's manual promises that it flips the rest, and a copy can take hours. So that was not built.
 - An addition that also removes names, or that the standby has a copy of, disarms for a moment, and no flip leaves it behind.
 - A synchronous link is not level for a second or two at the join. A failover just then leaves the topics closed, and the rejoin waits until they are opened or deleted. So it does once only some are opened.
 - A standby that fails over before it has heard of an addition is staged only in the simulation. The old writer's side is that of `rejoin_after_a_first_copy.py`.

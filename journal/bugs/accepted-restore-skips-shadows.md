@@ -25,6 +25,7 @@ In the test the topic and the shadows are nearly always held in one alignment, a
 | The one test in a loop, 8 rounds, half of them with suspensions | Passed |
 | Reading the logs of a round that passed | The shadows are truncated too, although the test commits nothing, and nothing waits for that |
 | The shadows' retry raised to 25 s | Failed at the same wait, with `writer-short` for `__consumer_offsets` |
+| Later, for 0.5.0 K176: the class once under `by-hand/jitter` on dc5c19ce, on a busy machine | Passed |
 
 ## Fix
 

@@ -22,6 +22,9 @@ It does so once Kafka has removed the later segments, since only a log's last se
 It is left out where the file system has no direct writes. Only a new file would help there, which means copying up to a segment for each replica. A standby's follower can still get
 such an answer at a cut, and fetches again.
 
+One way without direct writes was tried on a plain file on ext4 (0.5.0 K59): truncate to the start of the page, and write the rest again. Answers of 200 and 6,000 bytes stayed whole.
+Those of 60,000 got zeros in 20 of 20 tries, probably since the kernel had cached them in larger pages. It was dropped. Copying the segment was not tried.
+
 ## Test
 
 The case `unread_answer`, with a cut in an active and in a rolled segment. `SentPagesTest` expects the zeros where there is no direct write. A reader's checksum finds them, so it gets an error and no wrong record.

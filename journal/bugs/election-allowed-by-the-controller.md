@@ -24,4 +24,4 @@ While any node of the writer runs 0.5.0, brokers judge as before. The first form
 
 ## Test
 
-`logs/undone_election.py`.
+`logs/undone_election.py`. `DoubtedLogsTest` has the upgrade, and fails with the first form.

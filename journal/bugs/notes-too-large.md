@@ -24,4 +24,4 @@ Each step stored all of its notes in one commit.
 
 ## Cost
 
-None below those sizes. In 0.5.0, records that a forgotten election had discarded were not quarantined once their offsets were deleted (0.5.0 K195). Now, while the notes are at their limit, a copy that only a note could judge goes to quarantine whole if its log has had such an election. `ElectedLineagesTest` has the rule.
+None below those sizes. In 0.5.0, records that a forgotten election had discarded were not quarantined once their offsets were deleted (0.5.0 K195). Now, while the notes are at their limit, a copy that only a note could judge goes to quarantine whole if its log has had such an election. `ElectedLineagesTest` has the rule, and fails without it.

@@ -1,7 +1,7 @@
 # A deletion of records was shown before the standby had it
 
 IDs: keeps-3, in a form of the fix
-State: fixed
+State: fixed; a request that timed out can still take effect at a failover
 Found by: a model that read release 0.5.0 for further breaches of its rules
 
 ## How it showed
@@ -16,12 +16,17 @@ The writer deleted first, and only the answer waited.
 
 The standby stores the start before Kafka gets the request (`EarlyStarts`), [as for a topic](../the-standby-deletes-first.md). Holding the reads instead would have needed a memory that an election loses.
 
-A model testing that fix had the writer die after the standby had stored the start. The writer returned with the records, and a later switchover deleted them. The standby now takes such a start back once it hears a lower one from a new leader, or after 75 s (`UnappliedStarts`).
+A model testing that fix had the writer die after the standby had stored the start. The writer returned with the records, and a later switchover deleted them. The first mend took such a start back at a new leader, or after 75 s.
+That left a plain switchover: its fence refused the requests that were waiting, and the new writer then deleted offsets 59 to 66 all the same.
+The standby now asks the writer's leader what it has applied or still has under way (`UnappliedStarts`). It does so every 2 s while it hears a lower start, and before a switchover's cut.
+
+**Left:** if the line is cut just after the standby has stored a start, the request times out, and a lossless failover then applies it. The standby cannot tell that from a writer that applied it and showed it.
 
 ## Cost
 
-Each such request takes one more round trip and one write to the standby's metadata log. That was not measured. With `--degrade-after never` it frees no disk while the standby is away. A request that timed out may take effect at a flip in the next few seconds.
+Each such request takes one more round trip and one write to the standby's metadata log. That was not measured. With `--degrade-after never` it frees no disk while the standby is away. A switchover that meets such a request takes one more round trip, or 2 s if the old writer has fallen silent.
 
 ## Test
 
-`links/changes_wait_for_the_standby.py`, which used to require the new start behind the cut line. `links/writer_dies_in_a_deletion.py` has the start that is taken back for a new leader; the 75 s have no test.
+`links/changes_wait_for_the_standby.py`, which used to require the new start behind the cut line. `links/writer_dies_in_a_deletion.py` has the start that is taken back for a new leader.
+`links/switchover_refuses_a_deletion.py` fails without the question at the cut. `by-hand/failed_deletion_at_a_failover.py` is the expected failure.

@@ -20,3 +20,6 @@ So the watermark rises to the local mark. It needs a follower's fetch just as th
 ## Test
 
 `LeasedProtectionsTest`, which fails without the fix. The race has not been staged on real processes.
+
+Since 0.5.1 a second rule stands in the way (0.5.0 K95): [a rejoining writer serves no records](old-writer-serves-its-suffix.md) of a log that it has yet to truncate, wherever its watermark is.
+`logs/unacknowledged_suffix.py` passed once more on dc5c19ce. Nothing was run at the drill's size.

@@ -18,3 +18,9 @@ It now reads the log, and requires one of its own attempts at that offset and at
 ## Test
 
 None can be built without the failure. `CausesIT` is unchanged.
+
+## A further attempt
+
+For 0.5.0 K98, each class ran once under `by-hand/jitter` on dc5c19ce, with the machine's CPU 90% busy. Both passed.
+Reading found no race in the product, but three places that rest on time. `LinkDriverIT` requires a switchover's `fence` to last a whole lease, which needs the stopped broker to count still. It also expects no refusal but "already the writer" of three commands at once.
+`CausesIT` requires two drivers to agree on `loss_ms` within 1.5 s. None is shown to be the cause, so none was changed.

@@ -46,3 +46,12 @@ Both seeds were then traced (0.5.0 K102). Neither loses a record, and both stay 
   The partition stays closed rather than open without its records, which the old writer still has.
 - **4074768.** The restored old writer's log cannot be vouched for from offset 2, and that part goes to quarantine. Its compaction had relied on that part, so the first two offsets are no state that the log ever had, and are copied again.
   They are in the writer's history. Putting them in quarantine too would make `lost` count them.
+
+### The cures
+
+| Seed | Cure | Outcome |
+|---|---|---|
+| 4074768 | Quarantine all of a copy that its own compaction has spoilt | Tried in the simulation: the seed passes, and so do the first 60. Not kept: by reading, `lost` would count records that the writer has, and a replay would write them again. It needs a new kind of range, which 0.5.0 would take for a suffix |
+| 4061998 | The follower has its leader take it out of the ISR first | Not tried, for want of time. It needs a new call, and a change of the ISR that Kafka has not decided |
+
+The expected failure of 4074768 runs on the whole product again. That of 4061998 still needs another fix taken out.

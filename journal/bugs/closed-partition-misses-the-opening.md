@@ -1,0 +1,24 @@
+# The first requests after a lossy failover could miss being noted for a closed partition
+
+State: fixed, by reading
+Found by: a model that read the users of `Broker.beforeMetadata`
+
+## How it showed
+
+It has not shown. A reader that is not noted can be out of range once the partition opens.
+
+## Cause
+
+A broker publishes its view before it tells its components, and `LateStarts` set its flag only when told.
+
+## Fix
+
+It works the flag out from the view that the request sees.
+
+## Test
+
+None for the race.
+
+## Cost
+
+None.
