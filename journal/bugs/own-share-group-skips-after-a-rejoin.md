@@ -1,6 +1,6 @@
 # An old writer's own share group skipped records after its rejoin
 
-IDs: none
+IDs: shares-1 and shares-2, in a form of the fix
 State: fixed
 Found by: a model reading the code of share groups
 
@@ -16,10 +16,13 @@ A rejoin lowered the offsets of the cluster's own consumer groups to the cuts, b
 
 It now sets those back too, if they are that cluster's own or in no link (`ShareGroups.lowerOwn`). The others get their state from the next flip.
 
+A model testing that kept the members running. They got nothing until the log had grown past the lost records, since the leader still had the old state.
+Now every broker is told to forget it, and none reads a share group's state before that log is truncated. That second rule has no test.
+
 ## Test
 
 `cases/groups/own_share_group_through_losses.py`, which failed for this before the fix.
 
 ## Cost
 
-Their members join again, and get again what they had acknowledged beyond their start offsets. On a cluster that has such a group, the rejoin waits for its share coordinator.
+Their members join again, and get again what they had acknowledged beyond their start offsets, or had yet to acknowledge. That holds also in a topic that lost nothing (shares-2). On a cluster that has such a group, the rejoin waits for its share coordinator.

@@ -1,8 +1,10 @@
 """A share group only ever reads west. It acknowledges records there that a failover to east loses, and must get those
-that take their offsets. A second lossy failover, back to west, must not give it those again."""
+that take their offsets. A second lossy failover, back to west, must not give it those again.
+The member of a second group keeps running through the rejoin, and must get them too."""
 
 from coordinators import ONE_LOG
-from lib import expect, main, named, need, pair, until, write
+from lib import Java, comes_true, expect, main, named, need, pair, until, write
+from polling import finish
 from queues import SETTINGS, run_queue
 from synchronous import await_zero_loss
 
@@ -20,7 +22,9 @@ def depose(p, standby):
 
 def check():
     with pair("--combined", *SETTINGS, *ONE_LOG) as p:
-        p.topics(t=1)
+        p.topics(t=1, live=1)
+        running = Java(p, "running", "ShareReader", p.west, "live", "running")
+        finish(p.east, "live", [running.lines])
         run_queue(p, p.east, "earliest")
         consume(p, p.east, ["first"])
         await_zero_loss(p)
@@ -31,10 +35,14 @@ def check():
 
         p.lag()
         consume(p, p.west, ["lost"])
+        write(p.west, "live", named("lost", 0, 5))
+        until(lambda: "lost4" in running.lines, "the running member has the lost records")
         depose(p, p.east)
         p.act("heal", "east")
         p.command("rejoin", p.west)
         consume(p, p.east, named("new", 0, 3))
+        write(p.east, "live", ["new"])
+        expect(comes_true(lambda: "new" in running.lines), "the running member gets nothing after the rejoin")
 
         await_zero_loss(p)
         p.lag()

@@ -119,7 +119,7 @@ public final class SuffixAnswers implements Component {
     }
 
     /** An old writer's log has lost its suffix once it has a record of the new writer, or the rejoin has ended. */
-    static boolean awaitsTruncation(Broker broker, @Nullable Link link, TopicPartition partition) {
+    public static boolean awaitsTruncation(Broker broker, @Nullable Link link, TopicPartition partition) {
         if (link == null || link.phase() != Phase.REJOINING || !link.state().hasRejoinOrder()) {
             return false;
         }

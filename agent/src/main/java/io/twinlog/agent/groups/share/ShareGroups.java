@@ -1,6 +1,7 @@
 package io.twinlog.agent.groups.share;
 
 import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.fence.SuffixAnswers;
 import io.twinlog.agent.groups.coordinator.Coordinator;
 import io.twinlog.agent.groups.coordinator.CoordinatorInternals;
 import io.twinlog.agent.groups.coordinator.GroupRecords;
@@ -14,6 +15,7 @@ import io.twinlog.core.groups.Note;
 import io.twinlog.core.groups.ShareOffsets;
 import io.twinlog.core.groups.ShareState;
 import io.twinlog.core.groups.Slot;
+import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkVersion;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Positions;
@@ -97,6 +99,11 @@ public final class ShareGroups {
     /** What a leader's advice calls as it loads a share partition. Returns the start offset. */
     public static long begin(Object share, String group, TopicIdPartition partition, long stored, long byKafka) {
         ShareGroups groups = Objects.requireNonNull(Broker.running()).service(ShareGroups.class);
+        Link link = groups.broker.view().linkOfTopic(partition.topic());
+        if (SuffixAnswers.awaitsTruncation(groups.broker, link, partition.topicPartition())) {
+            // A group that the rejoin has set back would read the lost records again.
+            throw ShareStarts.notYet(partition);
+        }
         long start = stored == NO_START
                 ? groups.beginnings.begin(group, partition, () -> groups.starts.begin(group, partition, byKafka))
                 : byKafka;
@@ -346,7 +353,10 @@ public final class ShareGroups {
     public void lowerOwn(Coordinator coordinator, Positions cuts) {
         try {
             resets.lower(
-                    coordinator, cuts, (shard, name) -> broker.view().linkOfGroup(name) == null || shard.isLocal(name));
+                            coordinator,
+                            cuts,
+                            (shard, name) -> broker.view().linkOfGroup(name) == null || shard.isLocal(name))
+                    .forEach(leaders::forgetEverywhere);
         } catch (ApiException e) {
             throw new NoAnswer("a share group cannot be set back yet: " + e.getMessage());
         }

@@ -9,6 +9,8 @@ import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.call.Access;
 import io.twinlog.core.Call;
 import io.twinlog.core.call.Address;
+import io.twinlog.core.call.Done;
+import io.twinlog.core.call.Unsupported;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.PartitionId;
 import java.lang.reflect.Field;
@@ -47,6 +49,9 @@ final class ShareLeaders {
 
     record Found(List<Start> starts) {}
 
+    /** To each broker. */
+    record ForgetShareState(String group, Set<PartitionId> partitions) implements Call<Done> {}
+
     record Start(PartitionId partition, long offset) {}
 
     /** @param fromAll whether every leader answered */
@@ -58,6 +63,11 @@ final class ShareLeaders {
     ShareLeaders(Broker broker) {
         this.broker = broker;
         broker.calls().serve(FindShareStarts.class, Access.NODE, (call, caller) -> find(call));
+        broker.calls().serve(ForgetShareState.class, Access.NODE, (call, caller) -> {
+            forgetIf(key ->
+                    key.groupId().equals(call.group()) && call.partitions().contains(id(key)));
+            return Done.DONE;
+        });
     }
 
     /** Leaves out the partitions that the group has not fetched, and those whose leader does not answer. */
@@ -96,7 +106,22 @@ final class ShareLeaders {
 
     /** The same for every group's state in these partitions. */
     void forget(Set<PartitionId> partitions) {
-        forgetIf(key -> partitions.contains(new PartitionId(LinkView.id(key.topicId()), key.partition())));
+        forgetIf(key -> partitions.contains(id(key)));
+    }
+
+    /** Blocks, and fails if a broker is silent. One of an earlier release notices a reset at its next write. */
+    void forgetEverywhere(String group, Set<PartitionId> partitions) {
+        for (int id : broker.liveBrokers()) {
+            try {
+                broker.network().await(new Address.Broker(id), new ForgetShareState(group, partitions), TIMEOUT);
+            } catch (Unsupported earlierRelease) {
+                continue;
+            }
+        }
+    }
+
+    private static PartitionId id(SharePartitionKey key) {
+        return new PartitionId(LinkView.id(key.topicId()), key.partition());
     }
 
     private void forgetIf(Predicate<SharePartitionKey> chosen) {

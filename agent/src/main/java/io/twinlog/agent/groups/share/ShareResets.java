@@ -188,12 +188,14 @@ final class ShareResets {
                 .forEach(Errors::maybeThrow);
     }
 
-    /** Sets the chosen share groups, of any link or of none, back to where these logs are cut. */
-    void lower(Coordinator coordinator, Positions ends, BiPredicate<Shard, String> chosen) {
+    /** Sets the chosen share groups, of any link or of none, back to where these logs are cut. Returns the partitions of each. */
+    Map<String, Set<PartitionId>> lower(Coordinator coordinator, Positions ends, BiPredicate<Shard, String> chosen) {
+        Map<String, Set<PartitionId>> changed = new HashMap<>();
         for (String name : coordinator.read(shard -> shard.allNames().stream()
                 .filter(group -> shard.isShareGroup(group) && chosen.test(shard, group))
                 .toList())) {
-            Map<Slot, Long> offsets = lowered(name, coordinator.read(shard -> shard.sharePartitions(name)), ends);
+            Map<PartitionId, Slot> partitions = coordinator.read(shard -> shard.sharePartitions(name));
+            Map<Slot, Long> offsets = lowered(name, partitions, ends);
             if (!offsets.isEmpty()) {
                 coordinator.run((shard, records) -> {
                     if (shard.group(name) instanceof ShareGroup group) {
@@ -202,8 +204,11 @@ final class ShareResets {
                     return Done.DONE;
                 });
                 alter(name, offsets);
+                partitions.values().retainAll(offsets.keySet());
+                changed.put(name, partitions.keySet());
             }
         }
+        return changed;
     }
 
     /** A start offset below the cut is set anew too, since records past the cut may count as acknowledged. */
