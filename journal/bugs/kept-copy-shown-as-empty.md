@@ -14,7 +14,7 @@ The leaders get a second to say what a copy holds, and a silent one counted as z
 
 ## Fix
 
-An empty copy is never kept, so the command shows zero as unknown, and as `null` in JSON.
+The command shows zero as unknown, and as `null` in JSON. So it does for [a drained topic's copy](drained-topic-is-not-kept.md), which is empty.
 
 ## Test
 

@@ -24,5 +24,5 @@ Copying the tail back from the standby would give both, but that is [a second mi
 
 ## Test
 
-`cases/links/short_writer_keeps_waiting.py`, which fails without it.
+`cases/links/short_writer_keeps_waiting.py`, which fails without it. `by-hand/crash_beside_a_lost_standby.py` is the expected failure.
 `by-hand/crash_while_the_standby_is_away.py` is the expected failure. With `CONTROL=1` it goes on without the standby, and shows the loss.

@@ -23,4 +23,5 @@ Other clients notice a real truncation only by that error, so they still get it.
 
 ## Cost
 
-None: such a writer [serves no records](old-writer-serves-its-suffix.md) anyway.
+Such a writer [serves no records](old-writer-serves-its-suffix.md) anyway. But by another model's reading, librdkafka before 2.1 checks no position. After a lossy failover of a synchronous link, one that reads the old writer directly
+loses its only sign of the rejoin's truncation, and can skip. Requiring a leader epoch in the fetch would mend that, and is untried.

@@ -1,6 +1,6 @@
 # A topic setting that the standby does not know was confirmed
 
-State: fixed for failovers; a switchover still drops it
+State: open; the fix was undone
 Found by: a model that read release 0.5.0 for further breaches of its rules
 
 ## How it showed
@@ -13,14 +13,15 @@ The standby left such settings out, and only warned.
 
 ## Fix
 
-It now neither confirms a change nor levels meanwhile, [as for a refused permission](refused-permission-was-confirmed.md).
+None. The standby was made to neither confirm a change nor level meanwhile, [as for a refused permission](refused-permission-was-confirmed.md). The link then degraded as it should.
+But a switchover matches topics by the call that levelling uses, so it paused writes for 30 s and timed out. That is worse than losing one of Kafka 4.4's three new settings, of which `check` warns, so it was undone.
 
-**Left:** a switchover drops the setting, and `check` only warns of that. Refusing would take away the flip that an upgrade of Kafka may need.
+A next attempt must tell the two callers of `ReconcileTopics` apart. By reading, a refused permission holds up a switchover in the same way.
 
 ## Test
 
-`permissions/unknown_group_setting.py` failed before. `by-hand/unknown_setting_at_a_switchover.py` is the expected failure.
+`by-hand/unknown_setting_at_a_switchover.py` is the expected failure, and found that pause.
 
 ## Cost
 
-One such setting degrades its link until it is deleted or the standby is upgraded. With `--degrade-after never`, changes of topics and permissions time out meanwhile. Kafka 4.4 has three.
+None.

@@ -1,34 +1,15 @@
 """The standby runs Kafka 4.3. A share group gets a dead-letter topic, which 4.3 does not know, and then a setting that it does
-know. The standby must take that one, or the group would skip its backlog after a flip. Before that, a topic gets
-such a setting, and the link must not pass for protected until it is deleted."""
+know. The standby must take that one, or the group would skip its backlog after a flip."""
 
 import json
-import time
 
 from confluent_kafka.admin import AlterConfigOpType, ConfigEntry, ConfigResource
 
 from lib import admin, main, need, pair
 from nodes import link
 from stock import libs, soon
-from synchronous import await_zero_loss, protection
 
 SETTINGS = {"errors.deadletterqueue.topic.name": "dlq.jobs", "share.auto.offset.reset": "earliest"}
-
-
-def unknown_to_a_topic(p):
-    def alter(operation):
-        change = ConfigEntry("errors.deadletterqueue.group.enable", "true", incremental_operation=operation)
-        topic = ConfigResource("topic", "dlq.jobs", incremental_configs=[change])
-        east.incremental_alter_configs([topic], request_timeout=60)[topic].result()
-
-    east = admin(p.east)
-    p.topics(**{"dlq.jobs": 1})
-    await_zero_loss(p)
-    alter(AlterConfigOpType.SET)
-    time.sleep(5)
-    need(protection(p, p.west) != "zero-loss", "the standby says zero-loss, and lacks a topic's confirmed setting")
-    alter(AlterConfigOpType.DELETE)
-    await_zero_loss(p)
 
 
 def check():
@@ -41,7 +22,6 @@ def check():
         p.act("start", "west")
         made = link(p, *(p.layout["clusters"][name]["peer"] for name in ("east", "west")))
         need(made.returncode == 0, f"inconclusive: link create: {made.stderr}")
-        unknown_to_a_topic(p)
         east, west = admin(p.east), admin(p.west)
         for name, value in SETTINGS.items():
             change = ConfigEntry(name, value, incremental_operation=AlterConfigOpType.SET)

@@ -170,9 +170,8 @@ public record TopicPlan(
             problems.add(new Problem(
                     "unknown-settings",
                     false,
-                    "The standby's Kafka release does not know the topic settings " + Names.some(unknownSettings)
-                            + ", so a flip would drop them.",
-                    "Upgrade Kafka on the standby, or delete those settings. Until then a synchronous link degrades."));
+                    "The standby's Kafka release does not know the topic settings " + Names.some(unknownSettings) + ".",
+                    "Upgrade Kafka on the standby."));
         }
         return problems;
     }
