@@ -46,7 +46,9 @@ def check():
         rejoin.kill()
         need(status is not None, f"the rejoin had not ended after {allowed:.0f} s")
         need(status == 0, "the rejoin failed")
-        return f"the rejoin ended under load in {time.monotonic() - began:.0f} s"
+        took, behind = time.monotonic() - began, p.command("status", p.east)["loss_ms"]
+        need(behind < 10_000, f"the rejoin returned after {took:.0f} s, with the standby {behind} ms behind")
+        return f"the rejoin ended under load in {took:.0f} s"
 
 
-main(check)
+main(check, known="the rejoin returned after", race=True)

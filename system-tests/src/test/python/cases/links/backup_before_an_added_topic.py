@@ -34,7 +34,7 @@ def check():
         p.act("heal", "east")
         p.lag()
         p.act("start", "east")
-        need(not acknowledged(p.east, "added", 10), "the backup takes writes to the added topic behind a cut line")
+        need(not acknowledged(p.east, "added", 15), "the backup takes writes to the added topic behind a cut line")
         need(acknowledged(p.east, "own", 30), "the backup takes no write to an unlinked topic")
         p.act("heal", "east")
         until(lambda: "deposed" in checked(p.east)[1], "east is deposed")
