@@ -42,3 +42,31 @@ Nothing was run, so each fix named here is only a proposal. K numbers are rows o
 | [K164](disarming.md) | A new witness cannot know of a seal. W2 promises only an unrestarted one |
 | [K165](bugs/seal-whose-answers-are-lost.md) | A standby that reaches nobody cannot tell a lost request from a lost answer, and must not write |
 | [K168](bugs/lost-transaction-timeout.md) | Only the lost start had the timeout. It costs time, and restarting the producer ends it |
+
+## After the attempts
+
+Another model read the outcomes of those attempts, and the arguments that came with them. [The table](known-bugs-of-0.5.0.md) has what became of its proposals.
+
+| Row | Verdict | Left to try |
+|---|---|---|
+| K42, K43 | Holds for an unclean election, and stock Kafka tears the commit too. It does not hold for a loss of power: that option is rejected for its cost, and was not built | While degraded, have every replica sync a version 1 marker before it counts. Call no failover lossless that aborts such a part |
+| K53 | Holds, by reasoning, while unlinked applications must not wait. But that prefers time to a right answer | Let that start wait while the writer is isolated, and record the cost |
+| K41 | The two attempts failed. That no fix exists is not shown | Have the writer remember the replayed sequences, which mends idempotent producers |
+| K28 | The attempt failed: it made 3,000 right answers doubtful | Nothing safe is known |
+| K157 | Holds for a witness that stores nothing. It does not hold for the row: two safe ways were not built | An optional setting that names the present witness, of which `check` only warns; the note in the temporary folder |
+| K75 | Holds for the witness. The attempt for the standby failed, in the simulation with a stand-in | Nothing within W2 |
+| K30 | Holds in part: withholding would break F6, but going back breaks G3. Nothing was attempted | Count no reboot of a follower that led nothing; let the operator choose to withhold |
+| K18 | Holds, and is not new. The attempt gave new groups a wrong end | Nothing safe is known |
+| K5 | Holds for a failover. For a switchover it is a choice | Wait for a copy that will end within the 45 s that a switchover may already take |
+| K102 | Does not hold. One cure passed and was dropped by reading, and the other was not tried | A kind of range that `lost` ignores, used once every node is upgraded; leaving the ISR first |
+| K59 | That attempt failed. A fix still exists | Copy the segment where there are no direct writes |
+| W3 | Holds: going on can lose acknowledged records, and the control shows it | Copy the tail back from the standby, which is large |
+| K144 | Does not hold as a proof. The wait is 3 s in a leader's first 30 s, and a longer stall still loses a record that is reported as delivered | Refuse for good, which costs an idle producer a send; this gives up part of T1 |
+| K45, K46, K65 | Hold for a volume's snapshot, which equals a restart, and for Metadata, where an attempt failed | Nothing safe is known |
+| K193, and a renewed producer ID | Do not hold. Each names a cure that was not built | Wait for every link's settlement; ask the lineage which entry is later |
+| A deletion that timed out | Holds for the standby, which cannot tell | Have the writer serve no records below a start whose fate it does not know |
+| A rehearsal without the writer | Not attempted | Judge the clone's transactions as a promotion does |
+| A setting that a switchover drops | Does not hold: it is a choice | Refuse without the operator's word, or keep the setting for the way back |
+| A share group that keeps a consumer group's name | Holds for a failover | Refuse the switchover |
+| Late namesakes without epochs | That attempt failed | List a dismissed member for longer, which costs its successors time |
+| Stuck librdkafka producers, the overdrawn throttle, three misleading answers about groups | No fix was attempted for what is left | The hang-up and the separate connection that the first two entries name; a note for a group's deletion |

@@ -152,6 +152,51 @@ Two fixes were then partly undone, and their new checks went with them. Against 
 | F11, N5 | Until the first pin has settled, a failover needs `--vouch-peer-dead` |
 | R1, N5 | `replace-standby` on a known backup needs `accept-restore` first |
 
+## The third set of changes
+
+A third model that wrote none of them read 6fd3c228 to 88ded5da, and ran nothing. `SimNetwork` is restored.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `backup_before_an_added_topic` | Two isolated starts are added. Behind the cut line it watches for a wrong acknowledgement for 10 s, not 15 | **Looser** in that wait |
+| `librdkafka_leaves_an_isolated_writer`, by hand | Now an expected failure | **Looser:** it accepts any number of stuck producers, and so the original bug |
+| `advised_settings` | The cooperative assignor, and a failover after the trigger has fired | Harder timing. **But no test is left for an eager assignor whose trigger outlasts the outage** |
+| `ProtocolSimulationTest` | A remembered seed is tried before the search | As strict. Each seed is among the same 20,000, and must break the same invariant |
+| The simulated network and disks | Calls no longer avoid a frozen broker, and disks have pulses | Stricter |
+| Eleven cases of groups | They run on a default link | As strict. Eight made their link synchronous anyway. `log_in_behind_a_cut_line` keeps an asynchronous twin without logins. `members_without_a_lease` and `restored_offsets_only` no longer run asynchronously, but no rule for that mode alone was found in them |
+| `limits_of_a_lossy_failover` | Two mended limits go, and two others come | As strict. `degraded_link_fails_over` now requires the mended ones, on a default link |
+| `closed_partition`, `revocation_of_a_mighty_user`, `throttle_is_overdrawn`, `backup_of_an_earlier_link` | Now expected failures, for a new last assertion | As strict. The old assertions come first, and match no pattern |
+| `recent_backup_of_a_standby`, `version_1_marker_that_never_crossed` | More forms, and more expected failures | As strict |
+| `cut_over_fences_own_producer` | Moved into the suite | Stricter |
+| `degraded_link_fails_over` | It finds the old writer's suffix in its files, not by the log's end | As strict. That is only a precondition |
+| `LastOffsetsTest`, `revocation_of_a_mighty_user` | One assertion of each is reversed | Right, since each required a bug |
+| `LogSimulationTest` | One of K102's seeds runs on the whole product again | Stricter |
+| Light sandboxes | The relay runs without the optimizing compiler | No limit changes, but the relay may be slower in each such test |
+| The other changed tests | Added steps, or moved helpers | As strict or stricter |
+
+### More promises that read differently
+
+The refusal of G7 and C6 now also lasts through later flips.
+
+| Promise | Now |
+|---|---|
+| C2, G2 | Classic Java consumers also need the cooperative assignor. With another they are told to keep the trigger of five minutes, so may not leave dozens of silent brokers within seconds |
+| H1 | Narrower in the manual: with the writer dead, a clone lacks commits that a failover keeps. The bug is open |
+| H2 | The standby now waits up to a second for a clone before it truncates |
+| S1, S6 | A restored topic is shown before the standby has copied it again, also with `never`. A failover meanwhile is not called lossless |
+| S5, S8 | A topic setting that the standby's Kafka lacks degrades the link until it is deleted. With `never`, changes of topics and permissions time out |
+| S2, K3 | Two breaches are newly shown, and open. A lossless failover can apply a deletion that timed out while the writer still served the records. A switchover drops a setting that the standby does not know |
+| R5, N5 | A cluster on copied files that reaches no other site takes no writes to unlinked topics. A change of the files' owner counts as a copy |
+| T1 | At a new leader, a librdkafka producer whose state has expired waits 3 to 4 s. A send with a shorter timeout fails |
+| G2, C3 | After a flip, a share group's reset or deletion waits for its members or their session. A list of transactions can fail during a promotion |
+| C4 | The deposed writer of a synchronous link answers no check of a position until it rejoins. By reading, a librdkafka too old to check epochs can then miss the error that told it of a truncation |
+| F13, B7 | A rejoin also waits for the writer's unsettled transaction coordinators, and, if the cluster has share groups of its own, for their coordinator and every live broker |
+| B2, G9 | A rejoin no longer lets a cluster's own share group skip. But it gets again what it had acknowledged beyond its start, also in a topic that lost nothing |
+| A5 | A grant of a holder of `ClusterAction` or `All` returns to the standby if a revocation took it and the writer makes it again |
+| A2, U6, M3 | Twinlog adds two denials of its own: one on its topics where there is no link, and a mark on a migration's source |
+| K8, K9 | A drained topic is now kept. On Kafka 4.3 a restored group can get a namesake's lower offset, and read again |
+| O3, O8 | A kept copy's size of zero is shown as `null`. A lossless failover's webhook `id` has a suffix, so a withdrawn verdict comes under another |
+
 ## What 0.5.0 had narrowed or loosened
 
 | Row | What had changed | Today | Why |
