@@ -1,7 +1,7 @@
 # A backup from before a link, or a change of witness, takes writes
 
 IDs: K32, 0.5.0 K44, 0.5.0 K157; guards-4, in a form of the fix
-State: fixed where `check` passes; no default can work without a setting. Open for a former witness that nobody could tell
+State: fixed where `check` passes and warns of no former witness; no default can work without a setting
 Found by: a model testing restores and link changes
 
 ## How it showed
@@ -50,9 +50,14 @@ Letting it forget after a silence would break that promise, and `check` cannot t
 `AlikeHistoriesTest` stages it in the simulation. A backup from before the clusters lost the former witness is closed by that witness's stamp. One from after it writes, which is the expected failure; a third story is the restart that looks the same.
 By reading, copied files also keep closed each partition that a standby may have. So it takes a cold image, a new topic, or a writer that had no standby.
 
-| Way out | Why not |
+So the settings file says it, as for `link.id`. A broker treats each witness in `former.witnesses` as silent (`FormerWitnesses`), for seals as well as leases. The runbook for a new address has that step, and
+`check` warns with `former-witness` until the witness has been told or every broker lists it. It only warns, since 0.5.0's steps must still end in `READY`. An installation that never changes its witness needs nothing.
+
+`cases/links/backup_with_a_former_witness.py` follows that advice. With `CONTROL=1` it does not, and is an expected failure. The cost is one more read of the file every 2 s, and a key that 0.5.0 refuses.
+
+| Other form | Why not |
 |---|---|
-| Name the present witness in the agent's file | It protects only those who set it. A `check` that demands it would fail after 0.5.0's steps for a change of witness. Not built |
+| Name the present witness in the agent's file | A file that was forgotten at a change would take the witness from a sound writer. A list of former ones that is out of date stops nothing. Not built |
 | A witness forgets after a silence, or a broker refuses one that missed its last pulses | A writer that restarts while both other sites are away would not resume when the witness returns, as promised. Not built |
 | The same, only on copied files | A change of the files' owner at each start looks like a copy, so the same promise would break there. Not built |
-| Note the witness's revision in the machine's temporary folder | It breaks no promise, but helps only a rollback of the volumes with no reboot and no new container. Not built |
+| Note the witness's revision in the machine's temporary folder | It breaks no promise, but helps only a rollback of the volumes with no reboot and no new container. It would also have to be undone when both regions are restored on purpose. Not built |

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.AdminClientConfig;
 import org.apache.kafka.common.config.ConfigDef;
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 public final class NodeSettings {
     public static final String WEBHOOK_URL = "url";
     public static final String WEBHOOK_AUTHORIZATION = "authorization";
+    public static final String FORMER_WITNESSES = "former.witnesses";
 
     private static final String WEBHOOK = "webhook.";
     private static final String PROTOCOL = AdminClientConfig.SECURITY_PROTOCOL_CONFIG;
@@ -75,7 +77,12 @@ public final class NodeSettings {
                                 .flatMap(name -> LOGINS.stream().map(login -> login + name)),
                         Stream.concat(
                                 TlsSettings.NAMES.stream().map(name -> "witness." + name),
-                                Stream.of(INTERVAL, KEPT, LINK, "source." + SettingRule.EVERYONE_ALLOWED)))
+                                Stream.of(
+                                        INTERVAL,
+                                        KEPT,
+                                        LINK,
+                                        FORMER_WITNESSES,
+                                        "source." + SettingRule.EVERYONE_ALLOWED)))
                 .sorted()
                 .toList();
         if (file != null) {
@@ -109,6 +116,14 @@ public final class NodeSettings {
         } catch (Refusal unreadable) {
             return false;
         }
+    }
+
+    /** The URLs of witnesses that were replaced, whatever this cluster's disks say. */
+    public Set<String> formerWitnesses() {
+        return Stream.of(under("").getOrDefault(FORMER_WITNESSES, "").split(","))
+                .map(String::strip)
+                .filter(url -> !url.isEmpty())
+                .collect(Collectors.toUnmodifiableSet());
     }
 
     /** How long the copy of a topic that the writer deleted is kept. */

@@ -53,6 +53,7 @@ public final class Protocol implements Component {
     private final Broker broker;
     private final WitnessClient witness =
             new WitnessClient(() -> Agent.settings().witness());
+    private final FormerWitnesses witnesses;
     private final LeaseKeeper leases;
     private final Loop driverLoop;
     private final Driver driver;
@@ -62,6 +63,7 @@ public final class Protocol implements Component {
     /** Leases have a thread of their own, so that no work of the driver can delay one. */
     public Protocol(Broker broker) {
         this.broker = broker;
+        witnesses = new FormerWitnesses(witness::call, Agent.settings()::formerWitnesses, broker::links);
         leases = new LeaseKeeper(broker.network(), broker.threads().loop("lease"), broker);
         driverLoop = broker.threads().loop("driver");
         LedLogs logs = new LedLogs(
@@ -85,7 +87,7 @@ public final class Protocol implements Component {
         unconfirmed = new UnconfirmedLinks(broker, driver.oldMetadata(), driverLoop::nanos);
         new UnconfirmedLogins(broker, unconfirmed, new Listeners(broker));
         broker.provide(Unconfirmed.class, unconfirmed);
-        broker.provide(WitnessTransport.class, witness::call);
+        broker.provide(WitnessTransport.class, witnesses);
         broker.provide(Leases.class, link -> leases.holds(link.spec().id(), link.generation()));
         broker.provide(LeaseTimes.class, link -> leases.left(link.spec().id(), link.generation()));
         broker.calls().serveAsync(LeaseCalls.AskStandby.class, Access.NODE, (ask, caller) -> leases.grant(ask));
@@ -99,6 +101,7 @@ public final class Protocol implements Component {
         driver.start();
         broker.threads().repeat("unsent-events", UnsentEvents.EVERY, unsent::tend);
         broker.threads().repeat("witness-tls", RELOAD_EVERY, this::reloadCertificates);
+        broker.threads().repeat("witness-list", RELOAD_EVERY, witnesses::reload);
     }
 
     /** Any start may be from a backup. Kafka opens the listeners later, and takes its first block of IDs on demand. */
