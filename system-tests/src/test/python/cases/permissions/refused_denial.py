@@ -1,5 +1,5 @@
 """The standby's metadata.version is still Kafka 4.3's, so it refuses a denial for a subnet, and withholds the next grant.
-It must not pass for level until it has both, or the denial is gone."""
+It must neither pass for level nor take over until it has both, or the denial is gone."""
 
 import shutil
 import subprocess
@@ -14,7 +14,7 @@ from confluent_kafka.admin import (
     ResourceType,
 )
 
-from lib import JARS, admin, main, need, pair
+from lib import JARS, admin, attempt, main, need, pair
 from nodes import link, nodes
 from stock import AUTHORIZER, acl, acls
 from synchronous import await_zero_loss, protection
@@ -57,10 +57,15 @@ def check():
         while time.monotonic() < end:
             need(protection(p, p.east) != "zero-loss", "the link says zero-loss, and its standby lacks confirmed ACLs")
             time.sleep(2)
+        refusal = attempt("switchover", "--bootstrap-server", p.west)
+        need(refusal.returncode == 1, "a switchover opened a writer that lacks confirmed ACLs")
+        need("User:eve" in refusal.stderr, f"the refusal does not name the ACL: {refusal.stderr}")
+        need("switchover-abandoned" not in attempt("history", "--bootstrap-server", p.east).stdout, "writes paused")
         which = AclBindingFilter(*DENIAL)
         east.delete_acls([which])[which].result(60)
         await_zero_loss(p)
         need(GRANT in acls(admin(p.west)), "the link is protected again without the grant")
+        p.command("switchover", p.west)
         return "the link was degraded for as long as the standby lacked an ACL"
 
 
