@@ -2,18 +2,21 @@ package io.twinlog.cli;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.twinlog.core.Call;
+import io.twinlog.core.NoAnswer;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.call.Operator;
 import io.twinlog.core.call.Operator.FollowFlip;
 import io.twinlog.core.call.Operator.Progress;
 import io.twinlog.core.call.Operator.StartFlip;
 import io.twinlog.core.link.Link;
+import io.twinlog.core.link.LinkStatus;
 import io.twinlog.core.report.FlipReport;
 import io.twinlog.core.report.FlipReport.Kind;
 import io.twinlog.core.report.Problem;
 import io.twinlog.core.store.Json;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -25,6 +28,8 @@ import picocli.CommandLine.Option;
 
 /** Orders a flip and reports its progress. The cluster drives it, so interrupting the command stops nothing. */
 abstract class FlipCommand extends ClusterCommand {
+    private static final Duration LOOK_EVERY = Duration.ofSeconds(2);
+
     @Option(names = "--dry-run", description = "Report what would happen, and change nothing.")
     boolean dryRun;
 
@@ -135,7 +140,28 @@ abstract class FlipCommand extends ClusterCommand {
             }
             progress = patient.insist(new FollowFlip(progress.link(), order.kind(), progress.generation()));
         }
+        if (order.kind() == Kind.REJOIN && !dryRun) {
+            awaitCaughtUp(cluster, done.link(), tell);
+        }
         return done;
+    }
+
+    private static void awaitCaughtUp(Remote cluster, String link, Consumer<String> tell) throws InterruptedException {
+        CatchingUp backlog = new CatchingUp();
+        Optional<String> left;
+        while ((left = backlog.after(status(cluster, link), System.nanoTime())).isPresent()) {
+            tell.accept(left.get());
+            Thread.sleep(LOOK_EVERY.toMillis());
+        }
+    }
+
+    /** The rejoin has succeeded, so a broker that fails just now does not fail the command. */
+    private static @Nullable LinkStatus status(Remote cluster, String link) {
+        try {
+            return cluster.ask(new Operator.Status(link));
+        } catch (NoAnswer | Refusal e) {
+            return null;
+        }
     }
 
     @Command(
@@ -212,7 +238,7 @@ abstract class FlipCommand extends ClusterCommand {
 
     @Command(
             name = "rejoin",
-            description = "Make this old writer the standby, and return when it is promotable. "
+            description = "Make this old writer the standby, and return when it is promotable and has caught up. "
                     + "Records that the new writer never got go to quarantine.",
             footer = {
                 "  twinlog rejoin --bootstrap-server east-1:9092 --dry-run",
