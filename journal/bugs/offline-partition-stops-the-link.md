@@ -24,5 +24,6 @@ Copying the tail back from the standby would give both, but that is [a second mi
 
 ## Test
 
-`cases/links/short_writer_keeps_waiting.py`, which fails without it. `by-hand/crash_beside_a_lost_standby.py` is the expected failure.
+`cases/links/short_writer_keeps_waiting.py`, which fails without it. `by-hand/crash_beside_a_lost_standby.py` is the expected failure. It first requires that `check` names the partition, and that its advice ends the wait.
+In one run on 2 x 3 brokers, `check` had `writes-wait` once Kafka had fenced the broker. `link alter --mode async` took 5.6 s, and the waiting write was then acknowledged. After both had returned, `--mode sync` gave `zero-loss`, with the same records on both sides.
 `by-hand/crash_while_the_standby_is_away.py` is the expected failure. With `CONTROL=1` it goes on without the standby, and shows the loss.

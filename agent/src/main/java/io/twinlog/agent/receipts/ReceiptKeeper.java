@@ -190,7 +190,8 @@ public final class ReceiptKeeper implements Component, Receipts {
                         true,
                         "Writes and commits wait for a standby that is late. The link does not degrade, since " + why
                                 + ".",
-                        "Bring the standby back, or run 'twinlog link alter --mode async' to go on without it.")));
+                        "Bring the standby back, or run 'twinlog link alter --mode async' to go on without it."
+                                + " That puts at risk what only one cluster holds.")));
     }
 
     private Done receive(SendReceipts call, @Nullable RequestContext from) {

@@ -28,6 +28,8 @@ final class SimNetwork {
 
     /** So many of them meet a broker that has frozen. */
     int finalPointsToSwallow;
+    /** And so many calls of a handover, after those, one that has died. */
+    int handoverCallsToFail;
 
     private final World world;
     private final Map<String, Map<String, Long>> cutUntil = new HashMap<>();
@@ -160,6 +162,11 @@ final class SimNetwork {
 
     private void toPeer(SimCluster own, String clusterId, Call<?> call, BiConsumer<Object, Throwable> reply) {
         if (call instanceof DriverCalls.CatchUp && finalPointsToSwallow-- > 0) {
+            return;
+        }
+        if ((call instanceof DriverCalls.CatchUp || call instanceof DriverCalls.MatchTopics)
+                && handoverCallsToFail-- > 0) {
+            world.clock.after(1, () -> reply.accept(null, new NoAnswer("nothing listens there")));
             return;
         }
         SimCluster peer = own.peer();

@@ -202,6 +202,21 @@ class UnattendedTest extends Stories {
         assertThat(world.west.brokers).allMatch(SimBroker::acceptsWrites);
     }
 
+    /** A failure ends the repeats of that call, also while an earlier one is unanswered. The step is then tried again. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void aSwitchoverOutlastsCallsThatFail(int swallowed) {
+        world.network.finalPointsToSwallow = swallowed;
+        world.network.handoverCallsToFail = 4;
+        order(world.west, Kind.SWITCHOVER, 30_000);
+        runUntil(() -> world.east.link().phase() == Phase.FENCED);
+
+        world.clock.runFor(4000);
+
+        assertThat(world.network.handoverCallsToFail).isNegative();
+        assertThat(world.west.brokers).allMatch(SimBroker::acceptsWrites);
+    }
+
     /** Its grants arrive, but too late to be of use. */
     @ParameterizedTest
     @ValueSource(ints = {1500, 1900, 2200, 2600, 2900})
