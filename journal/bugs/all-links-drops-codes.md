@@ -19,3 +19,7 @@ Each link's failure is printed as a single command's is.
 ## Test
 
 `cases/flips/all_sites_apart.py`.
+
+## Cost
+
+By reading, not measured: none. A failed link's JSON has more fields.

@@ -19,3 +19,7 @@ The command asks for the link's status, and fails with the remedy of `no-lease`.
 ## Test
 
 `cases/flips/all_sites_apart.py`.
+
+## Cost
+
+By reading, not measured: one more call for each link that the cluster already writes. The command exits with 1 where b2c90192 gave 0.

@@ -19,3 +19,7 @@ Such a change disarms the standby, and every unarmed state is degraded. That did
 ## Test
 
 `cases/links/never_means_never.py`, `NamedCausesTest`, and the simulation's `CHANGE_IGNORES_NEVER`.
+
+## Cost
+
+By reading, not measured: under `never`, dropping a topic takes three commands where b2c90192 took one. A link that gains principals is degraded until it has levelled again. No write is slower.

@@ -19,3 +19,7 @@ The standby acted on a silence of any length.
 ## Test
 
 `cases/flips/all_sites_apart.py` and `NamedCausesTest`.
+
+## Cost
+
+By reading, not measured: with automatic failover, `continue-alone` comes 40 s after the writer stopped at the earliest, and a failover that is held up for 30 s needs an operator. b2c90192 had neither limit.

@@ -19,3 +19,7 @@ The standby [names the copies that only wait for the line](../pushing-back.md#wh
 ## Test
 
 `cases/logs/slow_is_not_lost.py` and `LatenessTest`.
+
+## Cost
+
+Measured, once: a burst of 60 MB on 12 MB/s is acknowledged in 7.4 s, where b2c90192 degraded and stopped waiting. By reading, receipts have one more field, which is empty unless answers queue.

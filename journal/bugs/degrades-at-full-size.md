@@ -28,3 +28,8 @@ Kafka's small default for `replica.socket.receive.buffer.bytes` should now cost 
 ## The followers' buffer
 
 The agent now lets the kernel size a follower's receive buffer, unless `replica.socket.receive.buffer.bytes` is set. `SocketBuffersTest` checks the setting; its effect on the rate was not measured again.
+
+## Cost
+
+Measured, once: a partition that is offered 1.5 times its connection of 1 MB/s now gets 0.98 MB/s. b2c90192 took it all, and degraded within 45 s.
+[The other prices](../pushing-back.md#the-prices) of holding writes back are by reading, and its CPU was not measured.

@@ -26,3 +26,7 @@ A plan counts only if the broker still leads in the same epoch after it has read
 
 A closed topic refuses the mirror's fetch, and so is compared again. A coordinator's log serves other links too, so in release 0.5.0 its shadow went on fetching, and nothing opened it.
 Each leader of shadows now asks the writer every 2 s which are closed, and compares those again. Refusing the fetch would have stopped other links' shadows. `ComparisonsIT` sends the false report itself.
+
+## Cost
+
+By reading, not measured: one call every 2 s from each leader of shadows. Nothing on the path of a write.

@@ -19,3 +19,7 @@ A disarmed link's logs pass their receipts at once. `acks=1` still waits for the
 ## Test
 
 `cases/links/interrupted_creation.py`.
+
+## Cost
+
+By reading, not measured: none. A disarmed writer saves the round trip that b2c90192 paid on each write.

@@ -19,3 +19,7 @@ The cluster stored each new link as asynchronous, and the command set the mode i
 ## Test
 
 `cases/links/interrupted_creation.py`.
+
+## Cost
+
+By reading, not measured: `CreateLink` has one more field, which 0.5.0 ignores. Nothing is slower.

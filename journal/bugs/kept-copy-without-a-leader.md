@@ -19,3 +19,7 @@ The verdict counted every partition without a leader among Twinlog's own topics,
 ## Test
 
 `cases/links/offline_partitions_elsewhere.py` has the kept copy. No test has another link's partition.
+
+## Cost
+
+By reading, not measured: none for writes. A kept copy without a leader no longer holds up a lossless verdict.

@@ -19,3 +19,7 @@ It fails until the standby has the mode, also if that is unarmed. The change sta
 ## Test
 
 `cases/links/never_means_never.py` and `NamedCausesTest`. Its story of an unheard change of principals fails once `LinkChanges` stops waiting for the standby.
+
+## Cost
+
+By reading, not measured: while the standby is away, `link alter --mode sync` exits with 1 where b2c90192 gave 0, and must be repeated. No write is slower.

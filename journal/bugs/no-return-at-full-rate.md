@@ -24,3 +24,8 @@ Narrow connections show the same on 2 x 3 brokers. [Writes to a log with a backl
 ## Test
 
 `logs/slow_is_not_lost.py`, `PushbackTest` and `ManyBrokersTest` show the mended part. One machine cannot run the rest.
+
+## Cost
+
+Measured, once: the hottest of three partitions got 0.2 to 0.5 MB/s of its connection's 1 until the link returned, after 27 s. On b2c90192 it had not returned in 130 s.
+[The other prices](../pushing-back.md#the-prices) of holding writes back are by reading, and its CPU was not measured.

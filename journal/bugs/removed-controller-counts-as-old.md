@@ -19,3 +19,7 @@ That list has only voters too.
 ## Test
 
 `NodeReleasesTest`.
+
+## Cost
+
+By reading, not measured: none.

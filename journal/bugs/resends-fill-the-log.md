@@ -19,3 +19,8 @@ Up to 64 requests of a connection were appended, whatever their bytes. They time
 ## Test
 
 `cases/logs/slow_is_not_lost.py` and `PushbackTest`.
+
+## Cost
+
+Measured, once: 100 MB over 1 MB/s took 108 s, where b2c90192 acknowledged 25 MB and then nothing. So the line's rate is the only cost there.
+[The other prices](../pushing-back.md#the-prices) of holding writes back are by reading, and its CPU was not measured.

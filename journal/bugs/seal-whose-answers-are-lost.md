@@ -23,3 +23,7 @@ A standby that reaches neither cannot know whether the witness has sealed. Nobod
 ## Test
 
 `cases/flips/seal_whose_answers_are_lost.py`, and `UnansweredSealTest`, which cuts the line at each 10 ms. Both fail without the fix.
+
+## Cost
+
+By reading, not measured: one more call, only after a seal's answer was lost. Such a failover waits a whole lease of 4.08 s; on b2c90192 it did not end.

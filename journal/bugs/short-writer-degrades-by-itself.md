@@ -19,3 +19,8 @@ No broker degrades the link [while any log is in doubt or has no leader](../only
 ## Test
 
 `cases/links/short_writer_keeps_waiting.py`, `NamedCausesTest`, and the simulation's `DOUBT_STAYS_LOCAL`.
+
+## Cost
+
+By reading, not measured: each degrading first asks every broker of the writer. With a dead one among them, a lost standby stops writes for up to 9 s, where b2c90192 took 1.
+Measured: after [a crash that takes a partition offline](offline-partition-stops-the-link.md) while the standby is away, writes wait for an operator; b2c90192 wrote again within 4 s.

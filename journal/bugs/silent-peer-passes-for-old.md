@@ -19,3 +19,7 @@ The releases are checked only if the old policy did not need them too. Likewise 
 ## Test
 
 `cases/links/never_means_never.py` and `NamedCausesTest`.
+
+## Cost
+
+By reading, not measured: none. It removes a refusal and a disarming.

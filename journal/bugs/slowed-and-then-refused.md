@@ -19,3 +19,7 @@ A synchronous link [no longer falls behind](../pushing-back.md). On an asynchron
 ## Test
 
 The simulation's `OverloadTest`.
+
+## Cost
+
+By reading, not measured: a switchover that the brake does not help is refused after 18 s, not 45. So one whose line would have widened in between must be repeated.

@@ -20,3 +20,7 @@ Each partition by itself would be too noisy, since a backlog crosses in lumps. A
 ## Test
 
 `BacklogTest`.
+
+## Cost
+
+By reading, not measured: more switchovers to a lagging standby are refused than on b2c90192, and some begin 4 s later. One to a standby within 1.5 s measures nothing, as before.

@@ -19,3 +19,7 @@ The writer gives up once that has failed twice while a partition of `__share_gro
 ## Test
 
 `cases/groups/share_state_away_at_a_switchover.py`.
+
+## Cost
+
+By reading, not measured: none for a switchover that succeeds. One that would have outlasted an election of over 2 s is given up, and must be repeated.

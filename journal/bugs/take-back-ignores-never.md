@@ -21,3 +21,7 @@ Under `never` only an operator's `failover` takes a link back. [The setting is s
 `NamedCausesTest` and `cases/links/never_means_never.py`.
 
 The case kills the new writer at the handover, which fails on 0.5.0. The operator's take-back is then reported as lossless, which an earlier version had not done.
+
+## Cost
+
+By reading, not measured: under `never`, nobody writes after a switchover whose new writer died, until an operator fails over. b2c90192 went on by itself, unprotected.

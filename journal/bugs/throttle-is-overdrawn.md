@@ -23,3 +23,7 @@ A copy that is behind asks for an eighth of the limit in each answer, or 256 KiB
 
 A smaller answer than 256 KiB would help only with small batches, since each answer has a whole one. Fewer requests under way would delay the receipts of every other copy on that connection.
 The cure is a connection of its own for a throttled backlog, with one request at a time. None of the three was built.
+
+By reading, that cure is not small. A copy starts on the shared connection, and the overdraft is asked for before `Feeds` can move it, so its first place must change too.
+One request at a time also carries at most one answer a round trip, about 16 MB/s at 60 ms. That would limit a backlog's new records, which the throttle has promised not to do, so the number of requests would have to follow each copy's growth.
+The harm is one burst of a few MB, so the path of every copy was left alone.

@@ -37,3 +37,7 @@ To be safe the standby would have to refuse every lease until the witness has dr
 ## Test
 
 `cases/flips/witness_restarts_after_the_writer.py` is an expected failure, and so is `RestartedStandbyTest`'s first story.
+
+## Cost
+
+None, since the product is as in b2c90192.

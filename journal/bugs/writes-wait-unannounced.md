@@ -19,3 +19,7 @@ A coordinator's answer that has waited 5 s becomes an error, and nothing bounded
 ## Test
 
 `cases/links/never_means_never.py` for the problem, and `cases/logs/slow_is_not_lost.py` for the backlog.
+
+## Cost
+
+By reading, not measured: `check` fails where it passed on b2c90192. Holding writes back has [its own prices](../pushing-back.md#the-prices).
