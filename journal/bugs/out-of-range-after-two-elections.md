@@ -1,27 +1,35 @@
 # Groups read again from offset 0 after two unclean elections
 
 IDs: 0.5.0 K88
-State: not shown to be Twinlog's; why the drill did not excuse it is inferred
-Found by: a model's [last check of 0.5.0](../last-check-0.5.md#on-the-final-code), in `chaos-small` with seed 8001
+State: traced; the answers were true, and the drill's checker was wrong
+Found by: a model's [last check of 0.5.0](../last-check-0.5.md#on-the-final-code), in `chaos-small` with seed 8001. It showed again on 157b4def, in the secured drill with seed 8004
 
 ## How it showed
 
-Groups were told 22 times that their offsets were outside the log. In the one partition that was traced, an ordered election had cut the log from 618 to 602, below a commit of 610. That run's records are gone.
+Groups were told that their offsets were outside the log, 22 times in the first run and 29 in the second, and started again from 0. The first run's records are gone.
 
 ## Cause
 
-The drill's two elections were staged in one partition of a default link, with a commit of 15 and a log that the first cut to 10. The answer was true: the log ended at 10 on both clusters.
-The coordinator's log is not elected uncleanly, so the commit outlives its records. A reader that checks no epoch then starts again by its own policy.
+An ordered unclean election cuts a log below a group's commit. The coordinator's log is not elected uncleanly, so the commit outlives its records. A reader that checks no epoch then starts again by its own policy, as on stock Kafka.
 
-The checker excuses that if the position lies within the tear, and the answer comes within 10 s of the last election's end (`Tears.beyond`). By reading, the tear must have covered 602 to 618,
-or the rule on acknowledged records would have broken too. That leaves the time, on a machine whose load was 484. A stock group also stamps the answer only after a further look-up.
+The checker excused that only within 10 s of the moment when the replicas were in sync again. In the second run, at a load of 150:
 
-One guess was wrong: that a doubted log keeps the group waiting until the line is healed, which the drill does after the fault has ended. In the staged case the answer came within a second of each election's end, with the line still cut.
+| Seconds after that moment | What happened in one partition |
+|---|---|
+| -48 | The election cut the log from 409 to 398, below a commit of 408 |
+| 4.8 | The group's coordinator had loaded. It was the last of five on one broker |
+| 13.3 | The group was told that 408 is outside the log. It shares one connection with groups that were reading whole logs again |
+| 14.2 | The first record since the election was acknowledged, at 398 |
+
+So the log still ended at 398. All the late groups had one of the three coordinators that loaded last.
+
+One guess was wrong: that a doubted log keeps the group waiting until the line is healed. In a staged case the answer came within a second of each election's end, with the line still cut.
 
 ## Fix
 
-None. The checker's limit was left as it is. The other 21 cases cannot be traced any more.
+`Tears.beyond` now asks whether the answer was true, and not when it came. The position must lie within the tear, and no record that reaches it may have been acknowledged more than 10 s before the answer.
+That is stricter during an election, where any answer used to pass. It is looser afterwards only for a log that is still short. The product is unchanged, so the fix costs nothing.
 
 ## Test
 
-`by-hand/two_unclean_elections.py`, run once.
+`TearsTest` has a case on either side. `by-hand/two_unclean_elections.py` stages the elections.

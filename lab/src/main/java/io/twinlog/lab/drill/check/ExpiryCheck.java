@@ -25,7 +25,7 @@ record ExpiryCheck(Evidence evidence) implements Check {
                         reset,
                         reset.reader() + " needed offset " + reset.offset() + " and was told "
                                 + Clock.format(reset.atUs()) + " that the log began at " + reset.logStart());
-            } else if (reset.reader().site().isEmpty() && !partition.tears.beyond(reset.offset(), reset.atUs())) {
+            } else if (reset.reader().site().isEmpty() && !partition.torn(reset)) {
                 boolean expired = partition
                         .log
                         .at(reset.offset())

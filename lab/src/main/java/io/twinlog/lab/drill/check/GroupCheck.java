@@ -166,7 +166,7 @@ final class GroupCheck implements Check {
         return partition.resets.stream()
                 .anyMatch(reset -> reset.reader().equals(read.reader())
                         && reset.offset() >= commit.offset()
-                        && (reset.logStart() > reset.offset() || partition.tears.beyond(reset.offset(), reset.atUs()))
+                        && (reset.logStart() > reset.offset() || partition.torn(reset))
                         && reset.atUs() > Math.max(commit.sentUs(), previousUs)
                         && reset.atUs() < read.atUs());
     }

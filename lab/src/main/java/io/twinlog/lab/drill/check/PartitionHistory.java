@@ -273,6 +273,11 @@ final class PartitionHistory {
         evidence.findings().add(rule, evidence.layout().name(number) + ": " + what);
     }
 
+    /** Whether an unclean election made this answer true. */
+    boolean torn(OutOfRange reset) {
+        return tears.beyond(reset.offset(), reset.atUs(), sent.values());
+    }
+
     static String describe(Sent sent) {
         return Client.describe(sent.id()) + ", sent " + Clock.format(sent.sentUs())
                 + (sent.acknowledged() ? " and acknowledged at offset " + sent.offset() + " " : " and failed ")

@@ -10,6 +10,7 @@ import io.twinlog.lab.drill.record.Timeline.Fault;
 import io.twinlog.lab.drill.record.Timeline.Flip;
 import io.twinlog.lab.drill.record.Timeline.Tear;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -33,6 +34,14 @@ final class Tears {
 
         boolean inFlight(Sent sent) {
             return sent.sentUs() < fault.electedUs() && sent.doneUs() > fault.startUs();
+        }
+
+        /** Whether this record shows that the new history had reached the position, well before that time. */
+        boolean regrew(Sent sent, long position, long atUs) {
+            return sent.acknowledged()
+                    && sent.offset() >= position - 1
+                    && sent.doneUs() > fault.electedUs()
+                    && sent.doneUs() + Excuses.BUFFERED_US < atUs;
         }
 
         /** Whether a client could still have been acting on the discarded history. */
@@ -111,9 +120,13 @@ final class Tears {
                 && (e.tear != UNSEEN || e.felt(read.atUs())));
     }
 
-    /** Whether a group's position at this time may have counted discarded records. */
-    boolean beyond(long position, long atUs) {
-        return any(e -> e.tear.contains(position - 1) && e.felt(atUs));
+    /** Whether a position that counted discarded records may still have lain beyond the log's end at this time. */
+    boolean beyond(long position, long atUs, Collection<Sent> sends) {
+        return any(e -> e.tear.contains(position - 1)
+                && (e.tear == UNSEEN
+                        ? e.felt(atUs)
+                        : atUs > e.fault.startUs()
+                                && sends.stream().noneMatch(sent -> e.regrew(sent, position, atUs))));
     }
 
     /** Whether a group that had committed in a discarded history had to go back to this record. */

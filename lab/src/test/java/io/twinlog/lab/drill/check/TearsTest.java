@@ -112,6 +112,24 @@ class TearsTest {
     }
 
     @Test
+    void aTornOffsetMayBeOutOfRangeForAsLongAsTheLogIsShort() throws IOException {
+        tear(PLAIN, 5, 7);
+        story.store(story.send(PLAIN, PRODUCER, 0, 5, 86));
+        story.events.add(new OutOfRange(PLAIN, GROUP, 7, -1, us(103)));
+        story.assertPasses();
+    }
+
+    @Test
+    void aTornOffsetIsInRangeOnceTheLogHasReachedItAgain() throws IOException {
+        tear(PLAIN, 5, 7);
+        story.store(story.send(PLAIN, PRODUCER, 0, 5, 86));
+        story.events.add(new OutOfRange(PLAIN, GROUP, 6, -1, us(95)));
+        story.assertPasses();
+        story.events.add(new OutOfRange(PLAIN, GROUP, 6, -1, us(97)));
+        story.assertBroken(Rule.NO_FATAL_ERROR, "offset 6 is outside");
+    }
+
+    @Test
     void aGroupMayStartOverOnlyAfterItsOffsetWasOutOfRange() throws IOException {
         tear(PLAIN, 5, 9);
         story.events.add(new Committed(PLAIN, GROUP, 7, us(82), us(82)));
