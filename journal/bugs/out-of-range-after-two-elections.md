@@ -6,7 +6,7 @@ Found by: a model's [last check of 0.5.0](../last-check-0.5.md#on-the-final-code
 
 ## How it showed
 
-Groups were told that their offsets were outside the log, 22 times in the first run and 29 in the second, and started again from 0. The first run's records are gone.
+Groups were told that their offsets were outside the log, 22 times in the first run and 24 in the second, and started again from 0. The first run's records are gone.
 
 ## Cause
 
