@@ -18,7 +18,7 @@ Partitions that have caught up go on filling the line, on more connections than 
 
 ## Cost
 
-A broker that has found the line full writes at half its rate until no broker is behind, also if that one's own connection is the limit.
+By reading, not measured: a broker that has found the line full writes at half its rate until no broker is behind, also if that one's own connection is the limit.
 
 ## Test
 

@@ -20,7 +20,7 @@ Waiting for a standby that is away would fill the writer's disks. `--degrade-aft
 
 ## Cost
 
-The writer's disks hold the backlog for longer than the retention says. An asynchronous, paused or throttled link is as before.
+By reading, not measured: the writer's disks hold the backlog for longer than the retention says. An asynchronous, paused or throttled link is as before.
 
 ## Test
 

@@ -25,4 +25,4 @@ An asynchronous link switches over as before, which is the way on for an operato
 
 ## Cost
 
-While the standby's Kafka refuses an ACL, a quota or a group's setting, a synchronous link does not switch over.
+While the standby's Kafka refuses an ACL, a quota or a group's setting, a synchronous link does not switch over. By reading, a needless `rejoin --dry-run` on that standby gets the same refusal.
