@@ -1,7 +1,7 @@
 # A deletion of records was shown before the standby had it
 
 IDs: keeps-3, in a form of the fix
-State: fixed; a request that timed out can still take effect at a failover
+State: fixed, unless the writer's leader changes behind the cut line
 Found by: a model that read release 0.5.0 for further breaches of its rules
 
 ## How it showed
@@ -20,13 +20,18 @@ A model testing that fix had the writer die after the standby had stored the sta
 That left a plain switchover: its fence refused the requests that were waiting, and the new writer then deleted offsets 59 to 66 all the same.
 The standby now asks the writer's leader what it has applied or still has under way (`UnappliedStarts`). It does so every 2 s while it hears a lower start, and before a switchover's cut.
 
-**Left:** if the line is cut just after the standby has stored a start, the request times out, and a lossless failover then applies it. The standby cannot tell that from a writer that applied it and showed it.
+That left a line that is cut just after the standby has stored a start. The request timed out, the writer went on serving the records, and a lossless failover deleted them. The standby cannot tell that from a writer that applied it.
+So once a request's own timeout has passed, the leader serves no application below that start, and lists no offset below it (`TimedOutStarts`). It goes on asking, and applies the deletion when the standby has it or the link has degraded.
+Taking it back instead would need proof that no call is still on its way.
+
+**Left:** only that leader remembers it. A new leader behind the same cut line serves the records again. So do a follower that consumers read from, and any broker to a client from before Kafka 2.3.
+Storing each start in the writer's metadata first would mend the first two. It was not built, since every deletion would then need the controller.
 
 ## Cost
 
-Each such request takes one more round trip and one write to the standby's metadata log. That was not measured. With `--degrade-after never` it frees no disk while the standby is away. A switchover that meets such a request takes one more round trip, or 2 s if the old writer has fallen silent.
+Each such request takes one more round trip and one write to the standby's metadata log. That was not measured. With `--degrade-after never` it frees no disk while the standby is away. Readers of those records wait meanwhile. A switchover that meets such a request takes one more round trip, or 2 s if the old writer has fallen silent.
 
 ## Test
 
 `links/changes_wait_for_the_standby.py`, which used to require the new start behind the cut line. `links/writer_dies_in_a_deletion.py` has the start that is taken back for a new leader.
-`links/switchover_refuses_a_deletion.py` fails without the question at the cut. `by-hand/failed_deletion_at_a_failover.py` is the expected failure.
+`links/switchover_refuses_a_deletion.py` fails without the question at the cut. `links/timed_out_deletion.py` has the withheld records. `by-hand/failed_deletion_at_a_failover.py` is the expected failure, with a restart.

@@ -11,6 +11,7 @@ import kafka.server.OffsetTruncationState;
 import net.bytebuddy.asm.Advice;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.requests.FetchRequest;
 import org.apache.kafka.metadata.PartitionRegistration;
 import org.apache.kafka.server.common.OffsetAndEpoch;
 import org.apache.kafka.server.storage.log.FetchParams;
@@ -49,8 +50,11 @@ final class MirrorAdvice {
 
     static final class Fetch {
         @Advice.OnMethodEnter
-        static void enter(@Advice.This Partition partition, @Advice.Argument(0) FetchParams reader) {
-            MirrorHooks.beforeFetch(partition, reader);
+        static void enter(
+                @Advice.This Partition partition,
+                @Advice.Argument(0) FetchParams reader,
+                @Advice.Argument(1) FetchRequest.PartitionData wanted) {
+            MirrorHooks.beforeFetch(partition, reader, wanted);
         }
     }
 

@@ -4,6 +4,7 @@ import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Leases;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.broker.Openings;
+import io.twinlog.agent.log.Leader;
 import io.twinlog.agent.log.Logs;
 import io.twinlog.agent.sync.Confirmations.Outcome;
 import io.twinlog.core.Futures;
@@ -11,10 +12,13 @@ import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.PartitionId;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.WeakHashMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -27,6 +31,7 @@ import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.DeleteRecordsRequest;
 import org.apache.kafka.common.resource.ResourceType;
+import org.apache.kafka.image.TopicImage;
 import org.apache.kafka.network.Request;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
 
@@ -38,8 +43,12 @@ final class EarlyStarts {
     /** For Kafka to apply a request that it has been given back. Its answer has the standby store the start again. */
     private static final Duration APPLYING = Duration.ofSeconds(2);
 
+    /** Some clients ask for no wait at all, and still take the answer. */
+    private static final Duration SHORTEST_TIMEOUT = Duration.ofSeconds(1);
+
     private final Broker broker;
     private final Confirmations confirmations;
+    private final TimedOutStarts timedOut;
     /** With the offset that stood for the end of each log that a request named so. */
     private final Map<Request, Map<DeleteRecordsPartition, Long>> admitted =
             Collections.synchronizedMap(new WeakHashMap<>());
@@ -50,10 +59,12 @@ final class EarlyStarts {
     EarlyStarts(Broker broker, Confirmations confirmations) {
         this.broker = broker;
         this.confirmations = confirmations;
+        timedOut = new TimedOutStarts(broker, confirmations);
     }
 
     void register() {
         broker.requests().before(ApiKeys.DELETE_RECORDS, this::intercept);
+        timedOut.register();
     }
 
     private boolean intercept(Request request) {
@@ -69,14 +80,27 @@ final class EarlyStarts {
             return false;
         }
         underWay.put(request, starts);
-        Futures.all(starts.entrySet().stream()
-                        .map(of -> confirmations.storedStarts(of.getKey(), of.getValue()))
-                        .toList())
+        Runnable withhold = withholding(starts);
+        CompletableFuture<List<Outcome>> heard = Futures.all(starts.entrySet().stream()
+                .map(of -> confirmations.storedStarts(of.getKey(), of.getValue()))
+                .toList());
+        // A client gives up by its own clock, and may then look at the log.
+        int timeoutMs = request.body(DeleteRecordsRequest.class).data().timeoutMs();
+        heard.thenApply(outcomes -> false)
+                .completeOnTimeout(true, Math.max(timeoutMs, SHORTEST_TIMEOUT.toMillis()), TimeUnit.MILLISECONDS)
                 .thenAcceptAsync(
+                        late -> {
+                            if (late) {
+                                withhold.run();
+                            }
+                        },
+                        broker.threads().workers());
+        heard.thenAcceptAsync(
                         outcomes -> {
                             if (outcomes.contains(Outcome.DEPOSED)) {
                                 broker.requests().fail(request, Errors.NOT_LEADER_OR_FOLLOWER.exception());
                             } else if (outcomes.contains(Outcome.UNKNOWN)) {
+                                withhold.run();
                                 broker.requests().fail(request, Errors.REQUEST_TIMED_OUT.exception());
                             } else {
                                 admitted.put(request, ends);
@@ -90,13 +114,33 @@ final class EarlyStarts {
         return true;
     }
 
+    /** For the leaders that the request came to. */
+    private Runnable withholding(Map<Link, Map<PartitionId, Long>> starts) {
+        List<Runnable> each = new ArrayList<>();
+        starts.forEach((link, offsets) -> {
+            List<TopicImage> topics = offsets.keySet().stream()
+                    .map(PartitionId::topic)
+                    .distinct()
+                    .map(id -> broker.view().image().topics().getTopic(LinkView.kafkaId(id)))
+                    .filter(Objects::nonNull)
+                    .toList();
+            for (Leader leader : Leader.of(broker, view -> topics)) {
+                Long offset = offsets.get(leader.id());
+                if (offset != null) {
+                    each.add(() -> timedOut.add(link, leader, offset));
+                }
+            }
+        });
+        return () -> each.forEach(Runnable::run);
+    }
+
     /** The highest start that a request may yet give a log; 0 if there is none. */
     long highestUnderWay(PartitionId log) {
         return underWay.values().stream()
                 .flatMap(starts -> starts.entrySet().stream())
                 .filter(of -> stillTakesWrites(of.getKey()))
                 .mapToLong(of -> of.getValue().getOrDefault(log, 0L))
-                .reduce(0, Math::max);
+                .reduce(timedOut.of(log), Math::max);
     }
 
     private boolean stillTakesWrites(Link link) {

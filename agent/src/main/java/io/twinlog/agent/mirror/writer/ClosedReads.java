@@ -1,11 +1,14 @@
 package io.twinlog.agent.mirror.writer;
 
 import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.broker.Clients;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.PartitionId;
+import java.util.function.ToLongFunction;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.NotLeaderOrFollowerException;
+import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartitionResponse;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AbstractResponse;
@@ -21,6 +24,7 @@ public final class ClosedReads {
     private final Broker broker;
     private final DoubtedLogs doubts;
     private final Standings standings;
+    private volatile ToLongFunction<TopicPartition> withheldBelow = name -> 0;
 
     public ClosedReads(Broker broker, DoubtedLogs doubts, Standings standings) {
         this.broker = broker;
@@ -30,8 +34,19 @@ public final class ClosedReads {
         broker.requests().after(ApiKeys.OFFSET_FOR_LEADER_EPOCH, this::checked);
     }
 
+    /** Also keeps applications from the records below an offset, which a failover may delete. The standby may need them. */
+    public void withholdBelow(ToLongFunction<TopicPartition> offsets) {
+        withheldBelow = offsets;
+    }
+
     /** Throws an error that the reader retries. Cheap. */
-    public void admit(TopicPartition name, FetchParams reader) {
+    public void admit(TopicPartition name, FetchParams reader, long offset) {
+        if (reader.isFromConsumer()
+                && offset >= 0
+                && offset < withheldBelow.applyAsLong(name)
+                && Clients.isApplication(reader)) {
+            throw new NotLeaderOrFollowerException("A deletion of these records of " + name + " awaits the standby.");
+        }
         if (doubts.isAnyInDoubt()
                 && (reader.isFromFollower()
                         ? wouldLoseDoubt(name) || wouldLoseCut(name)
@@ -64,14 +79,22 @@ public final class ClosedReads {
     }
 
     private boolean withholds(short error, String topic, int index) {
-        return error == Errors.NONE.code() && isClosed(new TopicPartition(topic, index));
+        return error == Errors.NONE.code() && doubts.isAnyInDoubt() && isClosed(new TopicPartition(topic, index));
+    }
+
+    private boolean isWithheld(Request request, String topic, ListOffsetsPartitionResponse answer) {
+        return answer.errorCode() == Errors.NONE.code()
+                && answer.offset() >= 0
+                && answer.offset() < withheldBelow.applyAsLong(new TopicPartition(topic, answer.partitionIndex()))
+                && !Clients.isTwinlog(request.context());
     }
 
     private AbstractResponse listed(Request request, AbstractResponse response) {
-        if (doubts.isAnyInDoubt() && request.body(ListOffsetsRequest.class).replicaId() < 0) {
+        if (request.body(ListOffsetsRequest.class).replicaId() < 0) {
             for (var topic : ((ListOffsetsResponse) response).data().topics()) {
                 topic.partitions().stream()
-                        .filter(answer -> withholds(answer.errorCode(), topic.name(), answer.partitionIndex()))
+                        .filter(answer -> withholds(answer.errorCode(), topic.name(), answer.partitionIndex())
+                                || isWithheld(request, topic.name(), answer))
                         .forEach(answer -> answer.setErrorCode(Errors.NOT_LEADER_OR_FOLLOWER.code())
                                 .setOffset(ListOffsetsResponse.UNKNOWN_OFFSET)
                                 .setTimestamp(ListOffsetsResponse.UNKNOWN_TIMESTAMP)

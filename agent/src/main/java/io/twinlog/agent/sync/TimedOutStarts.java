@@ -1,0 +1,105 @@
+package io.twinlog.agent.sync;
+
+import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.broker.LinkView;
+import io.twinlog.agent.log.Leader;
+import io.twinlog.agent.mirror.writer.ClosedReads;
+import io.twinlog.agent.sync.Confirmations.Outcome;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.link.PartitionId;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.ApiException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The deletions of records that timed out while they waited for the standby. It may have stored one, and a failover would
+ * then apply it. So the leader serves no client below such a start, and applies it once the standby has it or the link has
+ * degraded. In Kafka too a deletion that timed out has taken effect.
+ */
+final class TimedOutStarts {
+    private static final Logger LOG = LoggerFactory.getLogger(TimedOutStarts.class);
+    private static final Duration PAUSE = Duration.ofSeconds(1);
+
+    private final Broker broker;
+    private final Confirmations confirmations;
+    private final Map<TopicPartition, Start> starts = new ConcurrentHashMap<>();
+
+    /** It lasts only as long as its leader, since under another the offsets may hold other records. */
+    private record Start(Link link, Leader leader, long offset) {}
+
+    TimedOutStarts(Broker broker, Confirmations confirmations) {
+        this.broker = broker;
+        this.confirmations = confirmations;
+    }
+
+    void register() {
+        broker.service(ClosedReads.class).withholdBelow(this::of);
+    }
+
+    void add(Link link, Leader leader, long offset) {
+        Start added = new Start(link, leader, offset);
+        if (offset > of(leader.name()) && counts(added)) {
+            starts.merge(leader.name(), added, (old, same) -> counts(old) && old.offset() > offset ? old : added);
+            settle(added);
+        }
+    }
+
+    /** 0 if the log has none. Cheap. */
+    private long of(TopicPartition name) {
+        Start start = starts.isEmpty() ? null : starts.get(name);
+        return start != null && counts(start) ? start.offset() : 0;
+    }
+
+    long of(PartitionId log) {
+        var topic = broker.view().image().topics().getTopic(LinkView.kafkaId(log.topic()));
+        return topic == null ? 0 : of(new TopicPartition(topic.name(), log.index()));
+    }
+
+    private boolean counts(Start start) {
+        Link now = broker.view().linkOfTopic(start.leader().name().topic());
+        return start.leader().leads()
+                && now != null
+                && now.spec().id().equals(start.link().spec().id())
+                && now.phase().writerSide()
+                && now.generation() == start.link().generation();
+    }
+
+    private void settle(Start start) {
+        Leader leader = start.leader();
+        if (!counts(start) || !start.equals(starts.get(leader.name()))) {
+            starts.remove(leader.name(), start);
+            return;
+        }
+        Executor workers = broker.threads().workers();
+        confirmations
+                .storedStarts(start.link(), Map.of(leader.id(), start.offset()))
+                .thenAcceptAsync(
+                        outcome -> {
+                            if (outcome == Outcome.STANDS) {
+                                apply(start);
+                            } else {
+                                CompletableFuture.delayedExecutor(PAUSE.toMillis(), TimeUnit.MILLISECONDS, workers)
+                                        .execute(() -> settle(start));
+                            }
+                        },
+                        workers);
+    }
+
+    private void apply(Start start) {
+        Leader leader = start.leader();
+        try {
+            leader.shared(() -> counts(start), () -> leader.partition().deleteRecordsOnLeader(start.offset()));
+        } catch (ApiException e) {
+            LOG.warn("Kafka refused a deletion of records in {} that had timed out: {}", leader.name(), e.toString());
+        } finally {
+            starts.remove(leader.name(), start);
+        }
+    }
+}
