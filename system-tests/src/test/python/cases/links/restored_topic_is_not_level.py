@@ -1,6 +1,6 @@
 """A deleted topic is restored into a link that never degrades, and that region dies while the topic is being copied. Its
 records were all acknowledged, so the failover must not pass for lossless. Once the copy is whole, it does.
-Meanwhile readers get all of it."""
+Meanwhile readers get all of it, and the loss is not given as a span of recent writes."""
 
 import os
 
@@ -33,6 +33,9 @@ def check():
         send_signal(nodes(p, "west"))
         if plain_failover(p.east):
             need(False, f"a lossless failover kept {high_watermark(p.east, 'orders')} of {COUNT} restored records")
+        window = p.command("failover", p.east, "--dry-run")["loss_window"]
+        need(window.get("from_ms") is None, f"older records would be lost than those of {window}")
+        need(p.command("status", p.east).get("loss_ms") is None, "the loss has a bound that --max-loss would accept")
 
         p.act("heal", "west")
         p.act("start", "west")

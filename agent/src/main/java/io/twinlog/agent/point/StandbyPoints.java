@@ -113,6 +113,7 @@ final class StandbyPoints {
                 boolean ended = each.link() == null;
                 if (ended) {
                     effects.keptUntil(each.last, each.beats.keptUntilNanos());
+                    effects.undate(each.last, each.beats.lacksRestoredRecords());
                 }
                 return ended;
             });
@@ -134,6 +135,7 @@ final class StandbyPoints {
             following.put(link.spec().id(), now);
             now.points.start();
             now.beats.run();
+            effects.undate(link, false);
             effects.recall(link);
         }
         return now;
@@ -141,7 +143,7 @@ final class StandbyPoints {
 
     private KeptUntil keptUntil(Link link) {
         Following now = following.get(link.spec().id());
-        if ((now != null && now.beats.hasShrunk())
+        if ((now != null && (now.beats.hasShrunk() || now.beats.lacksRestoredRecords()))
                 || broker.service(Mirror.class).copiesAddedTopic(link)) {
             return KeptUntil.UNKNOWN;
         }

@@ -21,6 +21,7 @@ import io.twinlog.core.point.Marks;
 import io.twinlog.core.point.PointCalls.LogEnds;
 import io.twinlog.core.point.Standby;
 import io.twinlog.core.store.Json;
+import io.twinlog.core.sync.Successors;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -168,6 +169,14 @@ public final class BeatFollower {
     /** Whether some copy lacks records that {@link #keptUntilNanos} has counted. */
     public boolean hasShrunk() {
         return causes.tracks.all().values().stream().anyMatch(Track::hasShrunk);
+    }
+
+    /** Whether the copy of a restored topic lacks records that may be far older than {@link #keptUntilNanos}. */
+    public boolean lacksRestoredRecords() {
+        return causes.tracks.all().entrySet().stream()
+                .anyMatch(each -> Successors.isSuccessor(each.getKey().topic())
+                        && !Layout.isLog(each.getKey())
+                        && each.getValue().lacksFirstEnd());
     }
 
     /** A backlog that was there from the start counts as no older than the stream. */

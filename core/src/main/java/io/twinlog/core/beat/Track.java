@@ -19,6 +19,7 @@ final class Track {
     private record End(long offset, int leaderEpoch, long untilNanos) {}
 
     private final Deque<End> earlier = new ArrayDeque<>(2);
+    private final long absentNanos;
     private final long firstSeenNanos;
     private Extent written = Extent.UNKNOWN;
     private Extent copy;
@@ -30,6 +31,7 @@ final class Track {
     /** @param absentNanos when the writer was last known not to have it */
     Track(Extent copy, long absentNanos, long nowNanos) {
         this.copy = copy;
+        this.absentNanos = absentNanos;
         keptUntilNanos = absentNanos;
         firstSeenNanos = nowNanos;
     }
@@ -80,6 +82,11 @@ final class Track {
     /** Whether the copy has lost records that it had, as when it is copied again. */
     boolean hasShrunk() {
         return copy.isKnown() && copy.arrived() < mostKept && !isLevel(Stage.KEPT);
+    }
+
+    /** Whether a failover would lose some of what the partition held when the stream first showed it. */
+    boolean lacksFirstEnd() {
+        return until(Stage.KEPT) == absentNanos;
     }
 
     Extent written() {

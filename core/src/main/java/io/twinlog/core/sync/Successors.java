@@ -18,6 +18,8 @@ public final class Successors {
     /** Between two restores there are two steps, but release 0.5.0 noted none. */
     private static final int MISSED_STEPS = 6;
 
+    private static final int NAME_BASED = 3;
+
     private Successors() {}
 
     /** The name of the cluster's attachment which says that a restore gave a topic this ID. It stays for good. */
@@ -40,6 +42,11 @@ public final class Successors {
             steps = restored.isEmpty() ? steps + 1 : 0;
         }
         return List.of();
+    }
+
+    /** Kafka's own IDs are random, which their version shows. */
+    public static boolean isSuccessor(UUID topic) {
+        return topic.version() == NAME_BASED;
     }
 
     public static List<UUID> of(UUID topic) {
