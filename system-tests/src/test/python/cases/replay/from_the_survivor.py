@@ -45,7 +45,9 @@ def after_a_lossy_failover(p):
     need("not known to be whole" in export().stderr, "the part passes for whole")
     replay(p, p.west, *generation)
     need(read(p.west, "payments") == ["checkpointed", "r0"], "half of a transaction was replayed")
-    need(len(p.command("quarantine purge", p.west, *generation)["ranges"]) == 1, "the part cannot be purged")
+    need(not p.command("quarantine purge", p.west, *generation)["ranges"], "a purge took a part that no list shows")
+    purged = p.command("quarantine purge", p.west, "--partial", *generation)
+    need(len(purged["ranges"]) == 1, "the part cannot be purged")
 
 
 def check():

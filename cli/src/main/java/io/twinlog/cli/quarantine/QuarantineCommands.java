@@ -76,10 +76,19 @@ public final class QuarantineCommands {
                 description = "Also ranges whose replay was interrupted and will not be repeated.")
         boolean abandonReplay;
 
+        @Option(names = "--partial", description = "Also the parts of transactions that only 'export --partial' shows.")
+        boolean partial;
+
         @Override
         protected void run(Remote cluster) {
             selection.requireChoice(all);
-            List<Saved> ranges = selection.of(new Holdings(cluster, options.link(), true), output);
+            List<Saved> chosen = selection.of(new Holdings(cluster, options.link(), true), output);
+            List<Saved> ranges =
+                    chosen.stream().filter(saved -> partial || !saved.partial()).toList();
+            if (ranges.size() < chosen.size()) {
+                output.progress("This keeps " + Text.count(chosen.size() - ranges.size(), "range")
+                        + " that only 'export --partial' shows; add --partial to purge that too.");
+            }
             selection.requireOneLoss(ranges);
             for (Saved saved : ranges) {
                 if (saved.replayUnfinished() && !abandonReplay) {
