@@ -1,7 +1,7 @@
-# With the writer dead, a rehearsal lacks commits that a failover keeps
+# With the writer dead, a rehearsal lacked commits that a failover keeps
 
 IDs: admin-2
-State: open; the report now says so
+State: fixed
 Found by: a model testing the operator's tools
 
 ## How it showed
@@ -10,17 +10,21 @@ The report said lossless, and the clone lacked 2 of 203 confirmed transactions a
 
 ## Cause
 
-A clone is cut at a recovery point, as a lossy failover is, and only a live writer gives a new one.
+A clone was cut at a recovery point, as a lossy failover is, and only a live writer gives a new one.
 
 ## Fix
 
-None. If the point does not come in time on a protected link, the report now names those commits under `left_out`.
-Cutting at the logs' ends instead would tear the commits whose markers have reached only some partitions. The clone would need a promotion's judgement by the coordinators, which was not attempted.
+If the link is protected and the writer is silent, the clone keeps every log and offset to its end. The driver asks the coordinators about each transaction without a marker, by the promotion's own search (`ForeseeOutcomes`),
+and the clone gets a commit or an abort marker accordingly. Cutting at the ends without that would tear the commits whose markers had reached only some partitions.
+
+Logs show one moment only if all stand still. So each broker compares its ends before and after, and the rehearsal is refused if one has moved.
+
+A live writer whose point does not come within 10 s, and a standby that is half upgraded, still give a clone at the last point. The report then says so under `left_out`.
 
 ## Test
 
-`by-hand/rehearsal_without_the_writer.py` requires the report's line, and is then expected to fail.
+`platform/rehearsal_without_the_writer.py`.
 
 ## Cost
 
-None.
+One more status, and one round among the coordinators. With the writer silent, the rehearsal needs every coordinator.

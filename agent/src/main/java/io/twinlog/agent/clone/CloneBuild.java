@@ -11,6 +11,7 @@ import io.twinlog.agent.clone.CloneCalls.Prepared;
 import io.twinlog.agent.groups.standby.ShadowReader;
 import io.twinlog.agent.log.Leader;
 import io.twinlog.agent.log.Logs;
+import io.twinlog.agent.log.UndoneCommits;
 import io.twinlog.agent.mirror.copy.LostMarks;
 import io.twinlog.client.CloneFolder;
 import io.twinlog.core.NoAnswer;
@@ -23,6 +24,8 @@ import io.twinlog.core.link.Position;
 import io.twinlog.core.link.Positions;
 import io.twinlog.core.link.Shadow;
 import io.twinlog.core.point.StoredPoint;
+import io.twinlog.core.producers.Outcomes;
+import io.twinlog.core.report.AbortedTransaction;
 import java.io.IOException;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
@@ -54,10 +57,11 @@ import org.apache.kafka.image.MetadataImage;
 import org.apache.kafka.image.TopicImage;
 import org.apache.kafka.storage.internals.checkpoint.OffsetCheckpointFile;
 import org.apache.kafka.storage.internals.log.LogDirFailureChannel;
+import org.jspecify.annotations.Nullable;
 
 /** Makes this broker's part of a clone from the logs that it leads, in the steps that the driver calls for. */
 final class CloneBuild {
-    /** With the writer away no newer point comes, and the clone has what a lossy failover would. */
+    /** With the writer away no newer point comes. */
     private static final Duration POINT_WAIT = Duration.ofSeconds(10);
 
     private static final Duration POLL = Duration.ofMillis(50);
@@ -74,6 +78,8 @@ final class CloneBuild {
     private final ClonePart.Origin origin = new ClonePart.Origin(new HashMap<>(), new HashMap<>());
     private final Map<PartitionId, Long> startsBefore = new HashMap<>();
     private Coverage coverage;
+    /** Of the copies and the shadows, if the clone keeps all of each. */
+    private @Nullable Map<Leader, Position> ends;
 
     CloneBuild(Broker broker, Coverage coverage, Loop clock, PrepareClone order) {
         this.broker = broker;
@@ -168,7 +174,8 @@ final class CloneBuild {
         return deadlineNanos - clock.nanos() > 0;
     }
 
-    ClonedOffsets cloneOffsets(Map<String, StoredPoint.Piece> pieces) {
+    ClonedOffsets cloneOffsets(Map<String, StoredPoint.Piece> pieces, boolean keepsAll) {
+        ends = keepsAll ? ends() : null;
         StoredPoint point = new StoredPoint();
         point.update(pieces.keySet(), name -> Objects.requireNonNull(pieces.get(name)));
         coverage = coverage.at(point);
@@ -177,6 +184,9 @@ final class CloneBuild {
                 .ledBy(broker.brokerId(), Topic.GROUP_METADATA_TOPIC_NAME)
                 .keySet()) {
             ShadowReader reader = new ShadowReader(broker, link().spec(), index, () -> coverage);
+            if (keepsAll) {
+                reader.countAll();
+            }
             Optional<ClonedGroups> read;
             do {
                 read = ClonedGroups.read(reader, broker.view(), link());
@@ -185,10 +195,32 @@ final class CloneBuild {
         }
         return new ClonedOffsets(
                 groups.keySet(),
-                groups.values().stream().flatMap(each -> each.shares().stream()).toList());
+                groups.values().stream().flatMap(each -> each.shares().stream()).toList(),
+                keepsAll ? openTransactions() : Set.of());
     }
 
-    ClonedLogs cloneLogs(Set<UUID> topics) throws IOException {
+    private Map<Leader, Position> ends() {
+        Link link = link();
+        List<TopicImage> topics = new ArrayList<>(broker.view().topics(link));
+        Stream.of(Shadow.values())
+                .map(shadow -> broker.view().image().topics().getTopic(shadow.topic(link.spec())))
+                .filter(Objects::nonNull)
+                .forEach(topics::add);
+        return Leader.of(broker, view -> topics).stream()
+                .collect(Collectors.toMap(leader -> leader, leader -> Logs.end(leader.log())));
+    }
+
+    private Set<AbortedTransaction> openTransactions() {
+        Set<AbortedTransaction> open = new HashSet<>();
+        groups.forEach((index, each) -> each.transactions(index).forEach(open::add));
+        for (Leader leader : Leader.of(broker, link())) {
+            open.addAll(UndoneCommits.openAt(leader.log(), leader.log().logEndOffset()));
+        }
+        return open;
+    }
+
+    ClonedLogs cloneLogs(Set<UUID> topics, Outcomes outcomes) throws IOException {
+        groups.forEach((index, each) -> each.settle(index, outcomes));
         Map<PartitionId, Position> starts = new HashMap<>();
         Map<PartitionId, Position> cuts = new HashMap<>();
         Set<Long> aborted = new HashSet<>();
@@ -203,6 +235,7 @@ final class CloneBuild {
                     leader.log(),
                     startsBefore.getOrDefault(leader.id(), Long.MAX_VALUE),
                     cut.getValue(),
+                    outcomes,
                     disk.resolve(leader.name().toString()));
             if (!leader.leads()) {
                 throw new NoAnswer(leader.name() + " has a new leader");
@@ -231,7 +264,7 @@ final class CloneBuild {
                 if (!marks.isHeld(link, leader)) {
                     throw new NoAnswer(leader.name() + " is short of the recovery point");
                 }
-                cuts.put(leader, coverage.keepBelow(link, leader.log()));
+                cuts.put(leader, ends != null ? leader.log().logEndOffset() : coverage.keepBelow(link, leader.log()));
             }
         }
         return cuts;
@@ -245,6 +278,10 @@ final class CloneBuild {
     }
 
     Done finish(FinishClone plan) throws IOException {
+        // Only logs that all stood still show one moment. Otherwise a commit could be torn.
+        if (ends != null && !ends.equals(ends())) {
+            throw new NoAnswer("the writer came back meanwhile, or a partition got a new leader");
+        }
         MetadataImage image = broker.view().image();
         long nowMs = clock.wallMillis();
         Map<PartitionId, Position> cuts = new HashMap<>();

@@ -4,10 +4,13 @@ import io.twinlog.core.Call;
 import io.twinlog.core.call.Done;
 import io.twinlog.core.link.Positions;
 import io.twinlog.core.point.StoredPoint;
+import io.twinlog.core.producers.Outcomes;
+import io.twinlog.core.report.AbortedTransaction;
 import io.twinlog.core.report.RehearsalReport.Ending;
 import io.twinlog.core.report.RehearsalReport.GroupRun;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -26,12 +29,28 @@ interface CloneCalls {
     record Prepared(
             String folder, Set<Integer> ports, Map<String, String> advertised, long metadataOffset, boolean covered) {}
 
-    /** Comes before the logs are cloned, so that no offset is past input whose results are missing. */
-    record CloneOffsets(String id, Map<String, StoredPoint.Piece> point) implements Call<ClonedOffsets> {}
+    /**
+     * Comes before the logs are cloned, so that no offset is past input whose results are missing.
+     *
+     * @param keepsAll whether to keep every log to its end, as a lossless failover does. None may grow from now on
+     */
+    record CloneOffsets(String id, Map<String, StoredPoint.Piece> point, boolean keepsAll)
+            implements Call<ClonedOffsets> {}
 
-    record ClonedOffsets(Set<Integer> coordinators, List<ClonedShares.ShareStart> shares) {}
+    /** @param open the transactions that have no marker in the offsets or in a log, if all is kept */
+    record ClonedOffsets(
+            Set<Integer> coordinators, List<ClonedShares.ShareStart> shares, Set<AbortedTransaction> open) {
+        public ClonedOffsets {
+            open = Objects.requireNonNullElse(open, Set.of());
+        }
+    }
 
-    record CloneLogs(String id, Set<UUID> topics) implements Call<ClonedLogs> {}
+    /** @param outcomes of the open transactions; the others are aborted */
+    record CloneLogs(String id, Set<UUID> topics, Outcomes outcomes) implements Call<ClonedLogs> {
+        public CloneLogs {
+            outcomes = Objects.requireNonNullElse(outcomes, Outcomes.NONE);
+        }
+    }
 
     /**
      * @param starts each log's first offset, with the leader epoch that it is to be led in

@@ -17,11 +17,16 @@ import io.twinlog.core.Futures;
 import io.twinlog.core.NoAnswer;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.call.Address;
+import io.twinlog.core.call.Operator;
+import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.core.call.Rehearsals.StartRehearsal;
+import io.twinlog.core.flip.ForeseeOutcomes;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkStatus;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.point.StoredPoint;
+import io.twinlog.core.producers.Outcomes;
+import io.twinlog.core.report.AbortedTransaction;
 import io.twinlog.core.report.RehearsalReport;
 import io.twinlog.core.sync.Names;
 import java.util.ArrayList;
@@ -77,7 +82,8 @@ final class CloneRounds {
         List<TopicImage> topics = view.topics(link).stream()
                 .filter(topic -> !link.spec().isJoining(topic.name()))
                 .toList();
-        Map<Integer, ClonedOffsets> offsets = askAll(new CloneOffsets(id, point(view)));
+        boolean keepsAll = status.zeroLoss() && rehearsesLosslessFailover(view);
+        Map<Integer, ClonedOffsets> offsets = askAll(new CloneOffsets(id, point(view), keepsAll));
         Map<Integer, Integer> coordinators = holders(
                 offsets,
                 ClonedOffsets::coordinators,
@@ -86,8 +92,10 @@ final class CloneRounds {
                 .flatMap(topic -> topic.partitions().keySet().stream()
                         .map(index -> new PartitionId(LinkView.id(topic.id()), index)))
                 .collect(Collectors.toSet());
-        Map<Integer, ClonedLogs> logs = askAll(
-                new CloneLogs(id, partitions.stream().map(PartitionId::topic).collect(Collectors.toSet())));
+        Map<Integer, ClonedLogs> logs = askAll(new CloneLogs(
+                id,
+                partitions.stream().map(PartitionId::topic).collect(Collectors.toSet()),
+                outcomes(offsets.values())));
         holders(logs, cloned -> cloned.cuts().byPartition().keySet(), partitions);
 
         List<RehearsalReport.Node> nodes = nodes(parts);
@@ -124,7 +132,30 @@ final class CloneRounds {
                 topics.size(),
                 partitions.size(),
                 failover(status, aborted),
-                leftOut(view, status.zeroLoss() && !parts.values().stream().allMatch(Prepared::covered)));
+                leftOut(
+                        view,
+                        status.zeroLoss()
+                                && !keepsAll
+                                && !parts.values().stream().allMatch(Prepared::covered)));
+    }
+
+    /** A silent writer gives no point for its last commits, but its copies then stand still. */
+    private boolean rehearsesLosslessFailover(LinkView view) {
+        if (view.protocol() < ProtocolVersion.SIXTH) {
+            return false;
+        }
+        LinkStatus now =
+                broker.network().await(Address.DRIVER, new Operator.Status(link.name()), RehearsalOrders.STEP_LIMIT);
+        return now.zeroLoss() && now.peerRole() == null;
+    }
+
+    private Outcomes outcomes(Collection<ClonedOffsets> parts) {
+        Set<AbortedTransaction> open =
+                parts.stream().flatMap(part -> part.open().stream()).collect(Collectors.toSet());
+        return open.isEmpty()
+                ? Outcomes.NONE
+                : broker.network()
+                        .await(Address.DRIVER, new ForeseeOutcomes(link.at(), open), RehearsalOrders.STEP_LIMIT);
     }
 
     private <R> Map<Integer, R> askAll(Call<R> call) {

@@ -7,11 +7,15 @@ import io.twinlog.agent.groups.standby.ShadowReader;
 import io.twinlog.agent.log.Batches;
 import io.twinlog.core.groups.Commit;
 import io.twinlog.core.groups.GroupLedger;
+import io.twinlog.core.groups.OpenOffset;
 import io.twinlog.core.groups.ShareOffsets;
 import io.twinlog.core.groups.Slot;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Position;
+import io.twinlog.core.link.Shadow;
+import io.twinlog.core.producers.Outcomes;
+import io.twinlog.core.report.AbortedTransaction;
 import io.twinlog.core.report.RehearsalReport.GroupRun;
 import java.io.File;
 import java.io.IOException;
@@ -21,6 +25,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -43,7 +48,8 @@ import org.apache.kafka.image.MetadataImage;
 import org.apache.kafka.storage.internals.log.LogFileUtils;
 
 /** One partition of a clone's offsets log. It has offsets and no members, so that nobody waits for production's. */
-record ClonedGroups(Map<String, Map<Slot, Commit>> offsets, List<ClonedShares.ShareStart> shares) {
+record ClonedGroups(
+        Map<String, Map<Slot, Commit>> offsets, List<ClonedShares.ShareStart> shares, List<OpenOffset> open) {
     private static final GroupCoordinatorRecordSerde SERDE = new GroupCoordinatorRecordSerde();
 
     /** Empty while the shadow cannot tell the writer's groups. */
@@ -55,7 +61,12 @@ record ClonedGroups(Map<String, Map<Slot, Commit>> offsets, List<ClonedShares.Sh
         if (!reader.describes(link.generation()) || reader.isStale(link) || reader.isShortOfPoint(link)) {
             return Optional.empty();
         }
-        ClonedGroups found = new ClonedGroups(new TreeMap<>(), new ArrayList<>());
+        ClonedGroups found = new ClonedGroups(
+                new TreeMap<>(),
+                new ArrayList<>(),
+                reader.ledger().openOffsets().stream()
+                        .filter(offset -> view.hasGroup(link.spec(), offset.group()))
+                        .toList());
         reader.ledger().copy(reader.ledger().names()).forEach((name, group) -> {
             if (!view.hasGroup(link.spec(), ShareOffsets.owner(name))) {
                 return;
@@ -68,10 +79,28 @@ record ClonedGroups(Map<String, Map<Slot, Commit>> offsets, List<ClonedShares.Sh
                                 new PartitionId(start.topicId(), slot.partition()),
                                 start.offset())));
             } else if (!Leftovers.isReserved(name)) {
-                found.offsets.put(name, group.offsets());
+                found.offsets.put(name, new HashMap<>(group.offsets()));
             }
         });
         return Optional.of(found);
+    }
+
+    /** @param index of this partition */
+    Stream<AbortedTransaction> transactions(int index) {
+        return open.stream().map(offset -> transaction(offset, index));
+    }
+
+    /** Lets the open offsets count whose transactions commit. */
+    void settle(int index, Outcomes outcomes) {
+        open.stream()
+                .filter(offset -> outcomes.commits(transaction(offset, index)))
+                .forEach(offset -> offsets.computeIfAbsent(offset.group(), first -> new HashMap<>())
+                        .put(offset.slot(), offset.commit()));
+    }
+
+    private static AbortedTransaction transaction(OpenOffset offset, int index) {
+        return new AbortedTransaction(
+                offset.producerId(), offset.producerEpoch(), Shadow.OFFSETS.sourceTopic(), index, 0);
     }
 
     /** Returns the log's end. An offset beyond its log's cut is lowered, as at a failover. */

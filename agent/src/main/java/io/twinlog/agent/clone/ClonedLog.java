@@ -4,6 +4,7 @@ import io.twinlog.agent.log.Internals;
 import io.twinlog.agent.log.Logs;
 import io.twinlog.agent.log.UndoneCommits;
 import io.twinlog.core.NoAnswer;
+import io.twinlog.core.producers.Outcomes;
 import io.twinlog.core.report.AbortedTransaction;
 import java.io.File;
 import java.io.IOException;
@@ -33,7 +34,7 @@ import org.apache.kafka.storage.internals.log.UnifiedLog;
  * it is the only one that the clone's Kafka recovers and appends to. Nothing is synced, since a clone is thrown away.
  *
  * @param ownFrom where the copied segment begins
- * @param end after the abort markers
+ * @param end after the markers of what was open
  * @param shared the segments that are hard links
  */
 record ClonedLog(long start, long ownFrom, long end, List<Path> shared, List<AbortedTransaction> aborted) {
@@ -52,7 +53,7 @@ record ClonedLog(long start, long ownFrom, long end, List<Path> shared, List<Abo
     }
 
     /** @param startBefore where the log began before the point. A later deletion may rest on results beyond the cuts */
-    static ClonedLog make(UnifiedLog log, long startBefore, long cut, Path to) throws IOException {
+    static ClonedLog make(UnifiedLog log, long startBefore, long cut, Outcomes outcomes, Path to) throws IOException {
         name(to, log.topicId().orElseThrow());
         List<Path> shared = new ArrayList<>();
         LogSegment last = null;
@@ -77,8 +78,13 @@ record ClonedLog(long start, long ownFrom, long end, List<Path> shared, List<Abo
             writeEpochs(log, to);
         }
         List<AbortedTransaction> open = UndoneCommits.openAt(log, cut);
-        writeTail(last, cut, open, log, to.toFile());
-        return new ClonedLog(start, last.baseOffset(), cut + open.size(), shared, open);
+        writeTail(last, cut, open, outcomes, log, to.toFile());
+        return new ClonedLog(
+                start,
+                last.baseOffset(),
+                cut + open.size(),
+                shared,
+                open.stream().filter(each -> !outcomes.commits(each)).toList());
     }
 
     /** Kafka's own writers of these small files would sync each. */
@@ -118,7 +124,8 @@ record ClonedLog(long start, long ownFrom, long end, List<Path> shared, List<Abo
         }
     }
 
-    private static void writeTail(LogSegment from, long cut, List<AbortedTransaction> open, UnifiedLog log, File to)
+    private static void writeTail(
+            LogSegment from, long cut, List<AbortedTransaction> open, Outcomes outcomes, UnifiedLog log, File to)
             throws IOException {
         // The size first: a batch that arrives after it is then found, and left out.
         int size = from.size();
@@ -143,7 +150,11 @@ record ClonedLog(long start, long ownFrom, long end, List<Path> shared, List<Abo
                                 Logs.lineage(log).position(cut).leaderEpoch(),
                                 transaction.producerId(),
                                 (short) transaction.producerEpoch(),
-                                new EndTransactionMarker(ControlRecordType.ABORT, Integer.MAX_VALUE))
+                                new EndTransactionMarker(
+                                        outcomes.commits(transaction)
+                                                ? ControlRecordType.COMMIT
+                                                : ControlRecordType.ABORT,
+                                        Integer.MAX_VALUE))
                         .writeFullyTo(tail);
             }
         }

@@ -89,6 +89,7 @@ public final class ShadowReader {
     private boolean reachedEnd;
     private boolean whole;
     private boolean shrunk;
+    private boolean countsAll;
 
     public ShadowReader(Broker broker, LinkSpec link, int index) {
         this(broker, link, index, () -> broker.service(Coverage.class));
@@ -112,8 +113,9 @@ public final class ShadowReader {
         }
         chunk.batches().forEach(this::apply);
         Coverage coverage = point.get();
-        boolean all = coverage.keepsAll(link);
-        Predicate<Position> safe = broker.service(Effects.class).safeOffsets(link, inPoint);
+        boolean all = countsAll || coverage.keepsAll(link);
+        Predicate<Position> safe =
+                countsAll ? record -> true : broker.service(Effects.class).safeOffsets(link, inPoint);
         boolean lostPower = broker.service(Effects.class).hasLostPower(link);
         LongPredicate settled = offset ->
                 all || (coverage.coversEveryCommit(link, inPoint, offset, 0) && safe.test(new Position(offset, 0)));
@@ -147,6 +149,11 @@ public final class ShadowReader {
         nextOffset = chunk.nextOffset();
         reachedEnd |= chunk.atEnd();
         return chunk.atEnd();
+    }
+
+    /** For the rehearsal of a lossless failover. */
+    public void countAll() {
+        countsAll = true;
     }
 
     /** Whether every commit counts, as at a lossless failover. */
