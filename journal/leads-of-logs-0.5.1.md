@@ -5,7 +5,7 @@ The testers and readers of 0.5.0 left these leads. A model that worked on logs a
 | Lead | Outcome |
 |---|---|
 | The standby ignores refused permissions, group settings and quotas, and skips stale updates | [Mended](bugs/refused-permission-was-confirmed.md) |
-| It drops unknown topic settings | Staged, and [open: the fix was undone](bugs/unknown-topic-setting-was-confirmed.md) |
+| It drops unknown topic settings | Staged, and [mended for the way back](bugs/unknown-topic-setting-was-confirmed.md) |
 | A link gains principals while level; `link alter` disarms under `never` | [Mended](bugs/alteration-ignores-never.md) |
 | Brokers' defaults, a lowered retention and keyless records cross out of turn | [Mended](bugs/changes-that-did-not-wait.md) |
 | The rejoin reopens a log below its cut | [Mended](bugs/lost-below-the-cut.md) |

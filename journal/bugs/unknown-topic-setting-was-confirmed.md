@@ -1,27 +1,31 @@
-# A topic setting that the standby does not know was confirmed
+# A flip dropped a topic setting that the standby does not know
 
-State: open; the fix was undone
+State: fixed for the way back; see what is left
 Found by: a model that read release 0.5.0 for further breaches of its rules
 
 ## How it showed
 
-A writer on Kafka 4.4 confirmed `errors.deadletterqueue.group.enable`. Its standby on 4.3 lacked it, and said `zero-loss`.
+A writer on Kafka 4.4 confirmed `errors.deadletterqueue.group.enable`. Its standby on 4.3 lacked it. After a switchover and back, neither cluster had it.
 
 ## Cause
 
-The standby left such settings out, and only warned.
+The standby left such settings out, and only warned. The old writer then made its copy like the new writer's topic.
 
 ## Fix
 
-None. The standby was made to neither confirm a change nor level meanwhile, [as for a refused permission](refused-permission-was-confirmed.md). The link then degraded as it should.
-But a switchover matches topics by the call that levelling uses, so it paused writes for 30 s and timed out. That is worse than losing one of Kafka 4.4's three new settings, of which `check` warns, so it was undone.
+A copy keeps a setting that its writer's Kafka does not know (`TopicSettings.unknownTo`). The writer's defaults already name all that it knows, so no call has changed.
 
-A next attempt must tell the two callers of `ReconcileTopics` apart. By reading, a refused permission holds up a switchover in the same way.
+**Left:** Kafka 4.3 cannot apply the setting while it writes, and `check` warns of that beforehand. By reading, the setting is lost if that cluster is upgraded before the way back, or the other is rebuilt from it.
+
+## Failed attempt
+
+The standby was made to neither confirm a change nor level meanwhile, [as for a refused permission](refused-permission-was-confirmed.md). The link then degraded as it should.
+But a switchover matches topics by the call that levelling uses, so it paused writes for 30 s and timed out. That was undone. By reading, a refused permission holds up a switchover in the same way.
 
 ## Test
 
-`by-hand/unknown_setting_at_a_switchover.py` is the expected failure, and found that pause.
+`TopicPlanTest`, and `by-hand/unknown_setting_at_a_switchover.py` on both releases.
 
 ## Cost
 
-None.
+Such a setting cannot be deleted until a cluster that knows it writes again.

@@ -31,4 +31,4 @@ def check():
         return "the setting came back"
 
 
-main(check, known="the setting is gone")
+main(check)

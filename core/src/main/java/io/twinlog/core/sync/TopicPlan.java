@@ -77,13 +77,15 @@ public record TopicPlan(
                 plan.recreated.add(source.name());
             } else if (link.coversTopic(source.name())) {
                 unmatched.remove(source.name());
+                Map<String, String> settings = TopicSettings.unknownTo(writer, standby, copy);
+                settings.putAll(settingsOf.apply(source));
                 plan.compare(
                         new TopicSpec(
                                 source.name(),
                                 source.id(),
                                 source.partitions(),
                                 source.replicationFactor(),
-                                settingsOf.apply(source),
+                                settings,
                                 source.leaders()),
                         copy,
                         twins);

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** Which settings a standby's copy of a topic has. */
 public final class TopicSettings {
@@ -61,6 +62,17 @@ public final class TopicSettings {
             }
         }
         return inherited;
+    }
+
+    /**
+     * A copy's settings that the writer's Kafka release does not know, as its defaults show. They are from before a flip to
+     * that release, and stay for the way back.
+     */
+    static Map<String, String> unknownTo(Catalog writer, Catalog standby, @Nullable TopicSpec copy) {
+        Map<String, String> kept = shared(copy == null || writer.defaults().isEmpty() ? Map.of() : copy.settings());
+        kept.keySet().retainAll(standby.defaults().keySet());
+        kept.keySet().removeAll(writer.defaults().keySet());
+        return kept;
     }
 
     private static boolean isSafer(String key, String value, String other) {

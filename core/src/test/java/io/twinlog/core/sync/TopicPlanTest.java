@@ -92,6 +92,14 @@ class TopicPlanTest {
     }
 
     @Test
+    void aCopyKeepsOnlyTheSettingsThatTheWritersKafkaDoesNotKnow() {
+        TopicSpec copy = topic(1, 1, Map.of("later.setting", "x", "segment.ms", "5"));
+        Catalog earlier = new Catalog(List.of(topic(1, 1, Map.of())), List.of(), Map.of("segment.ms", "9"), 3);
+        Catalog later = new Catalog(List.of(copy), List.of(), Map.of("segment.ms", "9", "later.setting", "y"), 3);
+        assertThat(plan(earlier, later).changes()).containsExactly(topic(1, 1, Map.of("later.setting", "x")));
+    }
+
+    @Test
     void aShadowIsLikeItsSourceButForItsNameAndId() {
         TopicSpec source =
                 new TopicSpec("__consumer_offsets", new UUID(0, 9), 50, 3, Map.of("cleanup.policy", "compact"));
