@@ -1,7 +1,7 @@
 # A stuck reader of the old writer gets zeros
 
 IDs: K46
-State: fixed where the file system has direct writes; open for what the [known issues](../../docs/known-issues.md) list
+State: fixed where the file system has direct writes, or the segment is small; open for what the [known issues](../../docs/known-issues.md) list
 Found by: a model testing rejoins in the drill
 
 ## How it showed
@@ -19,16 +19,16 @@ again, unchanged, with `O_DIRECT`. [The earlier options](../answers-on-their-way
 
 It does so once Kafka has removed the later segments, since only a log's last segment may end in zeros after a crash.
 
-It is left out where the file system has no direct writes. Only a new file would help there, which means copying up to a segment for each replica. A standby's follower can still get
-such an answer at a cut, and fetches again.
+Where the file system has no direct writes, only a new file helps (0.5.0 K59). A segment that keeps at most 64 MiB is copied, and Kafka goes on in the copy. A larger one is left, since the log is locked meanwhile and a rejoin may cut thousands.
+The old file is closed a minute later: Kafka would take a closed channel under a flush for a failed disk. A standby's follower can still get such an answer at a cut, and fetches again.
 
 One way without direct writes was tried on a plain file on ext4 (0.5.0 K59): truncate to the start of the page, and write the rest again. Answers of 200 and 6,000 bytes stayed whole.
-Those of 60,000 got zeros in 20 of 20 tries, probably since the kernel had cached them in larger pages. It was dropped. Copying the segment was not tried.
+Those of 60,000 got zeros in 20 of 20 tries, probably since the kernel had cached them in larger pages. It was dropped.
 
 ## Test
 
-The case `unread_answer`, with a cut in an active and in a rolled segment. `SentPagesTest` expects the zeros where there is no direct write. A reader's checksum finds them, so it gets an error and no wrong record.
+The case `unread_answer`, with a cut in an active and in a rolled segment. `SentPagesTest` has the copy, which no run on processes has met, and expects the zeros in a large segment. A reader's checksum finds them, so it gets an error and no wrong record.
 
 ## Cost
 
-One synchronous write of a block for each replica that a rejoin truncates.
+One synchronous write of a block for each replica that a rejoin truncates. Without direct writes, a copy of up to 64 MiB.
