@@ -76,6 +76,9 @@ deletes its part in the batch that changes the link.
 The part on a new writer may be the last replica, so it goes only once the old writer has shown as many offsets. Topics that had joined on the old writer are not withdrawn,
 since a lost transaction may have written them.
 
+A switchover first waits 10 s for the join. It then measures the copy for 3 s, and waits up to 32 s more if that should end within 25 s (`FirstCopyWait`, for 0.5.0 K5). No write pauses meanwhile.
+Waiting for any copy would hold up the other topics for hours. A dry run still names the topics, since it waits for nothing. `by-hand/switchover_awaits_a_first_copy.py` shows the wait.
+
 An addition that also removes names, or brings a topic that the standby has, still disarms for a rejoin, which compares the copies. It now sets `earlier` too, so the first copy is outside the promise.
 It sets no `earlier_groups`, and so is never withdrawn: the standby's copy may be all that is left of its own records, and no one pattern says what would remain.
 
