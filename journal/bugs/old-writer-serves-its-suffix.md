@@ -25,7 +25,7 @@ and an error for the whole request would stop its unlinked topics too.
 ## Test
 
 `cases/groups/degraded_link_fails_over.py`. Before the fix it failed both for a writer that is cut off and for a deposed one.
-`SuffixAnswersTest` has the reader of an unlinked backlog. `cases/flips/limits_of_a_lossy_failover.py` is expected to fail for the log's end.
+`SuffixAnswersTest` has the reader of an unlinked backlog, and fails if every such fetch waits. `cases/flips/limits_of_a_lossy_failover.py` is expected to fail for the log's end.
 
 ## Cost
 

@@ -51,7 +51,7 @@ Both seeds were then traced (0.5.0 K102). Neither loses a record, and both stay 
 
 | Seed | Cure | Outcome |
 |---|---|---|
-| 4074768 | Quarantine all of a copy that its own compaction has spoilt | Tried in the simulation: the seed passes, and so do the first 60. Not kept: by reading, `lost` would count records that the writer has, and a replay would write them again. It needs a new kind of range, which 0.5.0 would take for a suffix |
-| 4061998 | The follower has its leader take it out of the ISR first | Not tried, for want of time. It needs a new call, and a change of the ISR that Kafka has not decided |
+| 4074768 | Quarantine all of a copy that its own compaction has spoilt | Tried in the simulation: the seed passes, and so do the first 60. Not kept: by reading, `lost` would count records that the writer has, and a replay would write them again. It needs a kind of range that they ignore. That exists now, and was still not used: each such rejoin would first copy whole compacted logs into a range that no list shows, to keep records that the writer has |
+| 4061998 | The follower has its leader take it out of the ISR first | Not built. By reasoning it only moves the moment: a follower that is elected before it has heard of the truncation is still in the ISR, and empties itself as the leader. The leader would have to ask every follower before it truncates |
 
 The expected failure of 4074768 runs on the whole product again. That of 4061998 still needs another fix taken out.
