@@ -29,6 +29,10 @@ The testers and readers of 0.5.0 left these leads. A model that worked on logs a
 | `loss_window` does not bound changes of topics | True. The manual says it only of writes |
 | A stale offset fetch at a coordinator's election | Not staged |
 | A restored topic's end starts near 0 | Staged by a tester, and [mended](bugs/restored-topic-ends-early.md) |
+| A failover during a restored topic's copy understates its loss | Staged, and [mended](bugs/loss-window-of-a-restored-topic.md) |
+| A purge deletes ranges that no list shows | [Mended](bugs/purge-takes-hidden-parts.md) |
+| The short log of a move between disks is promoted | Staged, and [mended](bugs/short-log-of-a-move.md) |
+| `lost` gives a complete 0 after `accept-restore` on a half-upgraded pair | Not reproduced. `replay/lost_below_the_cut.py` was staged once with each cluster on 0.5.0, and `lost` counted both records after the rejoin. A new writer on 0.5.0 still gives [its complete 0](bugs/lost-below-the-cut.md) before that |
 | `verify` passes a stale copy of an empty log | [Mended](bugs/verify-skips-hidden-topics.md) |
 | `rejoin --dry-run` leaves out partitions without a leader | [Mended](bugs/rejoins-dry-run-skips-partitions.md) |
 | The command line of 0.3.1 replays unacknowledged records | Not staged |
