@@ -1,5 +1,6 @@
 """A share group has a backlog when its topic is deleted, and the writer keeps its own copy. After `restore-topic` the group
-must get that backlog, also if its next member comes late."""
+must get that backlog, also if its next member comes late. The topic is wide, so that the coordinators hear of its
+return well after the rest of their broker."""
 
 import time
 
@@ -12,7 +13,7 @@ QUICK_JOINS = ("--set", "group.share.min.heartbeat.interval.ms=500", "--set", "g
 
 def check():
     with pair("--mode", "sync", "--combined", "--set", "auto.create.topics.enable=false", *QUICK_JOINS) as p:
-        p.topics(jobs=1)
+        p.topics(jobs=300)
         first = Java(p, "first", "ShareReader", p.east, "jobs")
         finish(p.east, "jobs", [first.lines])
         first.tell("hold")

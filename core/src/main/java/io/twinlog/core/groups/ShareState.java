@@ -18,6 +18,20 @@ public record ShareState(long start, List<Run> runs) {
     /** @param state Kafka's number for it */
     public record Run(long first, long last, byte state, short deliveries) {}
 
+    /** What is left of it once the log is cut at this offset. */
+    public ShareState below(long cut) {
+        return new ShareState(
+                Math.min(start, cut),
+                runs.stream()
+                        .map(run -> new Run(
+                                Math.max(run.first(), start),
+                                Math.min(run.last(), cut - 1),
+                                run.state(),
+                                run.deliveries()))
+                        .filter(run -> run.first() <= run.last())
+                        .toList());
+    }
+
     /**
      * The note that goes with a start offset. It has that one's time, so whoever sets the start anew voids it.
      *

@@ -25,6 +25,17 @@ class ShareStateTest {
     }
 
     @Test
+    void aCutKeepsWhatWasDoneBelowIt() {
+        Run first = new Run(4, 5, (byte) 2, (short) 1);
+        ShareState state = new ShareState(4, List.of(first, new Run(7, 9, (byte) 2, (short) 1)));
+
+        assertThat(state.below(10)).isEqualTo(state);
+        assertThat(state.below(8).runs()).containsExactly(first, new Run(7, 7, (byte) 2, (short) 1));
+        assertThat(state.below(7).runs()).containsExactly(first);
+        assertThat(state.below(3)).isEqualTo(new ShareState(3, List.of()));
+    }
+
+    @Test
     void aStartThatIsSetAnewOrLoweredHasNoRuns() {
         Commit note = new ShareState(4, List.of(new Run(6, 8, (byte) 2, (short) 1))).noteBeside(start(4, 9), -1);
 

@@ -23,7 +23,6 @@ import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Position;
 import io.twinlog.core.link.Positions;
 import java.time.Duration;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -39,6 +38,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 import org.apache.kafka.coordinator.group.GroupCoordinatorRecordHelpers;
 import org.apache.kafka.coordinator.group.modern.share.ShareGroup;
+import org.apache.kafka.image.TopicImage;
 import org.jspecify.annotations.Nullable;
 
 /** Sets a share group's state in Kafka anew: to what a flip has brought, or back to where its logs are cut. */
@@ -100,7 +100,7 @@ final class ShareResets {
         offsets.keySet().removeAll(own.keySet());
         crossed.states().keySet().removeIf(id -> own.containsKey(crossed.slots().get(id)));
         alter(name, offsets);
-        ShareGroups.await(StoredStarts.writeRuns(broker, name, crossed.states()).thenApply(written -> Done.DONE));
+        writeRuns(name, crossed.states());
         return () -> ShareGroups.write(coordinator, generation, (shard, records) -> {
             crossed.uncut().forEach((slot, start) -> ShareStarts.defer(shard, name, slot, start, records));
             // Its members may have died with their region, after they had begun in another topic.
@@ -156,14 +156,15 @@ final class ShareResets {
     /** A restored topic's offsets come just before the topic, and Kafka would not take them yet. */
     private void awaitTopic(Slot slot, Commit start) {
         if (start.metadata().isEmpty()
-                && !broker.server().metadataCache().contains(slot.topic())
+                && !exists(slot)
                 && System.currentTimeMillis() - start.timestampMs() < RESTORING_MS) {
             throw new NoAnswer(slot.topic() + " is being restored");
         }
     }
 
-    private Map<PartitionId, Long> stored(String name, Collection<PartitionId> partitions) {
-        return ShareGroups.await(StoredStarts.read(CoordinatorInternals.persister(broker), name, partitions));
+    private boolean exists(Slot slot) {
+        TopicImage topic = broker.view().image().topics().getTopic(slot.topic());
+        return topic != null && topic.partitions().containsKey(slot.partition());
     }
 
     private void alter(String name, Map<Slot, Long> offsets) {
@@ -181,11 +182,16 @@ final class ShareResets {
         });
         var answer = ShareGroups.await(broker.server().groupCoordinator().alterShareGroupOffsets(null, name, request));
         Errors.forCode(answer.errorCode()).maybeThrow();
-        answer.responses().stream()
-                .flatMap(topic -> topic.partitions().stream())
-                .map(partition -> Errors.forCode(partition.errorCode()))
-                .filter(error -> error != Errors.UNKNOWN_TOPIC_OR_PARTITION)
-                .forEach(Errors::maybeThrow);
+        for (var topic : answer.responses()) {
+            for (var partition : topic.partitions()) {
+                Errors error = Errors.forCode(partition.errorCode());
+                // The coordinators hear of a new topic last, so their word does not show that one is gone.
+                if (error != Errors.UNKNOWN_TOPIC_OR_PARTITION
+                        || exists(new Slot(topic.topicName(), partition.partitionIndex()))) {
+                    error.maybeThrow();
+                }
+            }
+        }
     }
 
     /** Sets the chosen share groups, of any link or of none, back to where these logs are cut. Returns the partitions of each. */
@@ -195,32 +201,37 @@ final class ShareResets {
                 .filter(group -> shard.isShareGroup(group) && chosen.test(shard, group))
                 .toList())) {
             Map<PartitionId, Slot> partitions = coordinator.read(shard -> shard.sharePartitions(name));
-            Map<Slot, Long> offsets = lowered(name, partitions, ends);
-            if (!offsets.isEmpty()) {
+            Map<PartitionId, ShareState> states = lowered(name, partitions.keySet(), ends);
+            if (!states.isEmpty()) {
                 coordinator.run((shard, records) -> {
                     if (shard.group(name) instanceof ShareGroup group) {
                         dismiss(shard, group, records);
                     }
                     return Done.DONE;
                 });
+                Map<Slot, Long> offsets = new HashMap<>();
+                states.forEach((id, state) -> offsets.put(partitions.get(id), state.start()));
                 alter(name, offsets);
-                partitions.values().retainAll(offsets.keySet());
-                changed.put(name, partitions.keySet());
+                changed.put(name, Set.copyOf(states.keySet()));
+                states.values().removeIf(state -> state.runs().isEmpty());
+                writeRuns(name, states);
             }
         }
         return changed;
     }
 
     /** A start offset below the cut is set anew too, since records past the cut may count as acknowledged. */
-    private Map<Slot, Long> lowered(String name, Map<PartitionId, Slot> partitions, Positions ends) {
+    private Map<PartitionId, ShareState> lowered(String name, Set<PartitionId> partitions, Positions ends) {
         List<PartitionId> cut =
-                partitions.keySet().stream().filter(id -> ends.get(id) != null).toList();
-        Map<Slot, Long> offsets = new HashMap<>();
-        stored(name, cut).forEach((id, start) -> {
-            Position end = Objects.requireNonNull(ends.get(id));
-            offsets.put(partitions.get(id), Math.min(start, end.offset()));
-        });
-        return offsets;
+                partitions.stream().filter(id -> ends.get(id) != null).toList();
+        var states = new HashMap<>(ShareGroups.await(StoredStarts.readWhole(broker, name, cut)));
+        states.replaceAll(
+                (id, state) -> state.below(Objects.requireNonNull(ends.get(id)).offset()));
+        return states;
+    }
+
+    private void writeRuns(String name, Map<PartitionId, ShareState> states) {
+        ShareGroups.await(StoredStarts.writeRuns(broker, name, states).thenApply(written -> Done.DONE));
     }
 
     private static Crossed crossed(Shard shard, String holder) {

@@ -40,15 +40,6 @@ import org.apache.kafka.server.share.persister.WriteShareGroupStateParameters;
 final class StoredStarts {
     private StoredStarts() {}
 
-    /** Leaves out the partitions that have none. */
-    static CompletableFuture<Map<PartitionId, Long>> read(
-            Persister persister, String group, Collection<PartitionId> partitions) {
-        return summarize(persister, group, partitions)
-                .thenApply(all -> all.entrySet().stream()
-                        .collect(Collectors.toMap(
-                                Map.Entry::getKey, each -> each.getValue().startOffset())));
-    }
-
     /** Those whose state a leader of this epoch, or a later one, has read or written. */
     static CompletableFuture<Set<PartitionId>> usedSince(
             Persister persister, String group, Collection<PartitionId> partitions, int leaderEpoch) {
@@ -59,7 +50,7 @@ final class StoredStarts {
                         .collect(Collectors.toSet()));
     }
 
-    /** As {@link #read}, with what lies beyond each. */
+    /** Each start offset, with what lies beyond it. Leaves out the partitions that have none. */
     static CompletableFuture<Map<PartitionId, ShareState>> readWhole(
             Broker broker, String group, Collection<PartitionId> partitions) {
         Map<PartitionId, ShareState> states = new ConcurrentHashMap<>();
