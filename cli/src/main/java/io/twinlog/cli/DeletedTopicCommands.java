@@ -22,7 +22,7 @@ import picocli.CommandLine.Option;
 final class DeletedTopicCommands {
     private DeletedTopicCommands() {}
 
-    /** A copy that is known to be empty is not kept, so one without offsets is one whose leaders did not answer. */
+    /** A drained topic's copy has no offsets, and nor has one whose leaders did not answer. So zero is not known. */
     static JsonNode shown(Summary kept) {
         ObjectNode json = Json.TEXT.valueToTree(kept);
         return kept.offsets() == 0 ? json.putNull("offsets") : json;
@@ -94,6 +94,7 @@ final class DeletedTopicCommands {
             output.result(
                     Map.of("restored", name, "from", shown(restored)),
                     () -> "Restored '" + name + "', with the offsets of " + Text.count(restored.groups(), "group") + "."
+                            + (restored.omission() == null ? "" : " " + restored.omission())
                             + toReconcile(restored.doubts()));
         }
 

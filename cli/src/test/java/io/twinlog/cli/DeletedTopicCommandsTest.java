@@ -10,7 +10,7 @@ class DeletedTopicCommandsTest {
     @ParameterizedTest
     @CsvSource({"0, null", "100, 100"})
     void aCopyWhoseLeadersDidNotAnswerDoesNotPassForEmpty(long counted, String shown) {
-        Summary kept = new Summary("id", "main", "orders", 1, 2, counted, 0, null);
+        Summary kept = new Summary("id", "main", "orders", 1, 2, counted, 0, null, null);
         assertThat(DeletedTopicCommands.shown(kept).get("offsets")).hasToString(shown);
     }
 }

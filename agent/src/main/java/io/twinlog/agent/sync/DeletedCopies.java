@@ -92,7 +92,8 @@ final class DeletedCopies {
                                 false,
                                 false,
                                 writer.outlasting().get(copy.id()),
-                                writer.leaving().contains(copy.id()) ? offeredMs : 0)));
+                                writer.leaving().contains(copy.id()) ? offeredMs : 0,
+                                null)));
             }
         }
         if (!empty.isEmpty()) {
@@ -142,7 +143,8 @@ final class DeletedCopies {
                     true,
                     false,
                     outlasting.get(topic.id()),
-                    now));
+                    now,
+                    null));
         }
         Map<String, String> refused = kept.isEmpty() ? Map.of() : keep(link, kept, now);
         if (!refused.isEmpty()) {

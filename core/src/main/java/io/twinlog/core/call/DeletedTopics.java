@@ -26,6 +26,7 @@ public interface DeletedTopics {
      * @param provisional whether the offsets are from a shadow that had yet to reach the deletion
      * @param outlasting the transactions that were open at the deletion, as far as this cluster was told of them
      * @param aliveMs when the writer still had the topic, by its clock, if that was just before the deletion; otherwise 0
+     * @param apart collected with the offsets, for a standby's copy, from release 0.5.1
      */
     record Kept(
             UUID id,
@@ -40,8 +41,9 @@ public interface DeletedTopics {
             boolean own,
             boolean provisional,
             @Nullable Outlasting outlasting,
-            long aliveMs) {
-        public Kept with(List<GroupOffset> collected, boolean early) {
+            long aliveMs,
+            @Nullable Apart apart) {
+        public Kept with(List<GroupOffset> collected, @Nullable Apart others, boolean early) {
             return new Kept(
                     id,
                     link,
@@ -55,7 +57,8 @@ public interface DeletedTopics {
                     own,
                     early,
                     outlasting,
-                    aliveMs);
+                    aliveMs,
+                    others);
         }
 
         public Kept with(@Nullable Outlasting known) {
@@ -72,14 +75,28 @@ public interface DeletedTopics {
                     own,
                     provisional,
                     known,
-                    aliveMs);
+                    aliveMs,
+                    apart);
         }
+    }
+
+    /**
+     * The offsets of groups that do not cross.
+     *
+     * @param here those of the cluster that keeps the copy
+     * @param there those of the writer that are in no link
+     */
+    record Apart(List<GroupOffset> here, List<GroupOffset> there) {
+        public static final Apart NONE = new Apart(List.of(), List.of());
     }
 
     /** @param coordinator the group's partition of the offsets log */
     record GroupOffset(String group, int coordinator, int partition, long offset, String metadata) {}
 
-    /** @param doubts only in the answer to a restore, from release 0.3.1 */
+    /**
+     * @param doubts only in the answer to a restore, from release 0.3.1
+     * @param omission only there too, from release 0.5.1: a sentence on what was not restored
+     */
     record Summary(
             String id,
             String link,
@@ -88,7 +105,8 @@ public interface DeletedTopics {
             long expiresMs,
             long offsets,
             long groups,
-            @Nullable Doubts doubts) {}
+            @Nullable Doubts doubts,
+            @Nullable String omission) {}
 
     /** One producer's last commits in a partition, of which other partitions may lack their part. */
     record Partial(long producerId, int partition, int transactions, long firstOffset, long lastOffset) {}

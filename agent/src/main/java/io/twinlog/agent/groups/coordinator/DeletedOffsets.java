@@ -1,6 +1,7 @@
 package io.twinlog.agent.groups.coordinator;
 
 import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.call.Access;
 import io.twinlog.agent.log.Batches;
 import io.twinlog.agent.records.LogTail;
@@ -21,11 +22,17 @@ import io.twinlog.core.link.Position;
 import io.twinlog.core.link.Shadow;
 import io.twinlog.core.sync.LastOffsets;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.ApiException;
@@ -33,8 +40,10 @@ import org.apache.kafka.common.record.internal.Record;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorResult;
+import org.apache.kafka.coordinator.group.GroupCoordinatorShard;
 import org.apache.kafka.coordinator.group.generated.OffsetCommitKey;
 import org.apache.kafka.coordinator.group.generated.OffsetCommitValue;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Kafka removes a deleted topic's offsets, and the standby follows within milliseconds. But the shadow still holds the
@@ -51,17 +60,39 @@ public final class DeletedOffsets {
     /** To any broker, best the leader of that partition of the shadow. */
     public record CollectOffsets(String link, int coordinator, List<Kept> topics) implements Call<Collected> {}
 
-    /** By the ID of the kept copy. */
-    public record Collected(Map<UUID, List<GroupOffset>> offsets) {}
+    /** To the broker of one coordinator of a standby, for the groups that do not cross. From release 0.5.1. */
+    public record CollectOwnOffsets(int coordinator, List<Kept> topics) implements Call<Collected> {}
+
+    /**
+     * By the ID of the kept copy.
+     *
+     * @param unlinked those of the writer's groups that a standby's copy does not restore on its own cluster
+     */
+    public record Collected(Map<UUID, List<GroupOffset>> offsets, Map<UUID, List<GroupOffset>> unlinked) {
+        public static final Collected NONE = new Collected(Map.of(), Map.of());
+
+        public Collected {
+            unlinked = Objects.requireNonNullElse(unlinked, Map.of());
+        }
+    }
 
     /** To the broker of one coordinator. The topic does not exist yet, so that no member starts without them. */
     public record RestoreOffsets(int coordinator, String topic, UUID topicId, List<GroupOffset> offsets)
             implements Call<Done> {}
 
+    /**
+     * The same, but only for groups that do not cross. From release 0.5.1.
+     *
+     * @param wereOwn whether they were this cluster's own at the deletion. Kafka may have removed them since, for want of offsets
+     */
+    public record RestoreOwnOffsets(RestoreOffsets offsets, boolean wereOwn) implements Call<Done> {}
+
     public DeletedOffsets(Broker broker) {
         this.broker = broker;
         broker.calls().serve(CollectOffsets.class, Access.NODE, (call, caller) -> collect(call));
         broker.calls().serve(RestoreOffsets.class, Access.NODE, (call, caller) -> restore(call));
+        broker.calls().serve(CollectOwnOffsets.class, Access.NODE, (call, caller) -> collectOwn(call));
+        broker.calls().serve(RestoreOwnOffsets.class, Access.NODE, (call, caller) -> restoreOwn(call));
     }
 
     /** The log that has the commits. The copies are all the writer's own, or none is. */
@@ -71,10 +102,50 @@ public final class DeletedOffsets {
 
     private Collected collect(CollectOffsets call) {
         Link link = broker.view().chosen(call.link());
-        Map<String, List<Kept>> byName = call.topics().stream().collect(Collectors.groupingBy(Kept::topic));
-        Map<UUID, LastOffsets> found = new HashMap<>();
         Set<UUID> arrived = arrived(link, call.topics());
-        LogTail tail = new LogTail(broker, source(link, call.topics()), call.coordinator());
+        Collected collected = new Collected(new HashMap<>(), new HashMap<>());
+        scan(source(link, call.topics()), call.coordinator(), call.topics(), Kept::aliveMs)
+                .forEach((id, last) -> {
+                    var kept = last.offsets(arrived.contains(id)).stream()
+                            .collect(Collectors.partitioningBy(offset -> isKept(link, call.topics(), offset.group())));
+                    collected.offsets().put(id, kept.getOrDefault(true, List.of()));
+                    collected.unlinked().put(id, kept.getOrDefault(false, List.of()));
+                });
+        return collected;
+    }
+
+    private Collected collectOwn(CollectOwnOffsets call) {
+        Map<UUID, List<GroupOffset>> all = new HashMap<>();
+        scan(Coordinator.TOPIC, call.coordinator(), call.topics(), Kept::deletedMs)
+                .forEach((id, last) -> all.put(id, last.offsets(false)));
+        if (all.isEmpty()) {
+            return Collected.NONE;
+        }
+        TopicPartition log = new TopicPartition(Coordinator.TOPIC, call.coordinator());
+        return await(CoordinatorInternals.runtime(broker).scheduleReadOperation("twinlog", log, (shard, committed) -> {
+            all.replaceAll((id, offsets) ->
+                    offsets.stream().filter(each -> isOwn(shard, each.group())).toList());
+            return new Collected(all, Map.of());
+        }));
+    }
+
+    private boolean isOwn(GroupCoordinatorShard loaded, String group) {
+        Shard shard = ofGroup(loaded, group);
+        return !Leftovers.isReserved(group) && (shard == null || shard.isLocal(group));
+    }
+
+    private @Nullable Shard ofGroup(GroupCoordinatorShard loaded, String group) {
+        LinkView view = broker.view();
+        Link link = view.linkOfGroup(group);
+        return link == null ? null : new Shard(loaded, view, link);
+    }
+
+    private Map<UUID, LastOffsets> scan(String log, int coordinator, List<Kept> topics, ToLongFunction<Kept> aliveMs) {
+        Map<String, List<Kept>> byName = topics.stream().collect(Collectors.groupingBy(Kept::topic));
+        Map<UUID, LastOffsets> found = new HashMap<>();
+        Function<Kept, LastOffsets> lastOf = kept ->
+                found.computeIfAbsent(kept.id(), id -> new LastOffsets(aliveMs.applyAsLong(kept), kept.deletedMs()));
+        LogTail tail = new LogTail(broker, log, coordinator);
         LogTail.Chunk chunk;
         do {
             chunk = tail.next(Duration.ZERO);
@@ -85,17 +156,11 @@ public final class DeletedOffsets {
                 if (batch.isControlBatch()) {
                     found.values().forEach(last -> last.transactionEnded(batch.producerId(), Batches.isCommit(batch)));
                 } else {
-                    batch.forEach(record -> read(call.coordinator(), batch, record, byName, found));
+                    batch.forEach(record -> read(coordinator, batch, record, byName, lastOf));
                 }
             }
         } while (!chunk.atEnd());
-        Map<UUID, List<GroupOffset>> offsets = new HashMap<>();
-        found.forEach((id, last) -> offsets.put(
-                id,
-                last.offsets(arrived.contains(id)).stream()
-                        .filter(offset -> isKept(link, call.topics(), offset.group()))
-                        .toList()));
-        return new Collected(offsets);
+        return found;
     }
 
     /** The writer keeps every group's offsets. A standby keeps those of the groups that cross by any link of the pair. */
@@ -128,14 +193,13 @@ public final class DeletedOffsets {
             RecordBatch batch,
             Record record,
             Map<String, List<Kept>> byName,
-            Map<UUID, LastOffsets> found) {
+            Function<Kept, LastOffsets> lastOf) {
         CoordinatorRecord decoded = GroupRecords.decode(record);
         if (decoded == null || !(decoded.key() instanceof OffsetCommitKey key)) {
             return;
         }
         for (Kept kept : byName.getOrDefault(key.topic(), List.of())) {
-            LastOffsets last =
-                    found.computeIfAbsent(kept.id(), id -> new LastOffsets(kept.aliveMs(), kept.deletedMs()));
+            LastOffsets last = lastOf.apply(kept);
             if (decoded.value() == null) {
                 last.removed(key.group(), key.partition(), record.timestamp());
                 continue;
@@ -156,21 +220,49 @@ public final class DeletedOffsets {
     }
 
     private Done restore(RestoreOffsets call) {
+        return write(call.coordinator(), (shard, records) -> {
+            call.offsets().forEach(each -> records.add(recordOf(call, each)));
+        });
+    }
+
+    private Done restoreOwn(RestoreOwnOffsets call) {
+        var byGroup = call.offsets().offsets().stream().collect(Collectors.groupingBy(GroupOffset::group));
+        return write(call.offsets().coordinator(), (loaded, records) -> {
+            byGroup.forEach((group, offsets) -> {
+                Shard shard = ofGroup(loaded, group);
+                if (call.wereOwn() && shard != null && shard.group(group) == null) {
+                    records.add(shard.markingLocal(group));
+                } else if (!isOwn(loaded, group)) {
+                    return;
+                }
+                offsets.forEach(each -> records.add(recordOf(call.offsets(), each)));
+            });
+        });
+    }
+
+    private static CoordinatorRecord recordOf(RestoreOffsets call, GroupOffset offset) {
         long now = System.currentTimeMillis();
-        List<CoordinatorRecord> records = call.offsets().stream()
-                .map(each -> GroupRecords.offset(
-                        each.group(),
-                        new Slot(call.topic(), each.partition()),
-                        new Commit(new Position(each.offset(), -1), each.metadata(), now, -1, call.topicId())))
-                .toList();
+        return GroupRecords.offset(
+                offset.group(),
+                new Slot(call.topic(), offset.partition()),
+                new Commit(new Position(offset.offset(), -1), offset.metadata(), now, -1, call.topicId()));
+    }
+
+    private Done write(int coordinator, BiConsumer<GroupCoordinatorShard, List<CoordinatorRecord>> operation) {
+        return await(CoordinatorInternals.runtime(broker)
+                .scheduleWriteOperation(
+                        "twinlog-restore", new TopicPartition(Coordinator.TOPIC, coordinator), shard -> {
+                            List<CoordinatorRecord> records = new ArrayList<>();
+                            operation.accept(shard, records);
+                            return new CoordinatorResult<>(records, Done.DONE, null, true, false);
+                        }));
+    }
+
+    private static <T> T await(CompletableFuture<T> operation) {
         try {
-            return Futures.await(CoordinatorInternals.runtime(broker)
-                    .scheduleWriteOperation(
-                            "twinlog-restore",
-                            new TopicPartition(Coordinator.TOPIC, call.coordinator()),
-                            shard -> new CoordinatorResult<>(records, Done.DONE, null, true, false)));
+            return Futures.await(operation);
         } catch (ApiException e) {
-            throw new NoAnswer("the groups' offsets cannot be written yet: " + e.getMessage());
+            throw new NoAnswer("the groups' coordinator is not ready yet: " + e.getMessage());
         }
     }
 }

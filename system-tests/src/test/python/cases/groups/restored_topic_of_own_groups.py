@@ -1,0 +1,54 @@
+"""Groups that do not cross get their offsets back with a deleted topic, each on its own cluster: one that the link
+excludes, and one that reads only the standby. The first topic is restored from the standby's copy, the second from the
+writer's."""
+
+from deleting import kept_copies
+from lib import admin, committed, main, named, need, pair, patiently, until, write
+from linking import commit
+from synchronous import await_zero_loss
+
+
+def delete(p, topic):
+    tool = admin(p.east)
+    tool.delete_topics([topic])[topic].result(60)
+    until(lambda: topic in kept_copies(p, p.west), "the standby's copy")
+
+
+def check():
+    with pair("--combined", "--set", "auto.create.topics.enable=false") as p:
+        p.command("link alter", p.east, "--exclude-groups", "excluded")
+        p.topics(first=1, second=1)
+        due = {(p.east, "mirrored"): 10, (p.east, "excluded"): 20, (p.west, "excluded"): 30, (p.west, "reader"): 40}
+
+        def need_offsets(topic):
+            until(lambda: all(topic in admin_of[at].list_topics(timeout=10).topics for at in admin_of), "both copies")
+            found = [committed(at, group, topic) for at, group in due]
+            need(found == list(due.values()), f"in {topic}, the offsets {list(due.values())} came back as {found}")
+
+        admin_of = {at: admin(at) for at in (p.east, p.west)}
+        for topic in ("first", "second"):
+            write(p.east, topic, named("order", 0, 50))
+            for (at, group), offset in due.items():
+                patiently(lambda: commit(at, group, topic, offset))
+
+        await_zero_loss(p)
+        delete(p, "first")
+        p.command("switchover", p.west)
+        p.command("link restore-topic", p.west, "--topic", "first")
+        await_zero_loss(p)
+        p.command("switchover", p.east)
+        need_offsets("first")
+
+        await_zero_loss(p)
+        p.command("link pause", p.east)
+        write(p.east, "second", ["late"])
+        delete(p, "second")
+        p.command("link resume", p.east)
+        p.command("link restore-topic", p.east, "--topic", "second")
+        await_zero_loss(p)
+        need_offsets("second")
+        commit(p.west, "reader", "second", 41)
+        return "each group has its own offset again"
+
+
+main(check)
