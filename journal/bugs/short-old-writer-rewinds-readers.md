@@ -1,7 +1,7 @@
 # An old writer that had lost power told its readers of a truncation
 
 IDs: moves-2
-State: fixed for Java and librdkafka
+State: fixed for Java, and librdkafka from 2.1
 Found by: a model that checked a record of clients' requests against the promises
 
 ## How it showed
@@ -17,11 +17,13 @@ A doubt about a log ends with the writer's office. Until its rejoin began, the o
 On a synchronous link a deposed writer answers no check of a position. Until the log follows the new writer, a Java or librdkafka reader that is out of range is told to ask again.
 Other clients notice a real truncation only by that error, so they still get it. `ListOffsets` still gives the short end.
 
+The first version hid that error from every librdkafka. Before 2.1 it checks no position, so after a lossy failover it missed the rejoin's truncation, and skipped the records that took those offsets.
+A model found that by reading. Now librdkafka is told to ask again only if its fetch names a leader's epoch. Its version is no guide, since each wrapper gives its own.
+
 ## Test
 
-`logs/short_old_writer.py`, which failed before for both of its readers.
+`logs/short_old_writer.py`, which failed before for both of its readers. `SuffixAnswersTest` has the rule for librdkafka, and `by-hand/old_librdkafka_on_an_old_writer.py` runs 1.9.2.
 
 ## Cost
 
-Such a writer [serves no records](old-writer-serves-its-suffix.md) anyway. But by another model's reading, librdkafka before 2.1 checks no position. After a lossy failover of a synchronous link, one that reads the old writer directly
-loses its only sign of the rejoin's truncation, and can skip. Requiring a leader epoch in the fetch would mend that, and is untried.
+Such a writer [serves no records](old-writer-serves-its-suffix.md) anyway.

@@ -75,7 +75,7 @@ public final class SuffixAnswers implements Component {
             for (var partition : topic.partitions()) {
                 if (consumer
                         && partition.errorCode() == Errors.OFFSET_OUT_OF_RANGE.code()
-                        && (Clients.isJava(request.context()) || Clients.isLibrdkafka(request.context()))
+                        && checksPosition(request)
                         && mayBeShort(broker, link, new TopicPartition(name, partition.partitionIndex()))) {
                     // These check their position after the rejoin. Others notice a truncation only by this error.
                     partition.setErrorCode(Errors.OFFSET_NOT_AVAILABLE.code());
@@ -96,6 +96,15 @@ public final class SuffixAnswers implements Component {
             waiting.put(request.context().connectionId, true);
         }
         return response;
+    }
+
+    /** librdkafka does from 2.1, and only then names leaders' epochs. Its wrappers each give a version of their own. */
+    private static boolean checksPosition(Request request) {
+        return Clients.isJava(request.context())
+                || (Clients.isLibrdkafka(request.context())
+                        && request.body(FetchRequest.class).data().topics().stream()
+                                .flatMap(topic -> topic.partitions().stream())
+                                .anyMatch(partition -> partition.currentLeaderEpoch() >= 0));
     }
 
     private static boolean isEmpty(FetchResponse response) {
