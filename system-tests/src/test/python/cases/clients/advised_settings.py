@@ -1,18 +1,8 @@
 """With the manual's settings for a silent region, a lossless failover takes no member's partitions, even if it comes
 after their trigger has fired."""
 
-import re
-from pathlib import Path
-
 from lib import main, need
-from tailers import fail_over_under_members
-
-MANUAL = Path(__file__).parents[6] / "docs/clients.md"
-
-
-def advice():
-    section = MANUAL.read_text().partition("## Settings for a silent region")[2].partition("\n#")[0]
-    return re.findall(r"^\| `([\w.]+=[\w.]+)`(?! \(4.x producers)", section, re.M)
+from tailers import advice, fail_over_under_members
 
 
 def check():

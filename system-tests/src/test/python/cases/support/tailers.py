@@ -1,12 +1,22 @@
 """Classic Java members go through a lossless failover. They must keep their partitions, since one that has no commit
 would skip to the end."""
 
+import re
 import time
+from pathlib import Path
 
 from lib import Java, need, pair, until, write
 from synchronous import await_zero_loss
 
 GROUPS = 8
+MANUAL = Path(__file__).parents[6] / "docs/clients.md"
+
+
+def advice():
+    section = MANUAL.read_text().partition("## Settings for a silent region")[2].partition("\n#")[0]
+    settings = re.findall(r"^\| `([\w.]+=[\w.]+)`(?! \(4.x producers)", section, re.M)
+    need(settings, "inconclusive: the manual's table was not understood")
+    return settings
 
 
 def fail_over_under_members(*settings, after=0):
