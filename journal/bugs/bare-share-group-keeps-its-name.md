@@ -1,7 +1,7 @@
 # An unused share group on the old writer kept a consumer group from crossing
 
 IDs: conn-6
-State: fixed; open for a share group that has read an unlinked topic
+State: fixed; open for a failover beside a share group that has read an unlinked topic
 Found by: a model testing applications, by reading, and one that staged it
 
 ## How it showed
@@ -18,12 +18,15 @@ A share group with no member gives way to a consumer group's offsets, even if it
 
 A switchover or a lossless failover then lost the consumer group's commits. Now a promotion removes a share group with members too, with its state, and logs that. It treats a consumer group that is live on the standby alike.
 
-**Left:** one with state in an unlinked topic keeps the name, and the commits are lost at a flip. Kafka has one group for each name, and a flip must not destroy what is outside the link.
+One with state in an unlinked topic keeps the name: Kafka has one group for each name, and a flip must not destroy what is outside the link.
+So a switchover is refused with `group_name_taken`, until that share group is deleted or the name is excluded from the link.
+
+**Left:** a failover loses those commits, since it cannot wait. So does a switchover if the two groups first meet after its checks.
 Storing the offsets beside the share group was rejected by reading: no member could use them, and Kafka deletes them with that group.
 
 ## Test
 
-`cases/groups/share_group_missing_after_a_flip.py`. `share_group_has_the_name.py` has the promotion, and is expected to fail for what is left.
+`cases/groups/share_group_missing_after_a_flip.py`. `share_group_has_the_name.py` has the promotion and the refusal, and is expected to fail for the failover.
 
 ## Cost
 

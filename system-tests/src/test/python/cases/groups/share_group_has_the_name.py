@@ -1,50 +1,66 @@
 """Two share groups run on the standby, and consumer groups on the writer take their names. A switchover must keep those
-groups' commits. That one share group, which reads an unlinked topic, keeps its name is an open bug."""
+groups' commits. One share group reads an unlinked topic, so the switchover is refused until it has been deleted.
+That a failover loses the commits beside such a one is an open bug."""
 
 from confluent_kafka import KafkaException
 from confluent_kafka.admin import NewTopic
 
 from coordinators import ONE_LOG
-from lib import Java, admin, committed, create_topic, main, need, pair, patiently
+from lib import Java, admin, attempt, committed, create_topic, main, need, pair, patiently
 from linking import await_ready, commit, create_topics, link
 from polling import finish
-from queues import SETTINGS
+from queues import SETTINGS, run_queue
 from restores import await_problem
+from synchronous import await_zero_loss
 
 
-def share(p, writer, group, topic):
-    member = Java(p, f"{group}-{topic}", "ShareReader", p.west, topic, group)
+def share(p, writer, reader, group, topic):
+    member = Java(p, f"{group}-{topic}", "ShareReader", reader, topic, group)
     finish(writer, topic, [member.lines])
     return member
 
 
-def has_commit(p, group):
+def has_commit(servers, group):
     try:
-        return committed(p.west, group, "jobs") == 1
+        return committed(servers, group, "jobs") == 1
     except KafkaException:
         return False
 
 
 def check():
     with pair("--combined", "--no-link", *SETTINGS, *ONE_LOG) as p:
-        create_topics(p, "jobs")
+        create_topics(p, "jobs", "local")
         west = admin(p.west)
-        create_topic(west, NewTopic("local", 1, 1))
+        create_topic(west, NewTopic("t", 1, 1))
         link(p, "main", "--topics", "jobs")
         await_ready(p.west, "main")
-        member = share(p, p.east, "linked", "jobs")
-        share(p, p.west, "unlinked", "local")
-        for group in ("linked", "unlinked"):
+        member = share(p, p.east, p.west, "linked", "jobs")
+        queue = Java(p, "queue", "Queue", p.west, "read")
+        finish(p.west, "t", [queue.lines])
+        queue.process.wait(60)
+        for group in ("linked", "queue"):
             commit(p.east, group, "jobs", 1)
-        await_problem(p.west, "group_live_on_standby", "linked, unlinked")
+        await_problem(p.west, "group_live_on_standby", "linked, queue")
 
+        refused = attempt("switchover", "--bootstrap-server", p.west)
+        need(
+            refused.returncode == 1 and "standby: queue." in refused.stderr,
+            f"the switchover was not refused: {refused}",
+        )
+        run_queue(p, p.west, "delete")
         p.command("switchover", p.west)
-        need(has_commit(p, "linked"), "a commit is lost to a share group of linked topics")
+        need(has_commit(p.west, "linked"), "a commit is lost to a share group of linked topics")
+        need(has_commit(p.west, "queue"), "a commit is lost to a share group that was deleted")
         member.process.kill()
         patiently(lambda: west.delete_consumer_groups(["linked"])["linked"].result(30))
-        share(p, p.west, "linked", "jobs")
-        need(has_commit(p, "unlinked"), "a commit is lost to a share group of an unlinked topic")
+        share(p, p.west, p.west, "linked", "jobs")
+
+        share(p, p.east, p.east, "unlinked", "local")
+        commit(p.west, "unlinked", "jobs", 1)
+        await_zero_loss(p)
+        need(p.command("failover", p.east, "--depose-live-writer")["lossless"], "inconclusive: not lossless")
+        need(has_commit(p.east, "unlinked"), "a failover loses a commit to a share group of an unlinked topic")
         return "each commit stands"
 
 
-main(check, known="of an unlinked topic")
+main(check, known="^a failover loses")

@@ -23,6 +23,31 @@ final class GroupHealth {
             reportRefused(keepers, report);
         } else if (link.phase().mirrors() && !keepers.isEmpty()) {
             reportCopies(keepers, report);
+            reportTaken(keepers, report);
+        }
+    }
+
+    static Set<String> taken(Collection<Keeper> keepers) {
+        Set<String> taken = new TreeSet<>();
+        for (Keeper keeper : keepers) {
+            Following following = keeper.following();
+            if (following != null) {
+                taken.addAll(following.taken());
+            }
+        }
+        return taken;
+    }
+
+    private static void reportTaken(Collection<Keeper> keepers, Health.Report report) {
+        Set<String> taken = taken(keepers);
+        if (!taken.isEmpty()) {
+            report.problems()
+                    .add(new Problem(
+                            Problem.GROUP_NAME_TAKEN,
+                            true,
+                            "A flip would lose the offsets of these groups, since share groups of unlinked topics have their names on the standby: "
+                                    + named(taken) + ".",
+                            "Stop and delete those share groups, or exclude these groups from the link."));
         }
     }
 

@@ -11,6 +11,7 @@ import java.util.Comparator;
 public record Problem(String code, boolean blocking, String text, String remedy) {
     public static final String NO_WRITER = "no-writer";
     public static final String TOO_FEW_REPLICAS = "too-few-replicas";
+    public static final String GROUP_NAME_TAKEN = "group_name_taken";
     public static final String LINE_CUT = "line-cut";
     public static final String REFUSED_CHANGES = "refused-changes";
 

@@ -105,8 +105,20 @@ public final class Copies {
     }
 
     private static boolean givesWay(Shard shard, String name, WriterGroup<CoordinatorRecord> writers) {
-        return writers.offsets().keySet().stream().anyMatch(shard::carries)
-                && shard.sharePartitions(name).values().stream().allMatch(shard::carries);
+        return crosses(shard, writers) && !readsUnlinked(shard, name);
+    }
+
+    /** Whether a share group would keep the name even at a promotion, so that the writer's offsets have no place. */
+    static boolean isTaken(Shard shard, String name, WriterGroup<CoordinatorRecord> writers) {
+        return shard.isShareGroup(name) && shard.covers(name) && crosses(shard, writers) && readsUnlinked(shard, name);
+    }
+
+    private static boolean crosses(Shard shard, WriterGroup<CoordinatorRecord> writers) {
+        return writers.offsets().keySet().stream().anyMatch(shard::carries);
+    }
+
+    private static boolean readsUnlinked(Shard shard, String name) {
+        return !shard.sharePartitions(name).values().stream().allMatch(shard::carries);
     }
 
     /** At a promotion one with members gives way too. Returns the partitions of each that it removes. */

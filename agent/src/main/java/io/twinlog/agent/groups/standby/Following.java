@@ -45,13 +45,14 @@ public final class Following {
     private Set<String> skipped = Set.of();
     private long wroteNanos;
     private volatile List<String> conflicts = List.of();
+    private volatile List<String> taken = List.of();
     private volatile @Nullable Long currentNanos;
 
     /** When any part changes, changes alone no longer say how the local groups differ from the writer's. */
     private record Basis(GroupLedger<CoordinatorRecord> ledger, List<LinkSpec> links, boolean whole) {}
 
     /** @param skipped the groups that are live or were written here, and so must be looked at again */
-    private record Outcome(Set<String> skipped, Set<String> live) {}
+    private record Outcome(Set<String> skipped, Set<String> live, List<String> taken) {}
 
     public Following(Coordinator coordinator, ShadowReader reader, int generation, Consumer<Link> beforeFirstCopy) {
         this.beforeFirstCopy = beforeFirstCopy;
@@ -110,6 +111,11 @@ public final class Following {
         return conflicts;
     }
 
+    /** Those of them whose offsets even a promotion would not keep. */
+    public List<String> taken() {
+        return taken;
+    }
+
     public Set<String> unplaced() {
         return unplaced.groups();
     }
@@ -151,6 +157,7 @@ public final class Following {
         replacedFor = link.spec();
         wroteNanos = System.nanoTime();
         skipped = outcome.skipped();
+        taken = outcome.taken();
         conflicts = outcome.live().stream()
                 .filter(ledger::has)
                 .map(ShareOffsets::owner)
@@ -202,7 +209,11 @@ public final class Following {
                 .filter(name -> coordinator.hasShareMembersOnStandby(shard, name))
                 .map(ShareOffsets::holder)
                 .toList());
-        return new Outcome(again, live);
+        List<String> taken = groups.entrySet().stream()
+                .filter(group -> Copies.isTaken(shard, group.getKey(), group.getValue()))
+                .map(Map.Entry::getKey)
+                .toList();
+        return new Outcome(again, live, taken);
     }
 
     /** Runs inside the write, so that nothing lands once a promotion has begun. */

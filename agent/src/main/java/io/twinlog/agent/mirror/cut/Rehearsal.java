@@ -1,6 +1,7 @@
 package io.twinlog.agent.mirror.cut;
 
 import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.broker.TakenNames;
 import io.twinlog.agent.log.Leader;
 import io.twinlog.agent.log.Logs;
 import io.twinlog.agent.mirror.copy.Copy;
@@ -63,7 +64,7 @@ public final class Rehearsal {
     Steps.Copies list(Link link, Predicate<Leader> opens) {
         Map<Leader, Copy> led = led(link);
         Map<PartitionId, Position> fit = new HashMap<>();
-        boolean whole = true;
+        boolean whole = !broker.service(TakenNames.class).any(link);
         for (Leader leader : Leader.of(broker, view -> LinkMirror.topicsAndShadows(view, link))) {
             Copy copy = led.get(leader);
             Shadow shadow = Logs.shadowNamed(link, leader.name().topic());
