@@ -18,4 +18,5 @@ These came from reading 0.5.0, and from a model that tested its clients and conn
 | After a failover an old transactional ID starts at epoch 0, where Flink stops looking for open transactions | The epoch is staged, and is 0. Flink was not run, so the stall is neither shown nor refuted |
 | A dismissal makes an empty group's offsets expire early | Staged, and [fixed](bugs/own-group-expires-early.md) |
 | A late group coordinator loses something in a failover just after a switchover (K146) | Refuted by `by-hand/late_coordinators.py`, in three forms |
+| After a failover of two links, a share group got no record for 137 s | Seen once, at a load of 260 on 32 cores, and not staged. One thread gives Kafka the state that crossed and notes every other group's, each with a timeout of 5 s. A second thread would help only where the notes are what is slow, so none was added |
 | The twelve known bugs that were ranked for another attempt, and the ten lesser ones | [One table](known-bugs-of-0.5.0.md) has each |

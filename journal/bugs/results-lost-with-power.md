@@ -46,5 +46,8 @@ After such a failover plain groups read about 10 to 20 s again, also if only one
 If that partition had records without a mark, every plain group goes back to before them, and so by the broker's whole outage: 92 s in one run (blink3-1). Any later commit may rest on those records.
 That stays (K30), as the safe answer: a group that wrote those records and one that wrote none send the same requests. `results_on_an_absent_broker` is expected to fail for it.
 A second reader proposed to withhold the later offsets until the broker returns. That was not built: one closed partition would then stop every plain group, where the manual promises that it holds up no other.
-`rewound_groups` names them. Left to try: count no reboot of a follower that led nothing and has caught up.
+`rewound_groups` names them.
+Counting no reboot of a follower that led nothing was rejected too, by reading. K30's broker has the only copy, so it led, and the test would fail as before.
+It would spare only the 10 to 20 s that groups read again, and only until the note goes, about 5 s after that broker's return, or if the writer died first.
+The same note also stops a lossless verdict, which the manual promises after any broker's loss of power.
 A log start takes one more pass of the point to cross, and a round if a leader of the writer has changed. The metadata log gets one more record every 2 to 10 s.

@@ -60,7 +60,6 @@ final class RequestWays {
                             ApiKeys.OFFSET_COMMIT,
                             ApiKeys.LEAVE_GROUP,
                             ApiKeys.OFFSET_DELETE,
-                            ApiKeys.SHARE_GROUP_DESCRIBE,
                             ApiKeys.DESCRIBE_TRANSACTIONS,
                             ApiKeys.LIST_TRANSACTIONS)
                     .before("CoordinatorGate")
@@ -93,8 +92,9 @@ final class RequestWays {
                     .after("Committers"),
             Way.of(ApiKeys.DELETE_GROUPS)
                     .before("CoordinatorGate", "ShareChanges")
-                    .hold("ShareChanges")
-                    .gate("CoordinatorGate"),
+                    .hold("RetriedDeletions", "ShareChanges")
+                    .gate("CoordinatorGate")
+                    .after("RetriedDeletions"),
             Way.of(ApiKeys.LIST_GROUPS)
                     .before("CoordinatorGate")
                     .gate("CoordinatorGate")
@@ -139,7 +139,7 @@ final class RequestWays {
                     .before("ShareFence")
                     .gate("ShareAcknowledgements")
                     .after("LateAnswers", "ShareFence"),
-            Way.of(ApiKeys.DESCRIBE_SHARE_GROUP_OFFSETS)
+            Way.of(ApiKeys.SHARE_GROUP_DESCRIBE, ApiKeys.DESCRIBE_SHARE_GROUP_OFFSETS)
                     .before("CoordinatorGate", "ShareChanges")
                     .gate("CoordinatorGate"),
             Way.of(ApiKeys.ALTER_SHARE_GROUP_OFFSETS, ApiKeys.DELETE_SHARE_GROUP_OFFSETS)

@@ -40,11 +40,15 @@ import org.apache.kafka.common.requests.DeleteGroupsResponse;
 import org.apache.kafka.common.requests.DeleteShareGroupOffsetsRequest;
 import org.apache.kafka.common.requests.DeleteShareGroupOffsetsResponse;
 import org.apache.kafka.common.requests.DescribeShareGroupOffsetsRequest;
+import org.apache.kafka.common.requests.ShareGroupDescribeRequest;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 import org.apache.kafka.network.Request;
 
 /** Lets an operator's reset or deletion of a share group's offsets stand through a flip. It is answered once it is among the offsets that cross. */
 final class ShareChanges {
+    /** A running member has come back within this many. A description does not wait out a dead one's session. */
+    private static final int HEARTBEATS = 3;
+
     private final Broker broker;
     private final Coordinator.Finder coordinators;
     private final Set<Request> admitted = ConcurrentHashMap.newKeySet();
@@ -76,6 +80,7 @@ final class ShareChanges {
                                 request.body(DeleteGroupsRequest.class).data().groupsNames()));
         broker.requests()
                 .before(ApiKeys.DESCRIBE_SHARE_GROUP_OFFSETS, request -> awaitGroups(request, listedIn(request)));
+        broker.requests().before(ApiKeys.SHARE_GROUP_DESCRIBE, this::awaitDescribed);
         for (ApiKeys change :
                 List.of(ApiKeys.ALTER_SHARE_GROUP_OFFSETS, ApiKeys.DELETE_SHARE_GROUP_OFFSETS, ApiKeys.DELETE_GROUPS)) {
             broker.requests().before(change, request -> {
@@ -111,12 +116,36 @@ final class ShareChanges {
                         .thenCompose(served -> awaitMembers(link, group)));
     }
 
+    /** Until a member has joined again, Kafka describes a running group as empty. */
+    private boolean awaitDescribed(Request request) {
+        LinkView view = broker.view();
+        if (admitted.remove(request)) {
+            return false;
+        }
+        int limitMs = HEARTBEATS * broker.server().config().getInt("group.share.heartbeat.interval.ms");
+        List<CompletableFuture<Done>> ready = new ArrayList<>();
+        for (String group : request.body(ShareGroupDescribeRequest.class).data().groupIds()) {
+            Link link = view.linkOfGroup(group);
+            if (link != null && isPromoted(view, link)) {
+                ready.add(awaitMembers(link, group, limitMs));
+            }
+        }
+        return !ready.isEmpty() && admitAfter(request, Futures.all(ready));
+    }
+
+    private static boolean isPromoted(LinkView view, Link link) {
+        return link.state().inOffice() && view.cuts(link).isPresent();
+    }
+
     private CompletableFuture<Done> awaitMembers(Link link, String group) {
+        return awaitMembers(link, group, broker.server().config().getInt("group.share.session.timeout.ms"));
+    }
+
+    private CompletableFuture<Done> awaitMembers(Link link, String group, int limitMs) {
         Coordinator coordinator = coordinators.of(link, group);
-        int sessionMs = broker.server().config().getInt("group.share.session.timeout.ms");
         return coordinator == null
                 ? CompletableFuture.completedFuture(Done.DONE)
-                : coordinator.ask(shard -> ExpectedMembers.requireNone(shard, group, sessionMs));
+                : coordinator.ask(shard -> ExpectedMembers.requireNone(shard, group, limitMs));
     }
 
     /** Until then Kafka lacks a share group that has crossed, or has it as in this cluster's last turn. */
@@ -128,8 +157,7 @@ final class ShareChanges {
         List<CompletableFuture<Done>> ready = new ArrayList<>();
         for (String group : groups) {
             Link link = view.linkOfGroup(group);
-            boolean promoted =
-                    link != null && link.state().inOffice() && view.cuts(link).isPresent();
+            boolean promoted = link != null && isPromoted(view, link);
             Coordinator coordinator = link != null && promoted ? coordinators.of(link, group) : null;
             if (coordinator != null) {
                 ready.add(coordinator.ask(shard -> requireArrived(shard, group)));
