@@ -1,17 +1,20 @@
 """Default transactional librdkafka producers must go on soon after the failover of an isolated writer. It is a race, so it can pass by luck.
 
-CONTROL=1 kills the writer instead.
+CONTROL=1 kills the writer instead. With SECURED=1 the producers log in, and one may still stand.
 """
 
+import os
 import threading
 import time
 
 from confluent_kafka import Consumer, KafkaException, Producer, TopicPartition
+from confluent_kafka.admin import NewTopic
 
-from lib import CONTROL, QUIET, attempt, main, named, need, pair, until
-from synchronous import protection
+from lib import CONTROL, QUIET, attempt, create_topic, main, named, need, pair, until
+from secured import Keys
 
 PRODUCERS = 100
+SECURED = ["--secured"] if os.environ.get("SECURED") else []
 
 
 def retried(call):
@@ -23,9 +26,19 @@ def retried(call):
                 raise
 
 
-def check():
-    with pair(brokers=3, rtt_ms=20) as p:
+def prepare(p):
+    """Returns the producers' settings, and the operator's options."""
+    if not SECURED:
         p.topics(results=6)
+        return QUIET, ()
+    keys = Keys(p)
+    create_topic(keys.root["east"], NewTopic("results", 6, p.brokers))
+    return keys.sandbox_login("application"), keys.operator
+
+
+def check():
+    with pair(*SECURED, brokers=3, rtt_ms=20) as p:
+        settings, operator = prepare(p)
         committed_at, doing = {}, {}
 
         def transact(name):
@@ -33,7 +46,7 @@ def check():
             while True:
                 try:
                     producer = Producer(
-                        {"bootstrap.servers": p.clients, "client.id": name, "transactional.id": name, **QUIET}
+                        {"bootstrap.servers": p.clients, "client.id": name, "transactional.id": name, **settings}
                     )
                     retried(producer.init_transactions)
                     while True:
@@ -58,11 +71,16 @@ def check():
         for name in named("pipeline-", 0, PRODUCERS):
             threading.Thread(target=transact, args=(name,), daemon=True).start()
         until(
-            lambda: len(committed_at) == PRODUCERS and protection(p, p.west) != "degraded", "every producer commits", 90
+            lambda: (
+                len(committed_at) == PRODUCERS and p.command("status", p.west, *operator)["protection"] != "degraded"
+            ),
+            "every producer commits",
+            90,
         )
         p.act("kill" if CONTROL else "isolate", "east")
         until(
-            lambda: attempt("failover", "--bootstrap-server", p.west, "--accept-loss").returncode == 0, "the failover"
+            lambda: attempt("failover", "--bootstrap-server", p.west, "--accept-loss", *operator).returncode == 0,
+            "the failover",
         )
         opened = time.monotonic()
         time.sleep(40)
@@ -74,4 +92,4 @@ def check():
         return f"all {PRODUCERS} producers went on"
 
 
-main(check, known="producers had committed nothing", race=True)
+main(check, known=r", 1 of 100 producers .* \['send_offsets_to_transaction'\]" if SECURED else None, race=True)

@@ -1,11 +1,14 @@
 """A transaction's offsets are not confirmed, since the line is cut. librdkafka keeps a coordinator that says it is loading,
-and waits for it even after a failover has taken it off the list. So it must be told to look again; Java need not be."""
+and waits for it even after a failover has taken it off the list. So it must be told to look again; Java need not be.
+Once the writer has lost its lease, librdkafka's offsets must not stay unanswered, and its look-up of the group must not fail
+within the second in which it would not repeat it."""
 
 import struct
+import time
 
-from lib import main, need, pair
-from synchronous import make_synchronous
-from wire import Wire, text
+from lib import expect, main, need, pair, until
+from synchronous import Attempt, make_synchronous
+from wire import HUNG_UP, Wire, text
 
 LOADING, NOT_AVAILABLE = 14, 15
 
@@ -15,23 +18,49 @@ def offsets(wire):
     return 28, 0, text(wire.name) + text("g") + struct.pack(">qh", wire.producer_id, wire.epoch) + partition, -2
 
 
+def pipeline(p, name, software):
+    wire = Wire(p.layout["clusters"]["east"]["clients"], name=name, software=software)
+    wire.coordinate(10, 1, text("g") + b"\0", 4)
+    codes = (wire.start(), wire.coordinate(25, 1, wire.identity() + text("g"), 4), wire.coordinate(*offsets(wire)))
+    need(codes == (0, 0, 0), f"inconclusive: a transaction with offsets got {codes}")
+    return wire
+
+
+def after_the_lease(p, wires):
+    ends = []
+
+    def repeat(wire):
+        while (code := wire.error(*offsets(wire))) == NOT_AVAILABLE:
+            pass
+        ends.append(code)
+
+    for wire in wires:  # Apart, since one's offsets may be withdrawn just as the lease ends.
+        Attempt(lambda wire=wire: repeat(wire))
+        time.sleep(2)
+    p.act("isolate", "east")
+    until(lambda: len(ends) == len(wires), "the lease ends")
+    expect(HUNG_UP in ends, f"offsets stayed unanswered past the lease, and then got {ends}")
+
+    time.sleep(2)  # The writer expects its lease back for a second.
+    stranger = Wire(p.layout["clusters"]["east"]["clients"])
+    stranger.connect()
+    time.sleep(1)
+    began = time.monotonic()
+    need(stranger.error(10, 1, text("g") + b"\0", 4) == HUNG_UP, "the isolated writer answered a look-up")
+    expect(time.monotonic() - began > 1, "a look-up failed too soon for librdkafka to repeat it")
+
+
 def check():
     with pair("--combined") as p:
         p.topics(t=1)
         make_synchronous(p, "never")
         right = {"librdkafka": NOT_AVAILABLE, "apache-kafka-java": LOADING}
-        wires = [Wire(p.layout["clusters"]["east"]["clients"], name=name, software=name) for name in right]
-        for wire in wires:
-            wire.coordinate(10, 1, text("g") + b"\0", 4)
-            codes = (
-                wire.start(),
-                wire.coordinate(25, 1, wire.identity() + text("g"), 4),
-                wire.coordinate(*offsets(wire)),
-            )
-            need(codes == (0, 0, 0), f"inconclusive: a transaction with offsets got {codes}")
+        wires = [pipeline(p, name, name) for name in right]
+        second = pipeline(p, "second", "librdkafka")
         p.lag()
         told = {wire.name: wire.error(*offsets(wire)) for wire in wires}
         need(told == right, f"the unconfirmed offsets got {told}")
+        after_the_lease(p, [wires[0], second])
         return "librdkafka is sent to look for its coordinator again"
 
 

@@ -59,9 +59,12 @@ class Keys:
             **QUIET,
         }
 
+    def sandbox_login(self, user):
+        jaas = next(line for line in open(f"{self.dir}/{user}.properties") if "jaas" in line)
+        return self.login(user, jaas.split('"')[3])
+
     def operators_login(self):
-        jaas = next(line for line in open(f"{self.dir}/operator.properties") if "jaas" in line)
-        return self.login("operator", jaas.split('"')[3])
+        return self.sandbox_login("operator")
 
     def set_password(self, cluster, user, password):
         change = UserScramCredentialUpsertion(
