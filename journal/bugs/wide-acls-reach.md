@@ -20,14 +20,16 @@ Two things were not as foreseen. Kafka refuses a producer ID to any user with a 
 
 The refused 0.4.0 refused `link delete` unless `--widen-grants` was given. Keeping the narrowing needs no flag.
 
-Without the agent a grant on `*` read Twinlog's topics, if the operator had not deleted them (0.5.0 K70). A cluster that has no link, such a grant and such a topic now denies everyone Read on the prefix `__twinlog` (`OwnTopicsDenial`).
-The denial goes when any of the three changes. Making it always was rejected: under `allow.everyone.if.no.acl.found` it could be the names' first ACL, and keep the operator from deleting the topics.
-So they are as open as any other name without ACLs there, and a grant that is made after the removal reads them. `OwnTopicsDenialTest` expects that.
+Without the agent a grant on `*` read Twinlog's topics, if the operator had not deleted them (0.5.0 K70). A cluster that enforces ACLs and has such a topic but no link now denies everyone Read on the prefix `__twinlog` (`OwnTopicsDenial`).
+The first form waited for such a grant, and so missed one that was made after the removal.
+
+**Left:** under `allow.everyone.if.no.acl.found` the denial still waits for such a grant, so without one the topics are as open as any other name. `OwnTopicsDenialTest` expects that.
+There it would be the names' first ACL, and keep the operator from deleting the topics. A grant beside it would outlast a change of that setting, and let anyone delete the quarantine.
 
 ## Test
 
 `ReachTest`; `cases/permissions/wide_acls.py` and `wide_grants_and_own_topics.py`, which on 0.3.0 fail with eight and two wrong verdicts. The first checks that the feature level stays; it starts no plain node.
-`quarantine_without_the_agent.py` does, and without the denial reads the quarantine.
+`quarantine_without_the_agent.py` does, and without the denial reads the quarantine. `by-hand/grant_after_the_removal.py` has the later grant.
 
 ## Cost
 

@@ -19,7 +19,7 @@ import org.apache.kafka.metadata.authorizer.StandardAclWithId;
 
 /**
  * A cluster without links may lose its agent, which alone keeps a wildcard grant from reading the quarantine. So for as long as
- * it has such a grant and a topic of Twinlog's, it has a denial that plain Kafka obeys too.
+ * it has a topic of Twinlog's, it has a denial that plain Kafka obeys too.
  */
 public final class OwnTopicsDenial {
     private static final StandardAcl DENIAL = new StandardAcl(
@@ -34,16 +34,21 @@ public final class OwnTopicsDenial {
     /** Starts its ID, which tells it from an operator's equal one. */
     private static final long OURS = 0x7477696e6c6f6701L;
 
-    /** Makes the {@link #change} that is due, if any. */
-    public record GuardOwnTopics() implements Call<ControllerCalls.Applied> {}
+    /**
+     * Makes the {@link #change} that is due, if any.
+     *
+     * @param closed whether the brokers refuse everyone a name that has no ACL
+     */
+    public record GuardOwnTopics(boolean closed) implements Call<ControllerCalls.Applied> {}
 
     private OwnTopicsDenial() {}
 
-    public static Optional<ApiMessage> change(boolean linked, Collection<String> topics, Map<Uuid, StandardAcl> acls) {
-        // Without a grant the denial could be the names' first ACL, and keep the operator from deleting them.
+    public static Optional<ApiMessage> change(
+            boolean linked, boolean closed, Collection<String> topics, Map<Uuid, StandardAcl> acls) {
+        // Where names without ACLs are open, a first one would keep the operator from deleting them.
         if (!linked
                 && topics.stream().anyMatch(Internal::isTwinlogs)
-                && acls.values().stream().anyMatch(OwnTopicsDenial::reaches)) {
+                && (closed || acls.values().stream().anyMatch(OwnTopicsDenial::reaches))) {
             Uuid id = new Uuid(OURS, Uuid.randomUuid().getLeastSignificantBits());
             return acls.containsValue(DENIAL)
                     ? Optional.empty()
@@ -64,8 +69,8 @@ public final class OwnTopicsDenial {
                 && Internal.PREFIX.startsWith(prefix);
     }
 
-    static Map<String, String> apply(MetadataLog log, TwinlogPermissions kafka, Batch batch) {
-        change(!log.links().isEmpty(), log.quorum().topics().keySet(), kafka.acls())
+    static Map<String, String> apply(GuardOwnTopics call, MetadataLog log, TwinlogPermissions kafka, Batch batch) {
+        change(!log.links().isEmpty(), call.closed(), log.quorum().topics().keySet(), kafka.acls())
                 .ifPresent(batch::add);
         return Map.of();
     }

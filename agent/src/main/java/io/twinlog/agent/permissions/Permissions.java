@@ -168,12 +168,15 @@ public final class Permissions implements Component {
 
     private void guardOwnTopics(LinkView view) {
         MetadataImage image = view.image();
+        LocalAccess access = new LocalAccess(broker);
+        boolean closed = access.enforced() && !access.allowsEveryone();
         try {
             OwnTopicsDenial.change(
                             !view.links().isEmpty(),
+                            closed,
                             image.topics().topicsByName().keySet(),
                             image.acls().acls())
-                    .ifPresent(due -> change(new OwnTopicsDenial.GuardOwnTopics()));
+                    .ifPresent(due -> change(new OwnTopicsDenial.GuardOwnTopics(closed)));
         } catch (Unsupported e) {
             LOG.debug("The controller's release leaves Twinlog's topics to the agent");
         }

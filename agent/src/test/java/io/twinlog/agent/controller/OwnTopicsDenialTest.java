@@ -23,20 +23,29 @@ class OwnTopicsDenialTest {
     @Test
     void aNewLinkTakesTheDenialAwayUnlessItIsTheOperators() {
         var added = (AccessControlEntryRecord)
-                OwnTopicsDenial.change(false, TOPICS, Map.of(ID, GRANT)).orElseThrow();
+                OwnTopicsDenial.change(false, false, TOPICS, Map.of(ID, GRANT)).orElseThrow();
         StandardAcl denial = StandardAcl.fromRecord(added);
 
-        assertThat(OwnTopicsDenial.change(false, TOPICS, Map.of(ID, GRANT, added.id(), denial)))
+        assertThat(OwnTopicsDenial.change(false, false, TOPICS, Map.of(ID, GRANT, added.id(), denial)))
                 .isEmpty();
-        assertThat(OwnTopicsDenial.change(true, TOPICS, Map.of(ID, GRANT, added.id(), denial)))
+        assertThat(OwnTopicsDenial.change(true, false, TOPICS, Map.of(ID, GRANT, added.id(), denial)))
                 .contains(new RemoveAccessControlEntryRecord().setId(added.id()));
-        assertThat(OwnTopicsDenial.change(true, TOPICS, Map.of(ID, GRANT, new Uuid(2, 2), denial)))
+        assertThat(OwnTopicsDenial.change(true, false, TOPICS, Map.of(ID, GRANT, new Uuid(2, 2), denial)))
+                .isEmpty();
+    }
+
+    @Test
+    void whereNamesWithoutAclsAreClosedTheDenialPrecedesAnyGrant() {
+        assertThat(OwnTopicsDenial.change(false, true, TOPICS, Map.of()))
+                .containsInstanceOf(AccessControlEntryRecord.class);
+        assertThat(OwnTopicsDenial.change(true, true, TOPICS, Map.of())).isEmpty();
+        assertThat(OwnTopicsDenial.change(false, true, List.of("pay"), Map.of()))
                 .isEmpty();
     }
 
     /** Expected to fail; journal/bugs/wide-acls-reach.md says why. */
     @Test
-    void knownIssueAClusterWithoutAWildcardGrantGetsNoDenial() {
-        assertThat(OwnTopicsDenial.change(false, TOPICS, Map.of())).isEmpty();
+    void knownIssueAClusterWhoseNamesWithoutAclsAreOpenGetsNoDenial() {
+        assertThat(OwnTopicsDenial.change(false, false, TOPICS, Map.of())).isEmpty();
     }
 }
