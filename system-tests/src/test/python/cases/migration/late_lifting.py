@@ -1,7 +1,8 @@
 """A cut-over is given up by a driver that cannot know what became of the last one's requests. One that lifts that fence may
 reach the source after a later cut-over, which this case stands in for. The source must then not go on taking records.
 Behind the fence a super user's transaction must still be able to end, and the smallest record must not pass.
-A backup of the destination from between the two cut-overs must not take the second fence for a late one, and lift it."""
+A backup of the destination from between the two cut-overs must not take the second fence for a late one, and lift it.
+Nor must a backup of an earlier migration that was aborted."""
 
 import shutil
 
@@ -47,6 +48,14 @@ def restart_with(new, origin, target):
     new.ready()
 
 
+def leaves_the_fence(old, new, backup):
+    fence = settings(old)
+    restart_with(new, backup, "data")
+    until(lambda: new.migrate("status")[1].get("state") == "copying", "the backup takes its migration up")
+    until(lambda: "earlier cut-over" in str(new.migrate("status")) or settings(old) != fence, "its first round")
+    return settings(old) == fence
+
+
 def check():
     with source_and_destination() as (old, new):
         old.topic("orders", settings={"compression.type": "uncompressed"})
@@ -63,6 +72,9 @@ def check():
         until(lambda: new.migrate("status")[1].get("state") == "copying", "the cut-over is given up", 120)
         need(soon(lambda: settings(old) == before), "the source's settings were not put back")
         slow.commit_transaction(60)
+        restart_with(new, "data", "earlier")
+        until(lambda: new.migrate("abort")[0] == 0, "the migration is aborted")
+        new.begin(old)
         restart_with(new, "data", "backup")
 
         new.cut_over()
@@ -77,10 +89,8 @@ def check():
         old.grant("allow bob read topic other")  # The broker has those changes once it has this one.
         early = takes(Producer(old.login()))
         closed = soon(lambda: settings(old) == fence, 45) and soon(lambda: not takes(Producer(old.login())), 5)
-        restart_with(new, "backup", "data")
-        until(lambda: new.migrate("status")[1].get("state") == "copying", "the backup takes its migration up")
-        until(lambda: "earlier cut-over" in str(new.migrate("status")) or settings(old) != fence, "its first round")
-        checks["a restored backup lifts the fence"] = settings(old) == fence
+        checks["a restored backup lifts the fence"] = leaves_the_fence(old, new, "backup")
+        checks["the backup of an aborted migration lifts the fence"] = leaves_the_fence(old, new, "earlier")
         need_all({**checks, "the source takes records after the cut-over": closed})
         need(not early, "a record got in before the fence was put back")
         return "the source is fenced again, and its transactions end"

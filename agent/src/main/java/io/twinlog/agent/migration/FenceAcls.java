@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.common.acl.AccessControlEntry;
@@ -23,6 +24,8 @@ final class FenceAcls {
 
     /** Nobody. Its denial marks each fenced resource, for operators and for a later migration, which must not copy the fence. */
     private static final String MARK = "User:twinlog-fence";
+
+    private static final String OPENED = "twinlog-opened-";
 
     private FenceAcls() {}
 
@@ -106,7 +109,20 @@ final class FenceAcls {
     /** On a group that does not exist, so it closes nothing if it is left behind. */
     static AclBinding opened(Migration migration) {
         return mark(new ResourcePattern(
-                ResourceType.GROUP, "twinlog-opened-" + migration.spec().id(), PatternType.LITERAL));
+                ResourceType.GROUP, OPENED + migration.spec().id(), PatternType.LITERAL));
+    }
+
+    /** The keys of the marks that any migrations' openings have left. */
+    static Set<String> openings(Set<AclBinding> acls) {
+        return acls.stream()
+                .filter(acl -> acl.pattern().name().startsWith(OPENED) && acl.equals(mark(acl.pattern())))
+                .map(FenceAcls::key)
+                .collect(Collectors.toCollection(TreeSet::new));
+    }
+
+    /** If so, what looks like a lifted fence that has returned may be that cut-over's, and must stay. */
+    static boolean anyOpenedSince(FencePlan lifted, Set<AclBinding> acls) {
+        return !lifted.present().containsAll(openings(acls));
     }
 
     private static Stream<ResourcePattern> resources(FencePlan fence, Level level) {

@@ -115,10 +115,11 @@ final class SourceFence {
             throw cannotFence("it has no authorizer");
         }
         boolean sizes = isAllowed(stopped, () -> restrict(bare, topics, Level.EVERYTHING, true));
+        Set<String> present = FenceAcls.openings(acls.map(SourceAcls::all).orElse(Set.of()));
         AtomicBoolean shutsOut = new AtomicBoolean();
         if (acls.isEmpty()
                 || !isAllowed(stopped, () -> shutsOut.set(new UnguardedNames(source).firstAclShutsOut(migration)))) {
-            return new FencePlan(limits, sizes, false, Set.of(), Set.of(), Set.of(), codecs);
+            return new FencePlan(limits, sizes, false, Set.of(), Set.of(), present, codecs);
         }
         // After a restore, an operator has lifted the fence of the cut-over that was forgotten.
         delete(Stream.of(FenceAcls.opened(migration))
@@ -134,10 +135,10 @@ final class SourceFence {
                             .forEach(name -> unguarded.add(FenceAcls.key(type, name))));
         }
         FencePlan whole = new FencePlan(limits, sizes, true, groups, unguarded, Set.of(), codecs);
-        Set<String> present = FenceAcls.denials(whole, Level.EVERYTHING).stream()
+        FenceAcls.denials(whole, Level.EVERYTHING).stream()
                 .filter(acls.get().all()::contains)
                 .map(FenceAcls::key)
-                .collect(Collectors.toSet());
+                .forEach(present::add);
         return new FencePlan(limits, sizes, true, groups, unguarded, present, codecs);
     }
 
@@ -231,8 +232,9 @@ final class SourceFence {
     }
 
     boolean hasReturned(FencePlan lifted) {
-        return !returnedAcls(lifted).isEmpty()
+        boolean shows = !returnedAcls(lifted).isEmpty()
                 || current(lifted).values().stream().anyMatch(topic -> hasOwnLimit(topic.own()));
+        return shows && !FenceAcls.anyOpenedSince(lifted, acls());
     }
 
     void liftAgain(FencePlan lifted) {

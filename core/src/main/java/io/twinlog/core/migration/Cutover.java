@@ -52,7 +52,7 @@ public final class Cutover {
         /** The opened topics that it still has, without all of their fence. */
         Set<String> unfenced(Migration migration);
 
-        /** Whether any part of a lifted fence is in force again. */
+        /** Whether any part of a lifted fence is in force again, and no later cut-over is known to have opened. */
         boolean hasReturned(FencePlan lifted);
 
         /** Lifts just those parts. */

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param acls whether it takes ACLs from this cluster
  * @param groups those whose commits are denied
  * @param unguarded the resources, as {@code TYPE:NAME}, that are open to all only for as long as they have no ACL
- * @param present the ACLs of the fence that the source had already, and so keeps
+ * @param present the ACLs of the fence that the source had already, and so keeps; and the marks of earlier openings
  * @param codecs each topic's own {@code compression.type}, likewise. A release before 0.5.1 fenced without it
  */
 public record FencePlan(
