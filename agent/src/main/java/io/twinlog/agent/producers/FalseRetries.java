@@ -2,6 +2,8 @@ package io.twinlog.agent.producers;
 
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
+import io.twinlog.core.link.EpochBands;
+import io.twinlog.core.link.Internal;
 import io.twinlog.core.sync.ProducerIdRanges;
 import java.io.IOException;
 import java.lang.ref.WeakReference;
@@ -40,7 +42,7 @@ public final class FalseRetries {
         if (batch == null
                 || broker == null
                 || !ProducerIdRanges.isShared(batch.producerId())
-                || !wasEverLinked(broker.view(), log.topicPartition())) {
+                || !mayHoldCopies(broker.view(), log.topicPartition())) {
             return;
         }
         BatchMetadata stored = log.producerStateManager()
@@ -58,11 +60,12 @@ public final class FalseRetries {
         }
     }
 
-    /** The other cluster's producers stay in a log that has left its link, and so do its raised epochs. */
-    private static boolean wasEverLinked(LinkView view, TopicPartition partition) {
+    /** Another cluster's producers stay in a log that has left its link or was migrated, and so do its raised epochs. */
+    private static boolean mayHoldCopies(LinkView view, TopicPartition partition) {
         TopicImage topic = view.image().topics().getTopic(partition.topic());
         PartitionRegistration led = topic == null ? null : topic.partitions().get(partition.partition());
-        return SequenceGaps.isOrWasLinked(view, partition, led == null ? 0 : led.leaderEpoch);
+        return view.linkOfTopic(partition.topic()) != null
+                || (led != null && EpochBands.bandOf(led.leaderEpoch) > 0 && !Internal.isInternal(partition.topic()));
     }
 
     /** The log to which this thread is appending a client's batch. */
