@@ -41,6 +41,10 @@ public final class Withdrawals {
             case ALTER_CONFIGS, INCREMENTAL_ALTER_CONFIGS, CREATE_ACLS, DELETE_ACLS ->
                 Clients.isJavaBefore4(request.context())
                         && response.errorCounts().containsKey(Errors.NOT_CONTROLLER);
+            // It would drop the error, and show an empty list.
+            case DESCRIBE_ACLS ->
+                Clients.isLibrdkafka(request.context())
+                        && response.errorCounts().containsKey(Errors.REQUEST_TIMED_OUT);
             default -> false;
         };
     }

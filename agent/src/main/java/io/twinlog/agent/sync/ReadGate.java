@@ -4,12 +4,16 @@ import io.twinlog.agent.broker.Clients;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.broker.Outline;
 import io.twinlog.agent.broker.Requests;
+import io.twinlog.agent.controller.AccessCodec;
 import io.twinlog.agent.sync.Confirmations.Outcome;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkSpec;
+import io.twinlog.core.sync.AccessEntry;
+import io.twinlog.core.sync.AccessScope;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -74,7 +78,7 @@ final class ReadGate {
             if (crossed != null
                     && crossed != view.image()
                     && !Clients.isTwinlog(request.context())
-                    && differs(request, link.spec(), crossed, view.image())) {
+                    && differs(request, link, crossed, view)) {
                 CompletableFuture<Outcome> wait = changes.crossing(link, view);
                 waits.add(
                         response instanceof MetadataResponse metadata
@@ -99,11 +103,17 @@ final class ReadGate {
     }
 
     /** Kafka shares the parts of an image that have not changed. */
-    private static boolean differs(Request request, LinkSpec link, MetadataImage crossed, MetadataImage now) {
+    private static boolean differs(Request request, Link watched, MetadataImage crossed, LinkView view) {
+        LinkSpec link = watched.spec();
+        MetadataImage now = view.image();
         return switch (request.header().apiKey()) {
-            case DESCRIBE_ACLS -> crossed.acls() != now.acls();
-            case DESCRIBE_CLIENT_QUOTAS -> crossed.clientQuotas() != now.clientQuotas();
-            case DESCRIBE_USER_SCRAM_CREDENTIALS -> crossed.scram() != now.scram();
+            case DESCRIBE_ACLS ->
+                crossed.acls() != now.acls() && mayBeIts(AccessEntry.Kind.ACL, watched, crossed, view);
+            case DESCRIBE_CLIENT_QUOTAS ->
+                crossed.clientQuotas() != now.clientQuotas()
+                        && mayBeIts(AccessEntry.Kind.QUOTA, watched, crossed, view);
+            case DESCRIBE_USER_SCRAM_CREDENTIALS ->
+                crossed.scram() != now.scram() && mayBeIts(AccessEntry.Kind.SCRAM, watched, crossed, view);
             case DESCRIBE_CONFIGS ->
                 request.body(DescribeConfigsRequest.class).data().resources().stream()
                         .map(asked -> new ConfigResource(
@@ -117,6 +127,22 @@ final class ReadGate {
                                 .flatMap(image -> image.topics().topicsByName().keySet().stream()))
                         .anyMatch(topic -> isReshaped(topic, crossed, now) && link.coversTopic(topic));
         };
+    }
+
+    /** Nothing ends a deposed link's wait but its rejoin, so it must not hide what another link carries across. */
+    private static boolean mayBeIts(AccessEntry.Kind kind, Link link, MetadataImage crossed, LinkView view) {
+        if (link.state().inOffice()) {
+            return true;
+        }
+        Set<AccessEntry> was = Set.copyOf(AccessCodec.entries(crossed));
+        Set<AccessEntry> is = Set.copyOf(AccessCodec.entries(view.image()));
+        Function<Link, AccessScope> scope = each -> new AccessScope(each.spec(), view.links(), Set.of());
+        return Stream.concat(was.stream(), is.stream())
+                .filter(entry -> entry.kind() == kind && was.contains(entry) != is.contains(entry))
+                .filter(scope.apply(link)::concerns)
+                .anyMatch(entry -> view.links().stream()
+                        .noneMatch(other ->
+                                other.state().inOffice() && scope.apply(other).covers(entry)));
     }
 
     /** Empty if it asks for all, or by ID. */
