@@ -36,3 +36,4 @@ The client queues a look-up of its coordinator at each poll, the standby holds e
 ## Test
 
 `cases/clients/advised_settings.py` reads the settings from the manual, and fails over once their trigger has fired. With the old ones, 8 of 8 members lost their partitions. `trigger_inside_the_outage.py` keeps those, as an expected failure.
+`trigger_outlasts_the_outage.py` has the eager assignor, which shows any rebalance, and a prompt failover.
