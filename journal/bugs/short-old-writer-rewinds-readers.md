@@ -19,6 +19,10 @@ Other clients notice a real truncation only by that error, so they still get it.
 
 The first version hid that error from every librdkafka. Before 2.1 it checks no position, so after a lossy failover it missed the rejoin's truncation, and skipped the records that took those offsets.
 A model found that by reading. Now librdkafka is told to ask again only if its fetch names a leader's epoch. Its version is no guide, since each wrapper gives its own.
+Readers of a standby that has rejoined are [treated as before](readers-across-a-relink.md): there the error is as often false as true, and neither was staged for that release.
+
+The test then failed once under load. By reading, an answer was judged as it left, and the log could catch up after Kafka had looked at it. The same race could pass a position in a lossy failover's suffix.
+Now an answer counts only if its request came after the log was first seen to follow the new writer (`OldEnds`). The test asks without a pause during the rejoin.
 
 ## Test
 
@@ -26,4 +30,4 @@ A model found that by reading. Now librdkafka is told to ask again only if its f
 
 ## Cost
 
-Such a writer [serves no records](old-writer-serves-its-suffix.md) anyway.
+Such a writer [serves no records](old-writer-serves-its-suffix.md) anyway. During a rejoin, one more check in each partition is refused, and its reader asks again.

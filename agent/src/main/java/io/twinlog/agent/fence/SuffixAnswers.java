@@ -37,12 +37,14 @@ public final class SuffixAnswers implements Component {
     private static final int MAX_REMEMBERED = 100_000;
 
     private final Broker broker;
+    private final OldEnds ends;
 
     /** The connections whose last answer had only withheld records. */
     private final Recent<String, Boolean> waiting = new Recent<>(MAX_REMEMBERED);
 
     public SuffixAnswers(Broker broker) {
         this.broker = broker;
+        ends = new OldEnds(broker);
         broker.requests().before(ApiKeys.FETCH, this::pace);
         broker.requests().after(ApiKeys.FETCH, this::amend);
     }
@@ -75,8 +77,8 @@ public final class SuffixAnswers implements Component {
             for (var partition : topic.partitions()) {
                 if (consumer
                         && partition.errorCode() == Errors.OFFSET_OUT_OF_RANGE.code()
-                        && checksPosition(request)
-                        && mayBeShort(broker, link, new TopicPartition(name, partition.partitionIndex()))) {
+                        && Clients.checksItsPosition(request)
+                        && ends.mayBeShort(request, link, new TopicPartition(name, partition.partitionIndex()))) {
                     // These check their position after the rejoin. Others notice a truncation only by this error.
                     partition.setErrorCode(Errors.OFFSET_NOT_AVAILABLE.code());
                 } else if (consumer
@@ -98,15 +100,6 @@ public final class SuffixAnswers implements Component {
         return response;
     }
 
-    /** librdkafka does from 2.1, and only then names leaders' epochs. Its wrappers each give a version of their own. */
-    private static boolean checksPosition(Request request) {
-        return Clients.isJava(request.context())
-                || (Clients.isLibrdkafka(request.context())
-                        && request.body(FetchRequest.class).data().topics().stream()
-                                .flatMap(topic -> topic.partitions().stream())
-                                .anyMatch(partition -> partition.currentLeaderEpoch() >= 0));
-    }
-
     private static boolean isEmpty(FetchResponse response) {
         return response.data().responses().stream()
                 .flatMap(topic -> topic.partitions().stream())
@@ -118,13 +111,6 @@ public final class SuffixAnswers implements Component {
         return link.phase() == Phase.DEPOSED
                 || link.phase() == Phase.REJOINING
                 || (link.phase().takesWrites() && !broker.service(Leases.class).holds(link));
-    }
-
-    /** An old writer may have lost records with its power that a lossless failover has kept. Its end then tells of no truncation. */
-    static boolean mayBeShort(Broker broker, @Nullable Link link, TopicPartition partition) {
-        return link != null
-                && link.spec().synchronous()
-                && (link.phase() == Phase.DEPOSED || awaitsTruncation(broker, link, partition));
     }
 
     /** An old writer's log has lost its suffix once it has a record of the new writer, or the rejoin has ended. */
