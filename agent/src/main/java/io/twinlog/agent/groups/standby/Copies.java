@@ -49,9 +49,11 @@ public final class Copies {
     /** Under new patterns, a group that the writer lacks may never have been a copy. Returns those that it marks as local. */
     static Set<String> adopt(
             Shard shard, Map<String, WriterGroup<CoordinatorRecord>> groups, List<CoordinatorRecord> records) {
+        Selection last = Selection.last(shard);
         Set<String> own = shard.names().stream()
                 .filter(name -> !ShareOffsets.isHolder(name)
                         && shard.isCopy(name)
+                        && !last.covered(shard, name)
                         && !groups.getOrDefault(name, ABSENT).exists())
                 .collect(Collectors.toSet());
         own.forEach(name -> records.add(shard.markingLocal(name)));

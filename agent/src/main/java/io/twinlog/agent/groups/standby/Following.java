@@ -192,6 +192,9 @@ public final class Following {
             again.addAll(adopted);
             Copies.replaceAll(shard, groups, adopted, records);
             GroupMark mark = new GroupMark(false, generation, null, first && !basis.whole() ? null : patterns);
+            if (mark.patterns() != null) {
+                Selection.note(shard, basis.links(), records);
+            }
             if (!mark.equals(last)) {
                 records.add(shard.marking(mark));
             }
