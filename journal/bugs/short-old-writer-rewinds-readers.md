@@ -21,8 +21,9 @@ The first version hid that error from every librdkafka. Before 2.1 it checks no 
 A model found that by reading. Now librdkafka is told to ask again only if its fetch names a leader's epoch. Its version is no guide, since each wrapper gives its own.
 Readers of a standby that has rejoined are [treated as before](readers-across-a-relink.md): there the error is as often false as true, and neither was staged for that release.
 
-The test then failed once under load. By reading, an answer was judged as it left, and the log could catch up after Kafka had looked at it. The same race could pass a position in a lossy failover's suffix.
-Now an answer counts only if its request came after the log was first seen to follow the new writer (`OldEnds`). The test asks without a pause during the rejoin.
+The test then failed once under load. An answer was judged as it left, and the log could catch up after Kafka had looked at it. Kafka also files an append's epochs before the log's end moves.
+The first guess was the check of a position, but 16 connections that asked without a pause got no wrong answer in two runs. Fetches did.
+Now an answer counts only if its request came after the log was first seen to follow the new writer (`OldEnds`). The test now fetches without a pause during the rejoin, and failed so before this fix.
 
 ## Test
 
