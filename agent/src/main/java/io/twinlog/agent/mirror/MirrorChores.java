@@ -2,6 +2,7 @@ package io.twinlog.agent.mirror;
 
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.log.DeletedTransactions;
+import io.twinlog.agent.log.DroppedMarkers;
 import io.twinlog.agent.log.Logs;
 import io.twinlog.agent.log.OffsetBacklogs;
 import io.twinlog.agent.log.ProducerSnapshots;
@@ -82,6 +83,7 @@ final class MirrorChores {
         broker.threads().repeat("dropped-suffixes", Duration.ofSeconds(10), () -> {
             forEachLink(mirror.dropped::tidy);
             forEachLink(mirror.rewinds::tidy);
+            forEachLink(link -> DroppedMarkers.tidy(broker, link));
         });
         broker.threads().repeat("added-topics", AddedTopics.EVERY, () -> forEachLink(mirror.added::tend));
         broker.threads().repeat("elected-lineages", ElectedLineages.EVERY, mirror.elections.lineages::store);

@@ -29,8 +29,13 @@ final class SurvivingCommits {
     private final Broker broker;
     private final Verdicts verdicts;
 
-    /** To any broker of the new writer, which asks the leader unless it was itself asked as that. */
-    record AskMarkers(UUID topic, int partition, long from, long below, boolean toLeader) implements Call<Marked> {}
+    /**
+     * To any broker of the new writer, which asks the leader unless it was itself asked as that.
+     *
+     * @param withCuts whether the markers count that the cut wrote from {@code below} on
+     */
+    record AskMarkers(UUID topic, int partition, long from, long below, boolean toLeader, boolean withCuts)
+            implements Call<Marked> {}
 
     record Marked(Set<Long> producers) {}
 
@@ -43,24 +48,35 @@ final class SurvivingCommits {
     /** Blocks. The producers whose transactions were open where a suffix begins, and had ended on the new writer by the cut. */
     Set<Long> ended(Link link, int generation, UnifiedLog log, long suffixStart) {
         var id = LinkView.id(log);
-        Position cut = verdicts.cut(link, generation, id);
-        if (cut == null || cut.offset() <= suffixStart) {
+        Verdicts.Opened opened = verdicts.openedWith(link, generation, id);
+        Position cut = opened.cuts().get(id);
+        boolean committing = opened.committing().contains(id);
+        if (cut == null || (cut.offset() <= suffixStart && !committing)) {
             return Set.of();
         }
         return broker.network()
                 .await(
                         Address.peer(link.spec()),
-                        new AskMarkers(id.topic(), id.index(), suffixStart, cut.offset(), false),
+                        new AskMarkers(
+                                id.topic(),
+                                id.index(),
+                                Math.min(suffixStart, cut.offset()),
+                                cut.offset(),
+                                false,
+                                committing),
                         TIMEOUT)
                 .producers();
     }
 
-    /** This writer's own abort lies below the cut only if it has lost the marker that crossed. */
+    /** This writer's own abort lies below the cut only if it has lost the marker that crossed. Its commit at the cut restores one. */
     private Marked marked(UnifiedLog log, AskMarkers call) {
         Link link = broker.view().linkOfTopic(log.topicPartition().topic());
         Set<Long> seen = new HashSet<>();
         Set<Long> producers = new HashSet<>();
-        Batches.scan(log, call.from(), call.below(), batch -> {
+        long end = call.withCuts()
+                ? Batches.find(log, call.below(), log.logEndOffset(), batch -> !batch.isControlBatch())
+                : call.below();
+        Batches.scan(log, call.from(), end, batch -> {
             boolean own = link != null && EpochBands.bandOf(batch.partitionLeaderEpoch()) >= link.generation();
             if (batch.isControlBatch() && seen.add(batch.producerId()) && (!own || Batches.isCommit(batch))) {
                 producers.add(batch.producerId());
@@ -88,7 +104,8 @@ final class SurvivingCommits {
         return broker.network()
                 .await(
                         new Address.Broker(partition.leader),
-                        new AskMarkers(call.topic(), call.partition(), call.from(), call.below(), true),
+                        new AskMarkers(
+                                call.topic(), call.partition(), call.from(), call.below(), true, call.withCuts()),
                         TIMEOUT);
     }
 }

@@ -3,12 +3,12 @@ package io.twinlog.agent.records;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.call.Access;
+import io.twinlog.agent.log.DroppedMarkers;
 import io.twinlog.core.Call;
 import io.twinlog.core.NoAnswer;
 import io.twinlog.core.call.Address;
 import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.core.call.Unsupported;
-import io.twinlog.core.link.Cuts;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Position;
@@ -22,6 +22,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
@@ -57,9 +58,16 @@ final class Verdicts {
     /** To any broker of the new writer. */
     record AskCuts(String link, int generation) implements Call<Opened> {}
 
-    record Opened(Positions cuts) {}
+    /** @param committing where the cut may have committed a transaction that had lost its marker; absent before 0.5.1 */
+    record Opened(Positions cuts, Set<PartitionId> committing) {
+        static final Opened NONE = new Opened(Positions.NONE, Set.of());
 
-    private record KnownCuts(int generation, Positions cuts) {}
+        Opened {
+            committing = Objects.requireNonNullElse(committing, Set.of());
+        }
+    }
+
+    private record KnownCuts(int generation, Opened opened) {}
 
     private record Known(int generation, Verdict verdict) {}
 
@@ -69,10 +77,12 @@ final class Verdicts {
         broker.calls().serve(AskVerdict.class, Access.NODE, (call, caller) -> answer(call));
         broker.calls().serve(AskCuts.class, Access.NODE, (call, caller) -> {
             LinkView view = broker.view();
-            return new Opened(view.cuts(opened(view, call.link(), call.generation()))
+            Link link = opened(view, call.link(), call.generation());
+            return view.cuts(link)
                     .filter(cuts -> cuts.generation() == call.generation())
-                    .map(Cuts::positions)
-                    .orElse(Positions.NONE));
+                    .map(cuts -> new Opened(
+                            cuts.positions(), cuts.lossy() ? DroppedMarkers.partitions(broker, link) : Set.of()))
+                    .orElse(Opened.NONE);
         });
     }
 
@@ -190,23 +200,33 @@ final class Verdicts {
 
     /** Blocks. Where the failover cut the logs, as far as the new writer says. */
     Positions cuts(Link link, int generation) {
+        return askCuts(link, generation).cuts();
+    }
+
+    private Opened askCuts(Link link, int generation) {
         try {
-            return broker.network()
-                    .await(Address.peer(link.spec()), new AskCuts(link.name(), generation), TIMEOUT)
-                    .cuts();
+            return broker.network().await(Address.peer(link.spec()), new AskCuts(link.name(), generation), TIMEOUT);
         } catch (Unsupported earlierRelease) {
-            return Positions.NONE;
+            return Opened.NONE;
         }
     }
 
     /** Blocks, until it has once heard this log's cut. */
-    synchronized @Nullable Position cut(Link link, int generation, PartitionId id) {
+    @Nullable
+    Position cut(Link link, int generation, PartitionId id) {
+        return openedWith(link, generation, id).cuts().get(id);
+    }
+
+    /** Blocks, as {@link #cut} does. */
+    synchronized Opened openedWith(Link link, int generation, PartitionId id) {
         KnownCuts last = knownCuts.get(link.spec().id());
-        if (last == null || last.generation() != generation || last.cuts().get(id) == null) {
-            last = new KnownCuts(generation, cuts(link, generation));
+        if (last == null
+                || last.generation() != generation
+                || last.opened().cuts().get(id) == null) {
+            last = new KnownCuts(generation, askCuts(link, generation));
             knownCuts.put(link.spec().id(), last);
         }
-        return last.cuts().get(id);
+        return last.opened();
     }
 
     private Verdict ask(Link link, int generation) {

@@ -6,6 +6,7 @@ import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Coverage;
 import io.twinlog.agent.broker.Quarantine;
 import io.twinlog.agent.call.SharedWork;
+import io.twinlog.agent.log.DroppedMarkers;
 import io.twinlog.agent.log.Leader;
 import io.twinlog.agent.log.Losses;
 import io.twinlog.agent.mirror.copy.Copy;
@@ -15,8 +16,10 @@ import io.twinlog.agent.mirror.lossy.DroppedSuffixes;
 import io.twinlog.agent.mirror.lossy.OldWriters;
 import io.twinlog.agent.mirror.replicas.Absences;
 import io.twinlog.agent.mirror.replicas.Refills;
+import io.twinlog.agent.mirror.writer.Acceptance;
 import io.twinlog.agent.mirror.writer.SourceLogs;
 import io.twinlog.core.Futures;
+import io.twinlog.core.link.EpochBands;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Phase;
@@ -55,7 +58,8 @@ final class Truncator {
             all -> all.stream().collect(Collectors.groupingBy(Saved::link)).forEach(this::note));
 
     /** The plans for one of the writer's brokers, once what they drop is quarantined. */
-    private record Saved(Link link, List<Plan> plans, List<AbortedTransaction> undone) {}
+    private record Saved(
+            Link link, List<Plan> plans, List<AbortedTransaction> undone, List<DroppedMarkers.Dropped> markers) {}
 
     Truncator(
             Broker broker,
@@ -92,7 +96,12 @@ final class Truncator {
         offsets.beforeTruncation();
         if (!saved.isEmpty()) {
             notes.run(new Saved(
-                    link, saved, undone.values().stream().flatMap(List::stream).toList()));
+                    link,
+                    saved,
+                    undone.values().stream().flatMap(List::stream).toList(),
+                    saved.stream()
+                            .flatMap(plan -> droppedMarkers(link, plan, undone.getOrDefault(plan, List.of())))
+                            .toList()));
         }
         Set<Leader> whole = saved.stream()
                 .filter(plan -> planner.replacesWholeCopy(link, plan))
@@ -111,6 +120,22 @@ final class Truncator {
         offsets.afterTruncation();
     }
 
+    /** A failover has aborted what an earlier writer's suffix commits, and an accepted restore has given it up. */
+    private Stream<DroppedMarkers.Dropped> droppedMarkers(Link link, Plan plan, List<AbortedTransaction> undone) {
+        if (undone.isEmpty() || Acceptance.of(broker.view(), link).stage() != Acceptance.Stage.DONE) {
+            return Stream.empty();
+        }
+        Leader leader = plan.copy().leader;
+        Position mark = broker.service(Coverage.class).marked(link, leader.id());
+        boolean followed = EpochBands.bandOf(plan.lastEpoch()) == link.generation()
+                || (mark != null
+                        && mark.offset() > plan.alignment().keepBelow()
+                        && !plan.own().lacks(mark));
+        return followed
+                ? DroppedMarkers.from(leader.log(), plan.alignment().keepBelow(), undone).stream()
+                : Stream.empty();
+    }
+
     /** The writer's brokers share these, or their number would be that of the two clusters' brokers multiplied. */
     private void note(Link link, List<Saved> all) {
         List<Plan> plans = all.stream().flatMap(saved -> saved.plans().stream()).toList();
@@ -118,6 +143,10 @@ final class Truncator {
                 link,
                 plans,
                 all.stream().flatMap(saved -> saved.undone().stream()).toList());
+        DroppedMarkers.note(
+                broker,
+                link,
+                all.stream().flatMap(saved -> saved.markers().stream()).toList());
         broker.service(LostMarks.class).note(link, plans);
         broker.service(DroppedSuffixes.class).note(link, plans);
         broker.service(ReaderRewinds.class).note(link, plans);

@@ -7,6 +7,7 @@ import io.twinlog.agent.broker.Openings;
 import io.twinlog.agent.broker.Quarantine;
 import io.twinlog.agent.call.Access;
 import io.twinlog.agent.log.Batches;
+import io.twinlog.agent.log.DroppedMarkers;
 import io.twinlog.agent.log.Internals;
 import io.twinlog.agent.log.Leader;
 import io.twinlog.agent.log.Logs;
@@ -284,7 +285,15 @@ public final class Cutter {
     }
 
     private Optional<Suffix> finish(Link link, Leader leader, Optional<Suffix> suffix) {
-        Map<Long, Integer> decided = broker.service(ProducerNotes.class).commitsToComplete(link, leader.log());
+        Map<Long, Integer> decided =
+                new HashMap<>(broker.service(ProducerNotes.class).commitsToComplete(link, leader.log()));
+        if (!keepsTransactions(link)) {
+            unmarked(
+                            link,
+                            leader,
+                            suffix.map(Suffix::suffixStart).orElse(leader.log().logEndOffset()))
+                    .forEach(commit -> decided.put(commit.producerId(), commit.producerEpoch()));
+        }
         boolean finished = leader.exclusive(() -> !isOpen(link, leader), () -> {
             suffix.ifPresent(range -> leader.truncate(range.suffixStart()));
             if (keepsTransactions(link) || broker.view().abortsOpen(link)) {
@@ -299,6 +308,10 @@ public final class Cutter {
             throw new NoAnswer("its leader changed, or it is open already");
         }
         return suffix;
+    }
+
+    private Set<AbortedTransaction> unmarked(Link link, Leader leader, long cut) {
+        return DroppedMarkers.toCommit(broker.view(), broker.service(Coverage.class), link, leader.log(), cut);
     }
 
     /** The order decides until the link opens, and the stored cuts after that. A copy that leaves its link keeps none. */
@@ -406,6 +419,7 @@ public final class Cutter {
             if (cut < lineage.end()) {
                 suffixes.add(leader.range(cut, lineage.end()));
             }
+            ended.removeAll(lossless ? Set.of() : unmarked(link, leader, cut));
             aborted.addAll(ended);
         }
         return new Steps.Cut(new Positions(positions), aborted, suffixes);

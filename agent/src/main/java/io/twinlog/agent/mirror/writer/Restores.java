@@ -5,6 +5,7 @@ import io.twinlog.agent.broker.Health;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.broker.PermissionMerges;
 import io.twinlog.agent.log.Attachments;
+import io.twinlog.agent.log.DroppedMarkers;
 import io.twinlog.core.Call;
 import io.twinlog.core.NoAnswer;
 import io.twinlog.core.beat.SafeOffsets;
@@ -40,8 +41,8 @@ import org.slf4j.LoggerFactory;
  */
 public final class Restores {
     public static final String REMEDY =
-            "Choose the copy that stands: 'twinlog failover --depose-live-writer' on the standby keeps"
-                    + " all that it has, and 'twinlog link accept-restore' on the writer gives up what the writer lacks.";
+            "Choose the copy that stands: 'twinlog failover --depose-live-writer' on the standby goes on with"
+                    + " its copy (add --dry-run to see whether that loses anything), and 'twinlog link accept-restore' on the writer gives up what the writer lacks.";
 
     private static final Logger LOG = LoggerFactory.getLogger(Restores.class);
     public static final Duration EVERY = Duration.ofSeconds(1);
@@ -183,7 +184,12 @@ public final class Restores {
             Attachments.store(broker, link, AcceptedRestore.rejoin(link), next.at(next.stage()));
         } else if (known.stage() == Acceptance.Stage.STOPPING) {
             Map<String, String> changes = new HashMap<>(known.at(Acceptance.Stage.COMPARING));
-            Stream.of(StoredPoint.KEY_PREFIX, SafeOffsets.KEY, NoteKeys.LOST_MARKS, NoteKeys.DROPPED)
+            Stream.of(
+                            StoredPoint.KEY_PREFIX,
+                            SafeOffsets.KEY,
+                            NoteKeys.LOST_MARKS,
+                            NoteKeys.DROPPED,
+                            DroppedMarkers.KEY)
                     .flatMap(prefix -> names(view, link, prefix))
                     .filter(name -> !name.startsWith(NoteKeys.DROPPED_PAST))
                     .forEach(name -> changes.put(name, ""));
