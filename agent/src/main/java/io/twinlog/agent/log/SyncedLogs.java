@@ -22,14 +22,24 @@ public final class SyncedLogs {
     /** Led or not. */
     public static Stream<UnifiedLog> replicas(Broker broker, Stream<String> topics) {
         LinkView view = broker.view();
-        return topics.flatMap(topic ->
-                        view.partitions(topic).keySet().stream().map(index -> new TopicPartition(topic, index)))
-                .flatMap(name -> Logs.partition(broker, name).stream())
+        return named(broker, topics.flatMap(topic ->
+                        view.partitions(topic).keySet().stream().map(index -> new TopicPartition(topic, index))));
+    }
+
+    public static Stream<UnifiedLog> named(Broker broker, Stream<TopicPartition> names) {
+        return names.flatMap(name -> Logs.partition(broker, name).stream())
                 .flatMap(partition -> scala.jdk.javaapi.OptionConverters.toJava(partition.log()).stream());
     }
 
     /** Blocks. */
     public static void sync(Broker broker, Stream<UnifiedLog> logs) {
+        flush(broker, logs);
+        requireRunning(broker);
+        Internals.checkpointLogs(broker);
+    }
+
+    /** Blocks. Leaves it to Kafka's next checkpoint to note that they are synced. */
+    public static void flush(Broker broker, Stream<UnifiedLog> logs) {
         List<UnifiedLog> unsynced =
                 logs.filter(log -> log.recoveryPoint() < log.logEndOffset()).toList();
         Futures.await(Futures.all(IntStream.range(0, Math.min(AT_ONCE, unsynced.size()))
@@ -42,8 +52,6 @@ public final class SyncedLogs {
                         },
                         broker.threads().workers()))
                 .toList()));
-        requireRunning(broker);
-        Internals.checkpointLogs(broker);
     }
 
     /** Kafka would take the sync of a log that it has closed for a failure of the disk. */

@@ -119,6 +119,7 @@ final class RequestWays {
                     .after("TransactionFence", "EmptyAborts", "StalledOffsets", "ConnectLeaders"),
             Way.of(ApiKeys.WRITE_TXN_MARKERS)
                     .before("ClusterRequests", "CoordinatorGate", "MarkerFence")
+                    .hold("SyncedMarkers")
                     .gate("CoordinatorGate")
                     .after("MarkerFence"),
             Way.of(ApiKeys.TXN_OFFSET_COMMIT)
