@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /** What one broker's coordinators know of the {@link Outcomes} of a promotion. */
 final class Judgement {
@@ -29,11 +30,17 @@ final class Judgement {
     void add(List<Entry> entries) {
         PastCommits last = new PastCommits();
         entries.stream().filter(entry -> entry.id().state() == State.COMMITTED).forEach(last::note);
-        add(entries, last::has);
+        add(entries, last::has, part -> false);
     }
 
-    synchronized void add(List<Entry> entries, Predicate<Epoch> completedCommit) {
-        question.open().stream().filter(completedCommit).forEach(committed::add);
+    /** @param disowned whether a part only shares its epoch with a transaction */
+    synchronized void add(List<Entry> entries, Predicate<Epoch> completedCommit, Predicate<AbortedTransaction> disowned) {
+        Set<Epoch> shared = question.parts().stream().filter(disowned).map(Epoch::of).collect(Collectors.toSet());
+        question.open().stream().filter(completedCommit.and(epoch -> !shared.contains(epoch))).forEach(committed::add);
+        question.parts().stream()
+                .filter(part -> shared.contains(Epoch.of(part)) && completedCommit.test(Epoch.of(part)))
+                .filter(disowned.negate())
+                .forEach(committing::add);
         for (Entry entry : entries) {
             entry.undecided(verified).filter(question.open()::contains).ifPresent(undecided::add);
             if (entry.isToAbort()) {

@@ -8,6 +8,7 @@ import io.twinlog.core.link.Shadow;
 import io.twinlog.core.producers.Outcomes.Epoch;
 import io.twinlog.core.producers.Sighting;
 import io.twinlog.core.producers.TransactionalId.State;
+import io.twinlog.core.report.AbortedTransaction;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -24,6 +25,7 @@ final class ShadowedIds {
     private final LogTail tail;
     private final Map<String, Logged> latest = new HashMap<>();
     private PastCommits commits = new PastCommits();
+    private Instances instances = new Instances();
     private int coordinatorEpoch = -1;
 
     /**
@@ -65,6 +67,10 @@ final class ShadowedIds {
         return commits.has(transaction);
     }
 
+    synchronized boolean disowns(AbortedTransaction part) {
+        return instances.disown(part);
+    }
+
     /** Returns the first offset not read. */
     synchronized long catchUp() {
         while (true) {
@@ -72,6 +78,7 @@ final class ShadowedIds {
             if (chunk.restarted()) {
                 latest.clear();
                 commits = new PastCommits();
+                instances = new Instances();
                 coordinatorEpoch = -1;
             }
             chunk.batches().forEach(this::apply);
@@ -87,6 +94,7 @@ final class ShadowedIds {
             TransactionLog.ReadResult read = TransactionLog.read(record.key(), record.value());
             if (read instanceof TransactionLog.TxnRecord found) {
                 Entry entry = Entry.of(found.metadata());
+                instances.note(entry, coordinatorEpoch);
                 Logged before = latest.get(entry.name());
                 boolean completes = before != null
                         && before.entry().id().state() == State.ENDING
