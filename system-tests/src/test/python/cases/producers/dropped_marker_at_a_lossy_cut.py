@@ -41,9 +41,10 @@ def check():
         for one in everyone:
             one.lose_marker()
         os.truncate(segment(p, "east", STATE), size)
+        os.truncate(segment(p, "east", "later"), 0)
         reboot(p, "east")
         p.act("start", "east")
-        await_problem(p.east, "writer-short", STATE)
+        await_problem(p.east, "writer-short", STATE, "later-0")
         until(lambda: named_in(p, p.west, "truncation") == {one.name for one in everyone}, "the truncations")
         until(lambda: all(high_watermark(p.west, one.name) == 1 for one in everyone), "the shortened copies")
 

@@ -1,6 +1,6 @@
 """A degraded writer loses power, and the end of a coordinator's log, but keeps a dead instance's open record of version 2.
 A successor gets the same epoch, and commits elsewhere. The record must not be committed, also once compaction has removed
-the decision that shows it to be no part of that commit. A lossless failover still commits it."""
+the decision that shows it to be no part of that commit. Nor may a lossless failover commit it."""
 
 import os
 
@@ -59,4 +59,4 @@ def check():
         return "it was aborted"
 
 
-main(check, known="^the failover has committed")
+main(check)

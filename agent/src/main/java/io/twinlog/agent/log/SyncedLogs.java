@@ -22,7 +22,9 @@ public final class SyncedLogs {
     /** Led or not. */
     public static Stream<UnifiedLog> replicas(Broker broker, Stream<String> topics) {
         LinkView view = broker.view();
-        return named(broker, topics.flatMap(topic ->
+        return named(
+                broker,
+                topics.flatMap(topic ->
                         view.partitions(topic).keySet().stream().map(index -> new TopicPartition(topic, index))));
     }
 

@@ -67,7 +67,8 @@ final class CoordinatorCalls {
         if (call.last()) {
             finishDecided(link);
         } else {
-            broker.service(Handover.class).requireSettled(link);
+            broker.service(Handover.class)
+                    .requireSettled(link, call.logs().stream().anyMatch(log -> log.since() == null));
         }
         Duration patience = Duration.ofMillis(Math.min(call.patienceMs(), Patience.MOST.toMillis()));
         markers.gate().hold(call.round(), link.spec().id(), Patience.holdLimit(patience));

@@ -34,9 +34,13 @@ final class Judgement {
     }
 
     /** @param disowned whether a part only shares its epoch with a transaction */
-    synchronized void add(List<Entry> entries, Predicate<Epoch> completedCommit, Predicate<AbortedTransaction> disowned) {
-        Set<Epoch> shared = question.parts().stream().filter(disowned).map(Epoch::of).collect(Collectors.toSet());
-        question.open().stream().filter(completedCommit.and(epoch -> !shared.contains(epoch))).forEach(committed::add);
+    synchronized void add(
+            List<Entry> entries, Predicate<Epoch> completedCommit, Predicate<AbortedTransaction> disowned) {
+        Set<Epoch> shared =
+                question.parts().stream().filter(disowned).map(Epoch::of).collect(Collectors.toSet());
+        question.open().stream()
+                .filter(completedCommit.and(epoch -> !shared.contains(epoch)))
+                .forEach(committed::add);
         question.parts().stream()
                 .filter(part -> shared.contains(Epoch.of(part)) && completedCommit.test(Epoch.of(part)))
                 .filter(disowned.negate())

@@ -97,7 +97,12 @@ final class Settlement {
         boolean shared = broker.view().links().stream()
                 .anyMatch(other -> isOther(other) && other.state().inOffice());
         Succession succession = new Succession(
-                judge(link, terms), judges, exact && !besideFailover, shared, !TransactionOwners.hasAllTopics(link));
+                judge(link, terms),
+                judges,
+                exact && !besideFailover,
+                shared,
+                !TransactionOwners.hasAllTopics(link),
+                StoredLineages.ALL);
         Map<String, Logged> latest = new HashMap<>(theirs.ids());
         others.forEach(other -> merge(other, latest));
         Set<String> names = new HashSet<>(latest.keySet());

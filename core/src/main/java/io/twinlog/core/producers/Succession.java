@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param shared whether this cluster writes another link, so that a marked entry may still be the last word on its ID
  * @param partial whether the link leaves topics out, on which an ID may have gone on here before it was marked
  */
-public record Succession(Judge own, List<Judge> others, boolean exact, boolean shared, boolean partial) {
+public record Succession(
+        Judge own, List<Judge> others, boolean exact, boolean shared, boolean partial, Lineages lineages) {
     private enum Fate {
         KEPT,
         LOST,
@@ -31,11 +32,11 @@ public record Succession(Judge own, List<Judge> others, boolean exact, boolean s
         TransactionalId id = theirs.id();
         // The other cluster's entries are older than a handover until it has settled that.
         if (own.blind() || own.hasRetired(id)) {
-            return id.isAheadOf(ours);
+            return isAhead(id, ours);
         }
         if (theirs.used() && own.link().equals(theirs.link())) {
             // Once set aside there, the ID may have gone on here with a topic that has changed links.
-            return id.mark() == null || !ours.isAheadOf(id);
+            return id.mark() == null || !isAhead(ours, id);
         }
         Judge wrote = others.stream()
                 .filter(other -> other.link().equals(theirs.link()))
@@ -43,14 +44,14 @@ public record Succession(Judge own, List<Judge> others, boolean exact, boolean s
                 .orElse(null);
         if (wrote != null && wrote.stage() != Stage.STANDBY) {
             // The ID may have been used here since that link's promotion, but a coordinator may also have missed that.
-            return id.isAheadOf(ours);
+            return isAhead(id, ours);
         }
         if (wrote != null && wrote.blind() && isLossy()) {
-            return id.isAheadOf(ours);
+            return isAhead(id, ours);
         }
         // What that cluster has not used is a copy of this one's, and may be an old one.
         boolean mayBeLater = shared || partial || awaited(ours) != null;
-        return !mayBeLater || id.isAheadOf(ours) || (theirs.used() && !settled && !ours.isAheadOf(id));
+        return !mayBeLater || isAhead(id, ours) || (theirs.used() && !settled && !isAhead(ours, id));
     }
 
     /** Whether a record that is known to be the other cluster's last is the very start that this one has closed. */
@@ -132,7 +133,7 @@ public record Succession(Judge own, List<Judge> others, boolean exact, boolean s
         }
         Interruption cut = theirs.id().interruption();
         return (cut != null && !(cut.committed() && theirs.id().isLevelWith(ours)))
-                || (unjudged && theirs.used() && ours.isAheadOf(theirs.id()))
+                || (unjudged && theirs.used() && isAhead(ours, theirs.id()))
                 || (isLossy() && claimsSameTransaction(theirs, ours) && fate(theirs, judgesOf(theirs)) != Fate.KEPT);
     }
 
@@ -178,6 +179,11 @@ public record Succession(Judge own, List<Judge> others, boolean exact, boolean s
             return isLossy() ? Fate.UNKNOWN : Fate.KEPT;
         }
         return theirs.used() ? Fate.LOST : Fate.UNKNOWN;
+    }
+
+    /** An entry names its previous producer ID only until its first transaction. */
+    private boolean isAhead(TransactionalId one, TransactionalId other) {
+        return one.isAheadOf(other) || (lineages.succeeds(one, other) && !lineages.succeeds(other, one));
     }
 
     private boolean isLossy() {

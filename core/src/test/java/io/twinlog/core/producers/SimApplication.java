@@ -58,6 +58,8 @@ final class SimApplication {
     boolean shadowsFail;
     /** Off, to show that the model notices. */
     boolean pointsWait = true;
+    /** The same, for the other link's settlement. */
+    boolean firstPointsWaitForAll = true;
     /** As Kafka does, at the first record after a renewal. */
     boolean forgetsPreviousId;
 
@@ -252,7 +254,8 @@ final class SimApplication {
         SimCoordinator writer = writer(link);
         Side standby = writer.peer.side(link);
         // A coordinator settles within a second of loading, unless that link's shadow is offline.
-        boolean settling = !shadowsFail && (writer.side(pay).owed || writer.side(logs).owed);
+        boolean settling = (!shadowsFail || (firstPointsWaitForAll && standby.blind))
+                && (writer.side(pay).owed || writer.side(logs).owed);
         if (standby.stage == Stage.STANDBY && !settling && !(pointsWait && writer.side(link).owed)) {
             standby.copied = writer.log.size();
             standby.point = standby.blind || random.nextBoolean() ? standby.copied : standby.point;

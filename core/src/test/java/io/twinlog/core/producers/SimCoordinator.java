@@ -89,7 +89,8 @@ final class SimCoordinator {
                 others.stream().map(this::judge).toList(),
                 !lossy,
                 sides.entrySet().stream().anyMatch(other -> !other.getKey().equals(link) && other.getValue().writes),
-                false));
+                false,
+                lineages));
         Sighting own = read(side(link).copied);
         Sighting theirs = own;
         Sighting settled = null;

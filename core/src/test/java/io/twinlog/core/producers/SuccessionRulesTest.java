@@ -26,7 +26,8 @@ class SuccessionRulesTest {
     /** The shadow has the ID's use there, and then that link's mark. */
     private static boolean prefers(TransactionalId used, boolean settled, TransactionalId ours) {
         Sighting theirs = Sighting.of(Sighting.of(null, used, 0, 0, null), used.retired(OTHER), 0, 1, null);
-        return new Succession(promoted(OWN), List.of(), true, true, true).prefers(theirs, settled, ours);
+        return new Succession(promoted(OWN), List.of(), true, true, true, new Lineages())
+                .prefers(theirs, settled, ours);
     }
 
     @Test
@@ -42,7 +43,7 @@ class SuccessionRulesTest {
     @Test
     void aCopyThatTheOtherClusterNeverUsedReplacesNoLaterEntryOfALinkOfSomeTopics() {
         Sighting copy = Sighting.of(null, entry(5, State.COMMITTED, false).carried(true, true), 0, 0, null);
-        Succession rules = new Succession(promoted(OWN), List.of(), true, false, true);
+        Succession rules = new Succession(promoted(OWN), List.of(), true, false, true, new Lineages());
 
         for (TransactionalId later : List.of(
                 entry(6, State.EMPTY, false),
@@ -59,7 +60,7 @@ class SuccessionRulesTest {
         UUID other = new UUID(0, 4);
         TransactionalId earlier = entry(5, State.COMMITTED, true);
         TransactionalId later = entry(6, State.COMMITTED, true);
-        Succession rules = new Succession(promoted(OWN), List.of(promoted(other)), true, true, true);
+        Succession rules = new Succession(promoted(OWN), List.of(promoted(other)), true, true, true, new Lineages());
 
         assertThat(rules.prefers(new Sighting(earlier.retired(OTHER), 0, 0, true, OWN), true, later.retired(OTHER)))
                 .isFalse();
@@ -71,7 +72,7 @@ class SuccessionRulesTest {
     void oneLinksCutDoesNotDenyACommitOfTheSameEpochInAnother() {
         UUID other = new UUID(0, 4);
         Judge cut = new Judge(OWN, Stage.FAILED_OVER, false, seen -> true, Set.of(7L));
-        Succession rules = new Succession(cut, List.of(promoted(other)), false, true, true);
+        Succession rules = new Succession(cut, List.of(promoted(other)), false, true, true, new Lineages());
         TransactionalId paid = entry(5, State.COMMITTED, false);
         TransactionalId open = entry(5, State.OPEN, false).retired(Marking.tag(OWN));
         Sighting elsewhere = new Sighting(paid, 0, 0, true, other);

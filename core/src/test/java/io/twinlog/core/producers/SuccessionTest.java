@@ -10,6 +10,7 @@ import java.util.function.IntFunction;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The model of settling, in both transaction versions, and weakened rules that it must catch. */
@@ -45,7 +46,9 @@ class SuccessionTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void theLinkThatFlipsMustNotJudgeAlone(boolean perTransaction) {
-        assertThat(broken(perTransaction, rules -> new Succession(rules.own(), List.of(), rules.exact(), false, false)))
+        assertThat(broken(
+                        perTransaction,
+                        rules -> new Succession(rules.own(), List.of(), rules.exact(), false, false, rules.lineages())))
                 .contains(
                         "a fenced instance can go on",
                         "a commit is abortable although it is visible",
@@ -58,7 +61,8 @@ class SuccessionTest {
         UnaryOperator<Succession> sighted = rules -> {
             Judge own = rules.own();
             Judge believing = new Judge(own.link(), own.stage(), false, own.keeps(), own.abortedProducers());
-            return new Succession(believing, rules.others(), rules.exact(), rules.shared(), rules.partial());
+            return new Succession(
+                    believing, rules.others(), rules.exact(), rules.shared(), rules.partial(), rules.lineages());
         };
 
         assertThat(broken(perTransaction, sighted))
@@ -89,24 +93,48 @@ class SuccessionTest {
                 .contains("a commit is confirmed although a cut took its records");
     }
 
-    /** A point waits only for its own link's settlement. Nine of the first 300,000 seeds break a rule for that. */
     @Test
-    void knownIssueAPointBesideAnotherLinksUnsettledCoordinator() {
-        assertThatThrownBy(withFailingShadows(43_641, true)::run).hasMessage("a fenced instance can go on");
+    void aFirstPointMustWaitForEveryLinksSettlement() {
+        assertThat(broken(seed -> withFailingShadows(seed, true))).isEmpty();
+        withFailingShadows(43_641, true).run();
+
+        SimApplication hasty = withFailingShadows(43_641, true);
+        hasty.firstPointsWaitForAll = false;
+        assertThatThrownBy(hasty::run).hasMessage("a fenced instance can go on");
     }
 
-    /** Eight of the first 100,000 seeds break a rule, each with a lossy failover and a second link. */
+    @ParameterizedTest
+    @CsvSource({"25934, a fenced instance can go on", "19053, the live instance is fenced"})
+    void theLineageShowsAnEntryToBeLaterThatForgotItsPreviousId(int seed, String otherwise) {
+        forgetful(seed, rules -> rules).run();
+
+        UnaryOperator<Succession> blind = rules -> new Succession(
+                rules.own(), rules.others(), rules.exact(), rules.shared(), rules.partial(), new Lineages());
+        assertThatThrownBy(forgetful(seed, blind)::run).hasMessage(otherwise);
+    }
+
     @Test
-    void knownIssueAnEntryThatForgotItsPreviousIdIsNotSeenToBeLater() {
-        SimApplication run = new SimApplication(25_934, true, rules -> rules);
+    void forgettingThePreviousIdBreaksNoRule() {
+        assertThat(broken(seed -> forgetful(seed, rules -> rules))).isEmpty();
+    }
+
+    /** One of the first 300,000 seeds, and three with alters. */
+    @Test
+    void knownIssueALiveInstanceIsFencedAfterLinksFailedOverApart() {
+        assertThatThrownBy(forgetful(191_900, rules -> rules)::run).hasMessage("the live instance is fenced");
+    }
+
+    private static SimApplication forgetful(int seed, UnaryOperator<Succession> weaken) {
+        SimApplication run = new SimApplication(seed, true, weaken);
         run.forgetsPreviousId = true;
-        assertThatThrownBy(run::run).hasMessage("a fenced instance can go on");
+        return run;
     }
 
     private static SimApplication withFailingShadows(int seed, boolean pointsWait) {
         SimApplication run = new SimApplication(seed, true, rules -> rules);
         run.shadowsFail = true;
         run.pointsWait = pointsWait;
+        run.firstPointsWaitForAll = pointsWait;
         return run;
     }
 
