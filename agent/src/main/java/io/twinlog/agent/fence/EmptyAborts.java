@@ -5,6 +5,7 @@ import io.twinlog.agent.broker.Clients;
 import io.twinlog.core.producers.Recent;
 import java.util.Objects;
 import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.internals.Topic;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AbstractResponse;
@@ -22,11 +23,8 @@ import org.apache.kafka.network.Request;
 final class EmptyAborts {
     private static final int MAX_REMEMBERED = 100_000;
 
-    private record Producer(String id, long producerId, short epoch) {
-        static Producer of(TransactionRequest asked) {
-            return new Producer(asked.id(), asked.producerId(), asked.producerEpoch());
-        }
-    }
+    /** @param coordinatorEpoch under another, a different broker may have had the producer's last request */
+    private record Producer(String id, long producerId, short epoch, int coordinatorEpoch) {}
 
     private final Broker broker;
 
@@ -50,18 +48,24 @@ final class EmptyAborts {
                 && response.errorCounts().keySet().stream()
                         .anyMatch(error ->
                                 error.exception() instanceof RetriableException || error == Errors.POLICY_VIOLATION)) {
-            begun.put(Producer.of(asked), true);
+            begun.put(producer(asked.id(), asked.producerId(), asked.producerEpoch()), true);
         }
         return response;
     }
 
+    private Producer producer(String id, long producerId, short epoch) {
+        var logs = broker.view().partitions(Topic.TRANSACTION_STATE_TOPIC_NAME);
+        var log = logs.isEmpty() ? null : logs.get(broker.requests().apis().txnCoordinator().partitionFor(id));
+        return new Producer(id, producerId, epoch, log == null ? -1 : log.leaderEpoch);
+    }
+
     private AbstractResponse ended(Request request, AbstractResponse response) {
         var end = request.body(EndTxnRequest.class).data();
-        Producer producer = new Producer(end.transactionalId(), end.producerId(), end.producerEpoch());
         var answer = ((EndTxnResponse) response).data();
         if (broker.links().isEmpty()) {
             return response;
         }
+        Producer producer = producer(end.transactionalId(), end.producerId(), end.producerEpoch());
         if (end.committed()) {
             begun.put(producer, false);
         } else if (answer.errorCode() == Errors.INVALID_TXN_STATE.code()
