@@ -55,7 +55,9 @@ final class EmptyAborts {
 
     private Producer producer(String id, long producerId, short epoch) {
         var logs = broker.view().partitions(Topic.TRANSACTION_STATE_TOPIC_NAME);
-        var log = logs.isEmpty() ? null : logs.get(broker.requests().apis().txnCoordinator().partitionFor(id));
+        var log = logs.isEmpty()
+                ? null
+                : logs.get(broker.requests().apis().txnCoordinator().partitionFor(id));
         return new Producer(id, producerId, epoch, log == null ? -1 : log.leaderEpoch);
     }
 

@@ -41,7 +41,6 @@ class EmptyAbortsTest {
     }
 
     private static void refuse(FencedWriter writer, AbstractRequest body, Errors error) {
-        writer.channel.sendResponse(
-                Staging.direct(body), body.getErrorResponse(0, error.exception()));
+        writer.channel.sendResponse(Staging.direct(body), body.getErrorResponse(0, error.exception()));
     }
 }

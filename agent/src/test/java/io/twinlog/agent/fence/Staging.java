@@ -15,7 +15,9 @@ public final class Staging {
 
     /** Shows a topic of one partition in the metadata, led by that broker. */
     public static void lead(FencedWriter writer, String topic, int leaderEpoch) {
-        MetadataDelta delta = new MetadataDelta.Builder().setImage(writer.node.broker.view().image()).build();
+        MetadataDelta delta = new MetadataDelta.Builder()
+                .setImage(writer.node.broker.view().image())
+                .build();
         delta.replay(new TopicRecord().setName(topic).setTopicId(TestBroker.TOPIC_ID));
         delta.replay(new PartitionRecord()
                 .setTopicId(TestBroker.TOPIC_ID)

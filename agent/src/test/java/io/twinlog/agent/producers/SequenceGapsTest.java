@@ -14,6 +14,7 @@ import io.twinlog.core.link.NameFilter;
 import io.twinlog.core.link.Phase;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.errors.NotLeaderOrFollowerException;
 import org.apache.kafka.common.protocol.Errors;
@@ -55,7 +56,7 @@ class SequenceGapsTest {
             writer.node.host(TestBroker.ledBy(TestBroker.ID, EpochBands.firstEpoch(2)));
             ThrowingCallable secondBatch = () -> SequenceGaps.crosses(
                     TestBroker.PARTITION,
-                    ProducerStateEntry.empty(5),
+                    new ProducerStateEntry(5, (short) -1, -1, -1, OptionalLong.empty()),
                     new VerificationStateEntry(0, 3, (short) 0, false),
                     (short) 0,
                     3);

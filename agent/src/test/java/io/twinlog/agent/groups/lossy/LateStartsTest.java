@@ -52,8 +52,10 @@ class LateStartsTest {
             send(writer, new OffsetsForLeaderEpochRequest(check, (short) 4));
 
             open(writer, Set.of(), new Positions(Map.of(ID, new Position(50, -1))));
-            var from10 = new FetchTopic().setTopic(TOPIC).setPartitions(List.of(new FetchPartition().setFetchOffset(10)));
-            Request fetch = send(writer, new FetchRequest(new FetchRequestData().setTopics(List.of(from10)), (short) 12));
+            var from10 =
+                    new FetchTopic().setTopic(TOPIC).setPartitions(List.of(new FetchPartition().setFetchOffset(10)));
+            Request fetch =
+                    send(writer, new FetchRequest(new FetchRequestData().setTopics(List.of(from10)), (short) 12));
 
             FetchTopic served = fetch.body(FetchRequest.class).data().topics().get(0);
             assertThat(served.partitions().get(0).fetchOffset()).isEqualTo(50);
