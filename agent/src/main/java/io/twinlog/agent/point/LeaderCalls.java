@@ -5,6 +5,7 @@ import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.broker.Openings;
 import io.twinlog.agent.call.Access;
 import io.twinlog.agent.mirror.Mirror;
+import io.twinlog.agent.producers.LostMarkers;
 import io.twinlog.core.NoAnswer;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.Mark;
@@ -56,12 +57,17 @@ final class LeaderCalls {
         Link link = broker.awaitLink(call.link());
         ImageLayout layout = new ImageLayout(broker.view(), link);
         Openings openings = broker.service(Openings.class);
+        LostMarkers lost = broker.service(LostMarkers.class);
         Map<PartitionId, LedLog> logs = new HashMap<>();
         Map<PartitionId, Long> ends = new HashMap<>();
         Map<PartitionId, Long> limits = new HashMap<>();
         for (Led led : call.partitions()) {
             LedLog log = LedLog.find(broker, layout, led);
-            if (log != null && (Layout.isLog(led.partition()) || openings.isOpen(link, log.partition()))) {
+            // The point would keep the other parts of a commit, and a cut drop this part's new marker.
+            if (log != null
+                    && (Layout.isLog(led.partition())
+                            || (openings.isOpen(link, log.partition())
+                                    && (call.last() || !lost.awaitsMarker(log.log()))))) {
                 logs.put(led.partition(), log);
                 ends.put(led.partition(), call.last() ? log.log().logEndOffset() : 0);
                 limits.put(

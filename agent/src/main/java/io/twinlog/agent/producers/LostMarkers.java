@@ -147,6 +147,20 @@ public final class LostMarkers {
         return known != null && known.leader.leads() ? known.stage.holds : precedesLoss(log.get(), open);
     }
 
+    /** Whether a marker may be about to be written again in a log that this broker leads, or has yet to be replicated. Cheap. */
+    public boolean awaitsMarker(UnifiedLog log) {
+        TopicPartition name = log.topicPartition();
+        long first = log.firstUnstableOffset().orElse(-1L);
+        if (first < 0 || epochAt(log, first) >= lossEpoch(name)) {
+            return false;
+        }
+        List<ProducerState> open = log.activeProducers().stream()
+                .filter(producer -> producer.currentTxnStartOffset() >= 0)
+                .toList();
+        return open.stream().allMatch(producer -> producer.currentTxnStartOffset() > first)
+                || open.stream().anyMatch(producer -> holds(name, producer.producerId()));
+    }
+
     /** A coordinator's marker is let in. The history says so if it may end an earlier transaction too, of another outcome. */
     public void ending(TopicPartition partition, long producerId, boolean commit) {
         var log = broker.server().replicaManager().localLog(partition);
