@@ -49,9 +49,9 @@ was committed (`epoch_issued_twice.py`). Such a completion now counts only if th
 While the link holds its answers it is: a coordinator hears of its marker only once the standby has it. So this takes a degraded or asynchronous link, and a fault in which Kafka itself loses acknowledged writes.
 Without the agent and with no failover, the same two lost markers left one commit hanging for good, and the other torn by its producer's next abort (`STOCK=1`). A failover only adds that the hanging part is aborted, and named.
 
-| Option, by reasoning | Finding |
+| Option | Finding |
 |---|---|
-| While degraded, the leader syncs its log before it answers a marker | A sync for each partition of each transaction. It does nothing at an unclean election, and every replica would have to do it |
+| **While degraded, every replica syncs its log before a version 1 marker is answered** | [Built](bugs/marker-lost-with-the-power.md). It does nothing at an unclean election |
 | The producer's next transaction waits until the standby has the marker | That is `--degrade-after never`, for transactions |
 | The failover is not lossless while such a part is known | The lossy one aborts that part too, and every commit beyond the recovery point with it |
 
@@ -67,10 +67,9 @@ A commit that straddles any election or switchover joins the recovery point only
 ## Left
 
 - A version 1 marker without the standby's note is not written again if its epoch has had both outcomes in the partition, has a transaction under way there, or began before a flip or a compaction of its coordinator's log.
-  Nor is it after a loss of power, which may have shortened that log too. The history names it, and `check` fails while it hangs. Its producer's next transaction takes it in, and a lossless failover aborts it.
+  Nor is it after a loss of power, which may have shortened that log too; only an asynchronous link loses one so. The history names it, and `check` fails while it hangs. Its producer's next transaction takes it in, and a lossless failover aborts it.
   `version_1_marker_that_never_crossed.py` is the expected failure of both.
-- A lossless failover commits a hanging part of version 2 by its epoch alone. That is wrong if a coordinator's log that lost its end had issued the epoch twice, and right if it had only lost that part's adding.
-  The shadow shows the same decision in both. `check` fails beforehand, and `epoch_issued_twice.py` is the expected failure.
+- A lossless failover [can still commit](bugs/epoch-issued-twice.md) a dead version 2 instance's part, if its coordinator's log issued the epoch twice and then had another election. `check` fails beforehand.
 - The standby notes no dropped abort markers, and none of offsets.
 - A loss that the disks do not show, and that nobody chose, is found only when the standby compares. The producer may have written by then.
 - A writer that has no standby yet stores no doubt, so a second election before the repair ends the hold.

@@ -21,6 +21,9 @@ The adding is refused while the last transaction ends, which on a synchronous li
 That proof is in memory, and a fenced writer can store none. So a coordinator that has seen neither request lets librdkafka's abort succeed too. By its source, it aborts after a commit of its own only if that got a final error,
 which Twinlog never gives for a commit that may stand.
 
+A refusal used to count for good, also one by a broker that was not the coordinator. So after a commit on another broker and a move back, any client's abort of that commit succeeded. A model found that by reading.
+A refusal now counts only under the same leader epoch of the coordinator's log.
+
 ## Test
 
-`cases/clients/abort_after_commit.py`, which fails on 0.5.0. It also requires that the abort of a real commit still fails. `cases/producers/through_two_lossless_flips.py` has the flip.
+`cases/clients/abort_after_commit.py`, which fails on 0.5.0. It also requires that the abort of a real commit still fails. `cases/producers/through_two_lossless_flips.py` has the flip, and `EmptyAbortsTest` the move, which failed before.

@@ -17,7 +17,7 @@ It works the flag out from the view that the request sees.
 
 ## Test
 
-None for the race.
+`LateStartsTest` sends the requests before any component is told. `SequenceGapsTest` has the same mistake in `SequenceGaps`. Each fails with its fix taken out.
 
 ## Cost
 

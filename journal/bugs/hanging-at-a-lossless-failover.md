@@ -1,7 +1,7 @@
 # A lossless failover leaves a hanging transaction open, and may report it as aborted
 
 IDs: 0.5.0 K42, K43, K169, marks-1, marks-2, marks-3, marks-4, marks-5; mends-1, in a form of the fix
-State: fixed; open for a version 1 commit whose marker the writer lost before it crossed
+State: fixed; open for a version 1 commit whose marker the writer lost before it crossed, [except to a loss of power](marker-lost-with-the-power.md)
 Found by: a model's independent check of 238cfea3
 
 ## How it showed

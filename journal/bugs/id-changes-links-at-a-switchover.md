@@ -1,7 +1,7 @@
 # A producer that changed links just after a switchover lost a commit
 
 IDs: 0.5.0 K145
-State: fixed; open for a renewed producer ID after further flips, which only the model shows
+State: fixed; open for a live instance that is fenced after two links fail over apart, which only the model shows
 Found by: a model reading the design of [stale shadows](../stale-shadows.md)
 
 ## How it showed
@@ -33,9 +33,9 @@ The old writer's entry is then an open transaction of the first link. It holds t
 | A switchover, under version 1 | The cut aborted a transaction of that producer, and under one epoch that was taken for its last | With another link's commit as the last record, the outcome is unknown, and the repeat is fenced (`Succession`) |
 | A lossy failover, under version 2 | The producer had a new ID by then. Kafka forgets the previous one at the first transaction, so the take-back kept its own entry. The model keeps it, and so missed this | The stored lineage tells which is later (`Settlement.wasRenewedSince`) |
 
-Once the model forgets the previous ID as Kafka does, 8 of 100,000 seeds keep the older entry, so that the live instance is fenced or a fenced one goes on. Each has two links and one to three lossy failovers.
-The cure would be to ask the lineage wherever `TransactionalId.isAheadOf` is asked. That was not attempted: a lineage also names an ID whose renewal a cut took and whose producer then got it back, and the model has no such producer.
-`SuccessionTest` has the expected failure.
+Once the model forgets the previous ID as Kafka does, 20 of 300,000 seeds kept the older entry: in 11 a fenced instance went on, and in 9 the live one was fenced. Each has two links and one to three lossy failovers.
+`Succession` now asks the lineage too. No fenced instance goes on then. The live one is still fenced in 1 of 300,000 seeds, and in 3 with alters, down from 14 breaches. That was not traced, and `SuccessionTest` has its expected failure.
+A lineage also names an ID whose renewal a cut took and whose producer then got it back. The model has no such producer; by reasoning, it can be fenced.
 
 ## Test
 

@@ -1,7 +1,7 @@
 # A standby became promotable before the writer's coordinator had taken its IDs over
 
 IDs: 0.5.0 K193
-State: fixed; open for two links that fail over apart, which only the model shows
+State: fixed
 Found by: a model reading the limits of the model of transactional IDs
 
 ## How it showed
@@ -19,12 +19,13 @@ A coordinator takes part in no round of a link until it has settled for that lin
 
 The first attempt only withheld the log's description, as a switchover does. That changed nothing: an empty log needs no copy for its point.
 
-Waiting for every link's settlement would mend the model's last nine seeds too. But one link's offline shadow would then stop another's point, and a failover of that one would abort all commits since.
+That left nine of 300,000 seeds, with two links that fail over apart. If every point waited for every link's settlement, one link's offline shadow would stop another's point, and a failover of that one would abort all commits since.
+So only a whole point waits for the other links, as a generation's first does. That mends eight of the nine. The last [has another cause](id-changes-links-at-a-switchover.md).
 
 ## Test
 
-`by-hand/rejoin_beside_an_unsettled_coordinator.py`, which failed before. `SuccessionTest` has the weakened rule and the expected failure.
+`by-hand/rejoin_beside_an_unsettled_coordinator.py`, which failed before. `SuccessionTest` has both weakened rules. The wait for another link was run only in the model.
 
 ## Cost
 
-While such a shadow is offline, the old writer does not become promotable.
+While such a shadow is offline, the old writer does not become promotable, in any link.

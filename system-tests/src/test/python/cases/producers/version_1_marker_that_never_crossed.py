@@ -1,4 +1,5 @@
-"""A degraded writer loses power, and markers that never crossed. Under version 1 nothing tells which transaction each ended.
+"""A degraded writer loses markers that never crossed, although it had synced them, as to an unclean election or a lying disk.
+Under version 1 nothing tells which transaction each ended.
 So its producer's next abort takes that part of the commit in, or else a lossless failover aborts it. The history must say so.
 It also names a transaction that was open and lost nothing.
 

@@ -1,6 +1,7 @@
 package io.twinlog.agent.producers;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.twinlog.core.producers.TransactionalId;
 import io.twinlog.core.producers.TransactionalId.State;
@@ -40,6 +41,16 @@ class InstancesTest {
         commit(4, "paid", 1);
 
         assertThat(disowns(3, "dead")).isFalse();
+    }
+
+    /** The log looks as if that election had taken the adding. */
+    @Test
+    void knownIssueADeadInstancesPartIsOwnedAfterASecondElection() {
+        start(3, 1);
+        commit(3, "paid", 1);
+        commit(4, "paid", 2);
+
+        assertThatThrownBy(() -> assertThat(disowns(4, "dead")).isTrue()).isInstanceOf(AssertionError.class);
     }
 
     private boolean disowns(int epoch, String topic) {
