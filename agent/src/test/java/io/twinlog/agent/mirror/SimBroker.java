@@ -36,6 +36,7 @@ import io.twinlog.core.Refusal;
 import io.twinlog.core.call.Done;
 import io.twinlog.core.call.Loop;
 import io.twinlog.core.link.Link;
+import io.twinlog.core.link.Mark;
 import io.twinlog.core.receipts.Receipt;
 import io.twinlog.core.report.Event;
 import io.twinlog.core.report.Suffix;
@@ -212,6 +213,7 @@ final class SimBroker {
             case "keepBelow" -> ((UnifiedLog) arguments[1]).logEndOffset();
             case "keepsAll" -> false;
             case "marked" -> cluster.world.point.mark(cluster);
+            case "mark" -> Mark.START;
             default -> true;
         }));
         broker.provide(ProducerNotes.class, TestBroker.blank(ProducerNotes.class));
