@@ -60,9 +60,9 @@ class SequenceGapsTest {
                     new VerificationStateEntry(0, 3, (short) 0, false),
                     (short) 0,
                     3);
-            writer.node.see(new Link(broker.links().get(0).spec(), new LinkState(1, Phase.FOLLOWING, 0)), Map.of());
+            writer.node.see(new Link(broker.links().get(0).spec(), new LinkState(1, Phase.FOLLOWING, 1)), Map.of());
             LinkView following = broker.view();
-            writer.node.see(new Link(broker.links().get(0).spec(), new LinkState(2, Phase.WRITING, 0)), Map.of());
+            writer.node.see(new Link(broker.links().get(0).spec(), new LinkState(2, Phase.WRITING, 2)), Map.of());
             assertThatCode(secondBatch).doesNotThrowAnyException();
 
             gaps.beforeMetadata(following, broker.view());

@@ -66,7 +66,7 @@ class LateStartsTest {
 
     private static void open(FencedWriter writer, Set<PartitionId> pending, Positions starts) {
         Cuts cuts = new Cuts(2, true, Positions.NONE, pending, Set.of(), false, false, starts);
-        Link link = new Link(writer.node.broker.links().get(0).spec(), new LinkState(2, Phase.WRITING, 0));
+        Link link = new Link(writer.node.broker.links().get(0).spec(), new LinkState(2, Phase.WRITING, 2));
         writer.node.see(link, Map.of(Cuts.KEY, Json.write(cuts)));
         Staging.lead(writer, TOPIC, 0);
     }
