@@ -21,6 +21,7 @@ public final class Staging {
         delta.replay(new TopicRecord().setName(topic).setTopicId(TestBroker.TOPIC_ID));
         delta.replay(new PartitionRecord()
                 .setTopicId(TestBroker.TOPIC_ID)
+                .setPartitionId(0)
                 .setReplicas(List.of(TestBroker.ID))
                 .setIsr(List.of(TestBroker.ID))
                 .setLeader(TestBroker.ID)
