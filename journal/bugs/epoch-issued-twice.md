@@ -16,7 +16,9 @@ The failover judged a hanging part by its epoch alone. It could not ask whether 
 A log loses its end only at an election. So if the producer's start and the decision have the same leader epoch, no adding can be missing between them, and a partition that no decision since the start lists is another instance's (`Instances`).
 That part is aborted, and the history has it as `hanging`.
 
-The part is still committed if the log had an election between the start and that decision, if the standby's coordinator first read them after a compaction, or if the partition shares one of 16,384 bits with one of the successor's.
+The part is still committed if the log had an election between the start and that decision, if the standby's coordinator first read them after a compaction, if brokers do not verify transactional writes, or if the partition shares one of 16,384 bits with one of the successor's.
+
+The first form forgot unverified writes, and aborted such a producer's offsets in `hanging_at_a_lossless_failover.py`.
 
 ## Test
 

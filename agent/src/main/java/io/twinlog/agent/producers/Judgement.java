@@ -36,8 +36,11 @@ final class Judgement {
     /** @param disowned whether a part only shares its epoch with a transaction */
     synchronized void add(
             List<Entry> entries, Predicate<Epoch> completedCommit, Predicate<AbortedTransaction> disowned) {
-        Set<Epoch> shared =
-                question.parts().stream().filter(disowned).map(Epoch::of).collect(Collectors.toSet());
+        // Unverified, a producer can write where it has added nothing.
+        Set<Epoch> shared = question.parts().stream()
+                .filter(part -> verified && disowned.test(part))
+                .map(Epoch::of)
+                .collect(Collectors.toSet());
         question.open().stream()
                 .filter(completedCommit.and(epoch -> !shared.contains(epoch)))
                 .forEach(committed::add);
