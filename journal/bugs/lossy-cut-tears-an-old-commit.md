@@ -1,7 +1,7 @@
 # A lossy failover tore old commits whose marker the standby had dropped
 
 IDs: moves-1
-State: fixed; open in a rehearsal's clone
+State: fixed
 Found by: a model testing flips, losses of power and moves under load
 
 ## How it showed
@@ -18,7 +18,7 @@ A lossy cut aborts whatever is open in a log. The recovery point had passed the 
 
 Before it truncates, the standby stores where each dropped commit marker lay (`DroppedMarkers`). A cut commits that transaction if the partition's mark has passed that place, or is of a later epoch.
 The same code cuts for `link delete`, and at a marker that the writer has written again and the point does not cover yet. Neither of those two was staged.
-The dry run agrees, and the old writer's rejoin asks the new one, so that `lost` and a replay leave the commit alone.
+The dry run and a rehearsal's clone agree, and the old writer's rejoin asks the new one, so that `lost` and a replay leave the commit alone.
 
 | Other way | Why not |
 |---|---|
@@ -32,7 +32,7 @@ The remedy said that the failover "keeps all that it has". One such topic makes 
 ## Test
 
 `cases/producers/dropped_marker_at_a_lossy_cut.py`. Before the fix both versions tore, the dry run and the report listed them as aborted, and `lost` counted one. The finder's script passes too.
-`DroppedMarkersTest` has the commit beyond the point.
+`REHEARSE=1` adds the clone. `DroppedMarkersTest` has the commit beyond the point.
 
 ## Cost
 

@@ -1,12 +1,13 @@
 """The writer loses power, and old commits' markers in topics that allow unclean elections. The standby drops them too, and
 the writer cannot write them again, since its coordinator's log is short. The advised failover must keep those commits whole,
-abort a transaction that was open, and call nothing lost."""
+abort a transaction that was open, and call nothing lost. REHEARSE=1 asks the same of a rehearsal's clone first."""
 
+import json
 import os
 
 from books import lost
 from coordinators import ONE_LOG
-from lib import expect, main, need, pair, read, until, write
+from lib import expect, main, need, pair, read, twinlog, until, write
 from logs import configure, named_in
 from markers import Unmarked, reboot, segment
 from restores import await_problem
@@ -47,6 +48,11 @@ def check():
         await_problem(p.east, "writer-short", STATE, "later-0")
         until(lambda: named_in(p, p.west, "truncation") == {one.name for one in everyone}, "the truncations")
         until(lambda: all(high_watermark(p.west, one.name) == 1 for one in everyone), "the shortened copies")
+
+        if os.environ.get("REHEARSE"):
+            clone = json.loads(twinlog("sandbox", "rehearse", "--dir", p.folder))["bootstrap_servers"]
+            need(not (torn := [tear for one in commits for tear in one.tears(clone)]), f"in the clone: {torn}")
+            p.command("rehearsal discard", p.west)
 
         order = ("failover", p.west, "--depose-live-writer", "--accept-loss")
         foreseen, report = p.command(*order, "--dry-run"), p.command(*order)

@@ -9,6 +9,7 @@ import io.twinlog.agent.clone.CloneCalls.FinishClone;
 import io.twinlog.agent.clone.CloneCalls.PrepareClone;
 import io.twinlog.agent.clone.CloneCalls.Prepared;
 import io.twinlog.agent.groups.standby.ShadowReader;
+import io.twinlog.agent.log.DroppedMarkers;
 import io.twinlog.agent.log.Leader;
 import io.twinlog.agent.log.Logs;
 import io.twinlog.agent.log.UndoneCommits;
@@ -231,11 +232,14 @@ final class CloneBuild {
             Leader leader = cut.getKey();
             Path disk = Objects.requireNonNull(
                     logDirs.get(Path.of(leader.log().parentDir()).toAbsolutePath()));
+            Set<AbortedTransaction> unmarked = ends != null
+                    ? Set.of()
+                    : DroppedMarkers.toCommit(broker.view(), coverage, link(), leader.log(), cut.getValue());
             ClonedLog made = ClonedLog.make(
                     leader.log(),
                     startsBefore.getOrDefault(leader.id(), Long.MAX_VALUE),
                     cut.getValue(),
-                    outcomes,
+                    unmarked.isEmpty() ? outcomes : outcomes.and(new Outcomes(Set.of(), unmarked, Set.of())),
                     disk.resolve(leader.name().toString()));
             if (!leader.leads()) {
                 throw new NoAnswer(leader.name() + " has a new leader");
