@@ -76,7 +76,8 @@ deletes its part in the batch that changes the link.
 The part on a new writer may be the last replica, so it goes only once the old writer has shown as many offsets. Topics that had joined on the old writer are not withdrawn,
 since a lost transaction may have written them.
 
-A switchover first waits 10 s for the join. It then measures the copy for 3 s, and waits up to 32 s more if that should end within 25 s (`FirstCopyWait`, for 0.5.0 K5). No write pauses meanwhile.
+A switchover first waits 13 s for the join, and up to 32 s more if at that pace the copy should end within 25 s (`FirstCopyWait`, for 0.5.0 K5). No write pauses meanwhile.
+Two earlier forms never waited: one asked the stream of positions, which leaves joining topics out, and one measured for 3 s, while a copy throttled to 1 MB/s moved every 11 s. A slower throttle can still hide the pace.
 Waiting for any copy would hold up the other topics for hours. A dry run still names the topics, since it waits for nothing. `by-hand/switchover_awaits_a_first_copy.py` shows the wait.
 
 An addition that also removes names, or brings a topic that the standby has, still disarms for a rejoin, which compares the copies. It now sets `earlier` too, so the first copy is outside the promise.

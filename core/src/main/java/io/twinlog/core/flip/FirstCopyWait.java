@@ -14,8 +14,9 @@ import java.util.concurrent.CompletableFuture;
 
 /** Lets a switchover wait for added topics whose first copy will soon end, rather than leave them behind. No write pauses. */
 final class FirstCopyWait {
-    private static final Duration MEASURING = Duration.ofSeconds(3);
-    /** With the measuring and a switchover's own patience, as long as an {@link Approach}. */
+    /** A throttled copy moves in lumps. */
+    private static final Duration MEASURING = Duration.ofSeconds(13);
+    /** With the measuring, as long as an {@link Approach}. */
     private static final Duration LONGEST = Duration.ofSeconds(32);
     /** The estimate is rough, and the topics then have to join. */
     private static final Duration SOON = Duration.ofSeconds(25);
@@ -30,10 +31,11 @@ final class FirstCopyWait {
 
     /** Whether the link has moved on, as when they have joined. Never fails. */
     CompletableFuture<Boolean> run() {
-        return lags().thenCompose(first -> first.isEmpty()
-                        ? completedFuture(false)
-                        : site.sleep(MEASURING).thenCompose(waited -> lags()).thenApply(last -> endsSoon(first, last)))
-                .thenCompose(soon -> site.await(this::hasMovedOn, soon ? LONGEST : Duration.ZERO));
+        return lags().thenCompose(first -> site.await(this::hasMovedOn, MEASURING)
+                .thenCompose(movedOn -> movedOn || first.isEmpty()
+                        ? completedFuture(movedOn)
+                        : lags().thenCompose(last ->
+                                site.await(this::hasMovedOn, endsSoon(first, last) ? LONGEST : Duration.ZERO))));
     }
 
     /** Each topic counts by itself, since another's records may have any size. */

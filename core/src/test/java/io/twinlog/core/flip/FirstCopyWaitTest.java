@@ -10,11 +10,11 @@ class FirstCopyWaitTest {
 
     @Test
     void aSwitchoverWaitsOnlyIfEveryCopyGainsFastEnough() {
-        assertThat(FirstCopyWait.endsSoon(FIRST, Map.of("large", 750L, "small", 0L)))
+        assertThat(FirstCopyWait.endsSoon(FIRST, Map.of("large", 550L, "small", 0L)))
                 .isTrue();
-        assertThat(FirstCopyWait.endsSoon(FIRST, Map.of("large", 870L, "small", 0L)))
+        assertThat(FirstCopyWait.endsSoon(FIRST, Map.of("large", 650L, "small", 0L)))
                 .isFalse();
-        assertThat(FirstCopyWait.endsSoon(FIRST, Map.of("large", 750L, "small", 500L)))
+        assertThat(FirstCopyWait.endsSoon(FIRST, Map.of("large", 550L, "small", 500L)))
                 .isFalse();
         assertThat(FirstCopyWait.endsSoon(FIRST, FIRST)).isFalse();
         assertThat(FirstCopyWait.endsSoon(FIRST, Map.of())).isFalse();
