@@ -17,11 +17,13 @@ The standby dates a new partition's records from the last beat that lacked the p
 The loss is unknown until the standby keeps all that a restored topic held when a beat first showed it, as during the first copy of added topics. So `loss_ms` and the window's start are `null`, and an automatic failover is withheld.
 A restored topic is known by its ID, which is derived from a name where Kafka's are random. So the writer need say nothing, and may run 0.5.0.
 
-**Left, by reading:** the older figure comes back if the standby's driver is replaced after the writer has died. It also stays if the writer dies within a beat, 200 ms, of the restore. The rejoin quarantines those records all the same.
+The first form failed when the standby's driver was replaced after the writer had died: the next one recalled the older figure. A driver without a beat now asks whether the recovery point has every restored partition.
+
+**Left, by reading:** the older figure stays if the writer dies within a beat, 200 ms, of the restore. The rejoin quarantines those records all the same.
 
 ## Test
 
-`links/restored_topic_is_not_level.py`.
+`links/restored_topic_is_not_level.py`, and `by-hand/restored_topic_and_a_new_driver.py`.
 
 ## Cost
 

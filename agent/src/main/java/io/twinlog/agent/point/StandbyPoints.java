@@ -1,6 +1,7 @@
 package io.twinlog.agent.point;
 
 import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.broker.Coverage;
 import io.twinlog.agent.broker.Health;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.call.Access;
@@ -26,6 +27,7 @@ import io.twinlog.core.point.StoredPoint;
 import io.twinlog.core.report.PartitionLag;
 import io.twinlog.core.report.Problem;
 import io.twinlog.core.report.SyncHealth;
+import io.twinlog.core.sync.Successors;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.HashMap;
@@ -144,6 +146,7 @@ final class StandbyPoints {
     private KeptUntil keptUntil(Link link) {
         Following now = following.get(link.spec().id());
         if ((now != null && (now.beats.hasShrunk() || now.beats.lacksRestoredRecords()))
+                || ((now == null || now.beats.keptUntilNanos() == null) && hasUnmarkedRestoredTopic(link))
                 || broker.service(Mirror.class).copiesAddedTopic(link)) {
             return KeptUntil.UNKNOWN;
         }
@@ -151,6 +154,16 @@ final class StandbyPoints {
             effects.keptUntil(now.last, now.beats.keptUntilNanos());
         }
         return effects.keptUntil(link).withStarts(now == null ? Long.MAX_VALUE : now.beats.startsAgeMs());
+    }
+
+    /** For a driver that has heard no beat. The time that it recalls from the others says nothing of such a topic. */
+    private boolean hasUnmarkedRestoredTopic(Link link) {
+        Coverage coverage = broker.service(Coverage.class);
+        return broker.view().topics(link).stream()
+                .filter(topic -> Successors.isSuccessor(LinkView.id(topic.id())))
+                .flatMap(topic -> topic.partitions().keySet().stream()
+                        .map(index -> new PartitionId(LinkView.id(topic.id()), index)))
+                .anyMatch(partition -> coverage.marked(link, partition) == null);
     }
 
     List<PartitionLag> lags(Link link) {
