@@ -31,7 +31,8 @@ def restart_without_the_standby(p):
     done = altered(p, "--degrade-after", "1s")
     if expect(done.returncode == 0, f"a restarted writer cannot let its link degrade: {done.stdout}"):
         expect(acknowledged(p.east, "pay", 40), "writes still wait")
-        expect_refusal(p, "does not wait for its standby now", "--degrade-after", "never")
+        for more in [], ["--dry-run"]:
+            expect_refusal(p, "does not wait for its standby now", "--degrade-after", "never", *more)
     p.act("start", "west")
     await_zero_loss(p)
 

@@ -101,7 +101,7 @@ final class AlterCommand extends ClusterCommand {
         LinkInfo before = cluster.ask(new Operator.DescribeLink(options.link()));
         LinkSpec now = before.link().spec();
         var naming = new ClusterNames.NameClusters(now.name(), name, peerName);
-        policy.check(now.failover());
+        policy.check(cluster, before.link());
         AlterLink alter = alteration(now, typed);
         Preview found = cluster.ask(new LinkChecks.PreviewAlter(alter));
         List<String> changes = new ArrayList<>(found.changes());

@@ -2,6 +2,7 @@ package io.twinlog.cli;
 
 import io.twinlog.core.NoAnswer;
 import io.twinlog.core.Refusal;
+import io.twinlog.core.call.Operator;
 import io.twinlog.core.call.Operator.LinkInfo;
 import io.twinlog.core.call.SetFailoverPolicy;
 import io.twinlog.core.link.FailoverPolicy;
@@ -11,6 +12,7 @@ import io.twinlog.core.link.LinkMode;
 import java.time.Duration;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ITypeConverter;
@@ -18,6 +20,7 @@ import picocli.CommandLine.Option;
 
 /** The flags of a link's {@link FailoverPolicy}. */
 final class PolicyOptions {
+    private static final Duration SILENCE = Duration.ofSeconds(8);
     private static final FailoverPolicy OF_NEW_LINKS =
             new SetFailoverPolicy(null, null, null, null, LinkMode.SYNC, null).appliedTo(FailoverPolicy.DEFAULT);
 
@@ -68,9 +71,23 @@ final class PolicyOptions {
         }
     }
 
-    /** Refuses bad values before anything else is changed. */
-    void check(FailoverPolicy now) {
-        change(null).appliedTo(now);
+    /** Refuses bad values, and a 'never' that the writer would refuse, before anything else is changed. */
+    void check(Remote cluster, Link now) {
+        if (change(null).isPrematureFor(now)) {
+            SetFailoverPolicy.checkWillHold(now, reachesPeer(cluster, now));
+        }
+    }
+
+    /** The writer has that much patience too, since a driver that has just started has heard nobody. */
+    private static boolean reachesPeer(Remote cluster, Link link) {
+        long untilNanos = System.nanoTime() + SILENCE.toNanos();
+        while (cluster.ask(new Operator.Status(link.name())).peerRole() == null) {
+            if (untilNanos - System.nanoTime() < 0) {
+                return false;
+            }
+            LockSupport.parkNanos(SILENCE.toNanos() / 16);
+        }
+        return true;
     }
 
     FailoverPolicy ofNewLink() {

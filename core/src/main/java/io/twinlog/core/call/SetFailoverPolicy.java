@@ -6,6 +6,7 @@ import io.twinlog.core.Call;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.link.FailoverPolicy;
 import io.twinlog.core.link.FailoverPolicy.Mode;
+import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkMode;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,26 @@ public record SetFailoverPolicy(
                 requireNonNullElse(leaseMs, before.leaseMs()),
                 requireNonNullElse(mode, before.mode()),
                 checkedPatience(requireNonNullElse(degradeAfterMs, before.degradeAfterMs()))));
+    }
+
+    /** Whether it sets 'never' on a link whose writer does not wait for the standby now. */
+    public boolean isPrematureFor(Link now) {
+        FailoverPolicy before = now.spec().failover();
+        return appliedTo(before).waitsForEver()
+                && !before.waitsForEver()
+                && now.state().protection().degraded();
+    }
+
+    /** Refuses a premature change unless the link will come to wait by itself. */
+    public static void checkWillHold(Link now, boolean standbyAnswers) {
+        if (!standbyAnswers || now.spec().paused() || now.state().disarmed()) {
+            throw stillDegraded(now, "The failover policy was not changed");
+        }
+    }
+
+    public static Refusal stillDegraded(Link now, String outcome) {
+        return new Refusal(outcome + ", since link '" + now.name() + "' does not wait for its standby now, and 'never' "
+                + "would not make it. Set it once 'twinlog status' shows zero-loss.");
     }
 
     /** A policy would take 0 for the default. */

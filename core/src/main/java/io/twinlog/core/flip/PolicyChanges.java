@@ -47,12 +47,8 @@ final class PolicyChanges {
     }
 
     CompletableFuture<Done> setAsWriter(Link link, SetFailoverPolicy call, String orderedBy) {
-        FailoverPolicy before = atRest(link).spec().failover();
-        FailoverPolicy next = call.appliedTo(before);
-        boolean premature = next.waitsForEver()
-                && !before.waitsForEver()
-                && link.state().protection().degraded();
-        return (premature ? storeOnceHolding(link, call, orderedBy) : store(link, next, orderedBy))
+        FailoverPolicy next = call.appliedTo(atRest(link).spec().failover());
+        return (call.isPrematureFor(link) ? storeOnceHolding(link, call, orderedBy) : store(link, next, orderedBy))
                 .thenCompose(now -> awaitCopy(now, call));
     }
 
@@ -66,9 +62,7 @@ final class PolicyChanges {
         FailoverPolicy rest = degradingAfter(meanwhileMs, next);
         return site.await(contacts::hasLiveStandby, SILENCE)
                 .thenCompose(answers -> {
-                    if (!answers || link.spec().paused() || link.state().disarmed()) {
-                        throw stillDegraded(link, "The failover policy was not changed");
-                    }
+                    SetFailoverPolicy.checkWillHold(link, answers);
                     return store(link, rest, orderedBy);
                 })
                 .thenCompose(stored -> site.await(
@@ -76,7 +70,7 @@ final class PolicyChanges {
                 .thenCompose(waited -> {
                     Link now = atRest(site.named(link.name()));
                     if (now.state().protection().degraded()) {
-                        throw stillDegraded(link, "All but --degrade-after never is stored");
+                        throw SetFailoverPolicy.stillDegraded(link, "All but --degrade-after never is stored");
                     }
                     return store(
                             now, degradingAfter(FailoverPolicy.NEVER, now.spec().failover()), orderedBy);
@@ -85,12 +79,6 @@ final class PolicyChanges {
 
     private static FailoverPolicy degradingAfter(long millis, FailoverPolicy policy) {
         return new SetFailoverPolicy(null, null, null, null, null, millis).appliedTo(policy);
-    }
-
-    private static Refusal stillDegraded(Link link, String outcome) {
-        return new Refusal(
-                outcome + ", since link '" + link.name() + "' does not wait for its standby now, and 'never' "
-                        + "would not make it. Set it once 'twinlog status' shows zero-loss.");
     }
 
     private static Link atRest(Link link) {
