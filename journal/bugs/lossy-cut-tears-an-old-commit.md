@@ -17,7 +17,7 @@ A lossy cut aborts whatever is open in a log. The recovery point had passed the 
 ## Fix
 
 Before it truncates, the standby stores where each dropped commit marker lay (`DroppedMarkers`). A cut commits that transaction if the partition's mark has passed that place, or is of a later epoch.
-The same code cuts for `link delete`, and at a marker that the writer has written again and the point does not cover yet. Neither of those two was staged.
+The same code cuts for `link delete`, and at a marker that the writer has written again and the point does not cover yet. One run by hand kept both commits whole through `link delete`; the other was not staged.
 The dry run and a rehearsal's clone agree, and the old writer's rejoin asks the new one, so that `lost` and a replay leave the commit alone.
 
 | Other way | Why not |
@@ -32,7 +32,7 @@ The remedy said that the failover "keeps all that it has". One such topic makes 
 ## Test
 
 `cases/producers/dropped_marker_at_a_lossy_cut.py`. Before the fix both versions tore, the dry run and the report listed them as aborted, and `lost` counted one. The finder's script passes too.
-`REHEARSE=1` adds the clone. `DroppedMarkersTest` has the commit beyond the point.
+`REHEARSE=1` adds the clone, where both tore too. `DroppedMarkersTest` has the commit beyond the point.
 
 ## Cost
 

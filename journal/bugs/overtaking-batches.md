@@ -32,9 +32,9 @@ So in a leader's first 30 s such a batch is refused for 3 s. Only a former leade
 The first form waited 5 s in each partition, for ten minutes. A model testing it showed that this adds up (ends-1): after a clean switchover a quiet producer took 72 s to flush 14 partitions, its transaction timed out,
 and a send with a timeout of 5 s failed. Now a producer that has waited in vain does not wait on that broker again until the next election.
 
-| Other way | Why not, by librdkafka's source |
+| Other way | Why not; the last two by librdkafka's source |
 |---|---|
-| Refuse it for good | Every producer that was idle for a day loses a send, after its whole delivery timeout |
+| Refuse it for good | Every producer that was idle for a day loses a send, after its whole delivery timeout, where it must see only a pause. Built: `through_two_lossless_flips.py` then fails with "an idle producer cannot go on" |
 | Answer "unknown producer", and let the client decide | It dies of that at any retry |
 | Answer "out of order" | It dies of that if the batch is its first, as when its state has expired |
 

@@ -24,7 +24,8 @@ A producer with a longer timeout can still do it (K41). The first two of these w
 | The replay first fences the lost records' producers in that partition, with a marker of the next epoch | The late retry is refused. But so is an idle librdkafka producer's next record, for good, and it must see only a pause |
 | Copies keep their producer's ID and sequence numbers | The retry of a copied batch is answered as a repeat. That of an earlier batch which the replay left out is out of order for ever. Nor could such copies be in the replay's transaction, which guards a key's newer value |
 | Count the wait from the rejoin | It would help producers that return with their region, but the manual promises six minutes from the failover |
-| The writer remembers the replayed sequences | Not built. It needs a new store for each producer and partition, which every append consults, and does nothing for a producer without idempotence |
+| The writer remembers the replayed sequences | Not built. It needs a new store for each producer and partition, which every append consults, and does nothing for a producer without idempotence. Written before the copies, it drops the retry of a record that a failed replay never copied |
+| Empty batches put those sequences into Kafka's own producer state | Not built. Only a broker can append them, so a replay would need a new call and its privilege. They would also put holes into logs that are not compacted |
 
 ## Test
 

@@ -20,11 +20,11 @@ A link that has degraded now lets it go only if all have, and a lossless failove
 A link that is alone after its failover lets it go too. At first it did not, and `promotion_beside_a_held_link.py` hung behind the other link.
 An ID whose last transaction was unlinked does not wait, even if its next one is a link's.
 
-That remainder has no fix within the promises. The new writer has the same bytes with and without such a start, so only two rules can work. Both were judged by reasoning.
+That remainder has no fix within the promises. The new writer has the same bytes with and without such a start, so only two rules can work. The first was built, and the second judged by reasoning.
 
 | Rule | What it breaks |
 |---|---|
-| That start waits for the link too | An isolated writer cannot degrade, so its unlinked applications could not start again. They must not wait for a link |
+| That start waits for the link too | An isolated writer cannot degrade, so its unlinked applications could not start again. They must not wait for a link. With it, librdkafka could not start within 60 s in `unlinked_beside_a_lost_link.py`, where the link waits for a standby that is cut off |
 | A failover fences every ID that last wrote outside the links | Unlinked transactions raise the epoch unseen, so it must fence the live instance too, even if there was no start. After a lossless failover no producer may need a restart |
 
 ## Test
