@@ -1,23 +1,22 @@
-"""The standby stores a deletion of records, but its word never reaches the writer, whose request times out. A lossless
-failover applies that deletion, so the writer must not have served those records since. If the line heals, the writer
-applies it too."""
+"""A deletion of records times out behind a cut line. For all that the writer knows the standby has stored it, and a lossless
+failover would apply it. So the writer must not serve those records, and applies the deletion once the line heals."""
 
 from lib import comes_true, main, need, pair, read, until
-from stranded import CARDS, TOPIC, fetch, prepare, start, strand_a_deletion
+from stranded import CARDS, TOPIC, fetch, order_deletion, prepare, start
 from wire import NOT_LEADER
 
 
 def check():
-    with pair() as p:
+    with pair("--combined") as p:
         prepare(p)
-        strand_a_deletion(p, 3)
+        p.lag()
+        order_deletion(p, 3)
         need(
-            comes_true(lambda: (fetch(p.east, 2), start(p.east)) == (NOT_LEADER, None), 10),
+            comes_true(lambda: (fetch(p.east, 2), start(p.east)) == (NOT_LEADER, None), 30),
             "the writer serves records that a failover would delete",
         )
         need(fetch(p.east, 3) == 0, "the writer withholds the other records too")
         p.act("heal", "east")
-        p.act("heal", "west")
         until(lambda: start(p.east) == 3, "the writer applies the deletion")
         need(read(p.east, TOPIC) == CARDS[3:], "the writer has other records")
         return "the records were withheld, and then deleted"

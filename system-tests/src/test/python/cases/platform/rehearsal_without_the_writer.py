@@ -9,14 +9,16 @@ from deleting import plain_failover, send_signal
 from lib import QUIET, committed, main, named, need, pair, patiently, read, twinlog, until, write
 from linking import commit
 from nodes import nodes
-from synchronous import Attempt, await_zero_loss
+from synchronous import Attempt, await_zero_loss, make_synchronous
 
 KEPT = {"billing": 20, "first": 30, "second": 30, "open": -1001, "debits": ["first", "second"]}
 KEPT["credits"] = KEPT["debits"]
 
 
 def begin(p, name):
-    producer = Producer({"bootstrap.servers": p.east, "transactional.id": name, **QUIET})
+    producer = Producer(
+        {"bootstrap.servers": p.east, "transactional.id": name, "transaction.timeout.ms": 600_000, **QUIET}
+    )
     producer.init_transactions(60)
     producer.begin_transaction()
     for topic in ("debits", "credits"):
@@ -39,6 +41,7 @@ def check():
         write(p.east, "pay", named("p", 0, 100))
         patiently(lambda: commit(p.east, "billing", "pay", 10))
         first, second, _open = [begin(p, name) for name in ("first", "second", "open")]
+        make_synchronous(p, "never")
         await_zero_loss(p)
         first.commit_transaction(60)
         plain = Attempt(lambda: commit(p.east, "billing", "pay", 20))

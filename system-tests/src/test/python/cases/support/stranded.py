@@ -28,13 +28,19 @@ def start(cluster):
     return struct.unpack_from(">q", wire.answer, at + 10)[0] if wire.error(2, 2, body, at) == 0 else None
 
 
-def strand_a_deletion(p, offset):
-    """The standby's controller sleeps until the line is cut."""
-    controllers, wire = p.layout["clusters"]["west"]["controllers"], Wire(p.east)
+def order_deletion(p, offset):
+    """With a timeout of a second."""
+    wire = Wire(p.east)
     wire.socket = socket.create_connection(wire.address, 90)
-    send_signal(controllers, signal.SIGSTOP)
     body = struct.pack(">i", 1) + text(TOPIC) + struct.pack(">iiqi", 1, 0, offset, 1000)
     Attempt(lambda: wire.error(21, 1, body, 31))
+
+
+def strand_a_deletion(p, offset):
+    """The standby's controller sleeps until the line is cut."""
+    controllers = p.layout["clusters"]["west"]["controllers"]
+    send_signal(controllers, signal.SIGSTOP)
+    order_deletion(p, offset)
     time.sleep(1)
     p.lag()
     p.act("cut", "west", "--to", "east")
