@@ -43,7 +43,7 @@ def check():
         write(p.east, "pay", named("lost", 0, 10))
         until(lambda: "lost9" in got, "the reader has the lost records")
         p.command("failover", p.west, "--accept-loss", "--depose-live-writer")
-        write(p.west, "backlog", [os.urandom(5000).hex() for _ in range(1000)])
+        write(p.west, "backlog", [os.urandom(5000).hex() for _ in range(6000)])
         p.command("link alter", p.west, "--throttle", "100000")
         p.act("heal", "east")
         time.sleep(5)

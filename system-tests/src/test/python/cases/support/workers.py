@@ -10,6 +10,12 @@ from lib import BASE, PROGRAMS, RELEASE, Java, until
 CONNECT = os.path.abspath(f"{PROGRAMS}/../../../../../connect/target/libs") + "/*"
 STORES = ("config", "offset", "status")
 CONVERTER = "org.apache.kafka.connect.storage.StringConverter"
+ADVISED = {
+    "default.api.timeout.ms": 5000,
+    "admin.default.api.timeout.ms": 5000,
+    "worker.sync.timeout.ms": 55000,
+    "scheduled.rebalance.max.delay.ms": 0,
+}
 
 
 def release(p, count):
@@ -73,3 +79,17 @@ class Worker:
     def logged(self, words):
         with open(self.log) as log:
             return log.read().count(words)
+
+
+def start_clusters(p, count, settings):
+    """Clusters of one worker, each by the name of its source and that one's topic."""
+    names = [f"n{index}" for index in range(count)]
+    p.topics(**dict.fromkeys(names, 1))
+    release(p, 10)
+    workers = {}
+    for index, name in enumerate(names):
+        own = {"group.id": f"workers-{name}", **{f"{store}.storage.topic": f"{name}-{store}" for store in STORES}}
+        workers[name] = Worker(p, index, **own, **settings)
+    for name, worker in workers.items():
+        worker.add_source(name)
+    return workers
