@@ -10,7 +10,7 @@ The rows about loosened checks are [with the changed tests](changed-tests-0.5.1.
 | K2 | mended in part | The brief has open transactions aborted. The new writer replays them after a lossless failover, and exports its parts after a lossy one, [aborted-records-only-on-the-old-writer](bugs/aborted-records-only-on-the-old-writer.md) | from_the_survivor.py |
 | K3 | mended | [share-acknowledgements-repeat](bugs/share-acknowledgements-repeat.md) | share_group_across_links.py |
 | K4 | mended in part | Retention waits for a copy that moves; one that is away would fill the disks, [retention-overtakes-a-live-standby](bugs/retention-overtakes-a-live-standby.md) | standby_keeps_what_nobody_gave_up.py |
-| K5 | not attempted | At a failover the records have not crossed; a switchover could wait for the copy, which is untried, [topics-enter-and-leave](topics-enter-and-leave.md) | links/switchover_in_a_first_copy |
+| K5 | mended in part | A switchover waits up to 45 s for a copy that should end by then; at a failover the records have not crossed, [topics-enter-and-leave](topics-enter-and-leave.md) | by-hand/switchover_awaits_a_first_copy.py |
 | K6 | mended | [changes-that-did-not-wait](bugs/changes-that-did-not-wait.md) | In its file |
 | K7 | mended | An outline of what has crossed is stored; a login or refusal cannot be hidden, [restarted-writer-shows-a-change](bugs/restarted-writer-shows-a-change.md) | links/restarted_writer_shows_a_change |
 | K8 | mended | [answers-without-a-gate](bugs/answers-without-a-gate.md) | In its file |
@@ -35,7 +35,7 @@ The rows about loosened checks are [with the changed tests](changed-tests-0.5.1.
 | K27 | mended in part | A lost ID looks like the live one, [old-producer-id-returns](bugs/old-producer-id-returns.md) | LineagesTest |
 | K28 | attempted and failed | Calling every retry doubtful did that to 3,000 right answers, and the twin was still not replayed, [guessed-fates](bugs/guessed-fates.md) | XF replay/limits_of_a_replay |
 | K29 | mended | On following listeners: [results-lost-with-power](bugs/results-lost-with-power.md) | results_lost_with_their_start.py |
-| K30 | not attempted | Going back is the safe answer, since a group with results there looks like one without. [results-lost-with-power](bugs/results-lost-with-power.md) | XF race results_on_an_absent_broker.py |
+| K30 | not built | Not counting followers' reboots does not reach this case, and withholding would change F6. Both by reasoning: [results-lost-with-power](bugs/results-lost-with-power.md) | XF race results_on_an_absent_broker.py |
 | K31 | attempted and failed | Earlier: a dead member stopped other groups for 53 s: [groups-leads](bugs/groups-leads.md) | XF race before_the_next_heartbeat.py |
 | K32 | mended in part | For librdkafka with its own client ID: [seek-after-dismissal](bugs/seek-after-dismissal.md) | before_the_next_heartbeat.py |
 | K33 | no fix can exist | The two requests share only a name; the namesake reads again: [groups-without-offsets](groups-without-offsets.md). K18's mend widens it | XF OwedResetsTest |
@@ -46,9 +46,9 @@ The rows about loosened checks are [with the changed tests](changed-tests-0.5.1.
 | K38 | not attempted | A choice: [caveats-of-the-manual](caveats-of-the-manual.md) | XF CausesTest |
 | K39 | mended | [ids-expire-before-a-rejoin](bugs/ids-expire-before-a-rejoin.md) | forgotten_producers.py |
 | K40 | no fix can exist | The bytes are gone, [complete-only-on-proof](complete-only-on-proof.md) | replay/unseen_power_loss |
-| K41 | attempted and failed | Fencing fails an idle producer's next record, and own sequence numbers strand batches, [retry-after-replay](bugs/retry-after-replay.md) | XF replay/limits_of_a_replay |
-| K42 | attempted and failed | Telling version 1 transactions apart by count and time ended wrong ones (marks-1 to -5), and was taken out. Mended only where all of the epoch's transactions ended alike; otherwise named, [lost-markers](lost-markers.md) | XF version_1_marker_that_never_crossed.py |
-| K43 | mended in part | Version 2, and version 1 if the commit marker had crossed, [hanging-at-a-lossless-failover](bugs/hanging-at-a-lossless-failover.md) | commit_without_its_marker.py |
+| K41 | attempted and failed | Fencing fails an idle producer's next record, and own sequence numbers strand batches. A store of replayed sequences may mend it, and was not built, [retry-after-replay](bugs/retry-after-replay.md) | XF replay/limits_of_a_replay |
+| K42 | mended in part | [Not lost with the power](bugs/marker-lost-with-the-power.md) on a synchronous link. After an unclean election, telling version 1 transactions apart ended wrong ones, and was taken out: [lost-markers](lost-markers.md) | marker_of_a_degraded_link.py; XF version_1_marker_that_never_crossed.py |
+| K43 | mended in part | Version 2; version 1 if the marker had crossed, or [was written before a loss of power](bugs/marker-lost-with-the-power.md), [hanging-at-a-lossless-failover](bugs/hanging-at-a-lossless-failover.md) | commit_without_its_marker.py, marker_of_a_degraded_link.py; XF version_1_marker_that_never_crossed.py |
 | K44 | mended in part | No default can work; [`check` fails without `link.id`](bugs/backups-older-than-the-link.md) | links/backup_with_link_id.py |
 | K45 | mended in part | [Copied files wait for a word](bugs/backup-before-a-change-of-topics.md); a volume's snapshot looks like a restart | links/backup_before_an_added_topic.py; XF by-hand/snapshot_before_an_added_topic.py |
 | K46 | mended in part | [The writer's own stamps count](bugs/restored-writer-writes-at-once.md); if both lost the witness it looks like a restart | LostStampsTest; XF AlikeHistoriesTest |
@@ -58,13 +58,13 @@ The rows about loosened checks are [with the changed tests](changed-tests-0.5.1.
 | K50 | mended | [The first pin settles like any other](bugs/two-witnesses-before-the-first-pin.md) | PinnedWitnessTest, by-hand/two_witnesses_before_the_pin.py |
 | K51 | no fix can exist | [An operator's word, and clocks](bugs/limits-within-the-promises.md) | replay/false_lossless_verdict.py |
 | K52 | no fix can exist | The histories look alike, [election-never-heard-of](bugs/election-never-heard-of.md) | drill `failover-unclean` |
-| K53 | mended in part | Not for an ID that last wrote unlinked topics, [start-of-an-unknown-id](bugs/start-of-an-unknown-id.md) | start_that_crossed_elsewhere.py; XF start_of_an_unlinked_id.py |
+| K53 | mended in part | Not for an ID that last wrote unlinked topics: letting that start wait was built, and stopped unlinked applications, [start-of-an-unknown-id](bugs/start-of-an-unknown-id.md) | start_that_crossed_elsewhere.py; XF start_of_an_unlinked_id.py |
 | K54 | mended in part | The lowest candidate counts; a group that only read the successor keeps its offset, [restored-with-a-successors-offsets](bugs/restored-with-a-successors-offsets.md) | LastOffsetsTest, with XF |
 | K55 | no fix can exist | An operator's false word, [shared-producer-ids](bugs/shared-producer-ids.md) | none |
 | K56 | no fix can exist | Such a client checks no position, as after stock Kafka's unclean election, [readers-across-a-relink](bugs/readers-across-a-relink.md) | none |
 | K57 | no fix can exist | [torn-by-an-election](bugs/torn-by-an-election.md) | AbortRangeAdviceTest |
 | K58 | no fix can exist | The operator's word, [marks-outlive-their-history](bugs/marks-outlive-their-history.md) | none |
-| K59 | attempted and failed | Truncating to a page's start still gave zeros, [answer-changes-in-its-socket](bugs/answer-changes-in-its-socket.md) | XF SentPagesTest |
+| K59 | mended in part | Without direct writes a segment of up to 64 MiB is copied, [answer-changes-in-its-socket](bugs/answer-changes-in-its-socket.md) | SentPagesTest, with XF |
 | K60 | mended | [offsets-only-transaction-is-ended](bugs/offsets-only-transaction-is-ended.md) | In its file |
 | K61 | mended in part | Markers pass the fence, and a late lifting is undone within a round; Kafka cannot refuse it ([lifted-fence-returned](bugs/lifted-fence-returned.md)) | migration/late_lifting |
 | K62 | mended | Dropped records are kept and named ([migration-follows-a-loss](bugs/migration-follows-a-loss.md)) | migration/source_loses_records |
@@ -75,7 +75,7 @@ The rows about loosened checks are [with the changed tests](changed-tests-0.5.1.
 | K67 | mended | [restored-permissions](bugs/restored-permissions.md) | In its file |
 | K68 | no fix can exist | Trust in the other cluster's login ([trust-between-clusters](bugs/trust-between-clusters.md)) | none |
 | K69 | mended | [standby-prunes-users](bugs/standby-prunes-users.md) | In its file |
-| K70 | mended in part | A stored denial; not for a grant made after the removal ([wide-acls-reach](bugs/wide-acls-reach.md)) | permissions/quarantine_without_the_agent; XF OwnTopicsDenialTest |
+| K70 | mended in part | A stored denial; not where names without ACLs are open ([wide-acls-reach](bugs/wide-acls-reach.md)) | permissions/quarantine_without_the_agent, by-hand/grant_after_the_removal.py; XF OwnTopicsDenialTest |
 | K71 | mended | [subnet-acls-on-kafka-4.3](bugs/subnet-acls-on-kafka-4.3.md) | In its file |
 | K72 | mended | The driver looks at each voter's handshake ([controller-certificates](bugs/controller-certificates.md)) | permissions/controller_certificate |
 | K73 | mended | [deposed-leader-calls-the-writer-short](bugs/deposed-leader-calls-the-writer-short.md) | In its file |
@@ -99,7 +99,7 @@ The rows about loosened checks are [with the changed tests](changed-tests-0.5.1.
 | K94 | not reproduced | Three more runs of the failing command passed. Its suspected cause [is mended](bugs/marker-overtakes-a-write.md) | none |
 | K95 | not reproduced | The race found by reading was mended before, and K36's rule now also stands in its way, [suffix-read-as-a-rejoin-begins](bugs/suffix-read-as-a-rejoin-begins.md) | LeasedProtectionsTest |
 | K101 | refuted | [The take-back says lossless](bugs/take-back-ignores-never.md) | links/never_means_never.py, SynchronousTest |
-| K102 | not attempted | Both seeds traced, and neither loses a record; [arguments-checked-0.5.1](arguments-checked-0.5.1.md) names an untried fix for each, [wide-waivers](bugs/wide-waivers.md) | XF LogSimulationTest |
+| K102 | attempted and failed | Neither seed loses a record. One cure was built and dropped, and two more were rejected by reasoning, [wide-waivers](bugs/wide-waivers.md) | XF LogSimulationTest |
 | K107 | not attempted | Shown on stock Kafka: 1 of 20 default transactional producers in 130 s | by-hand/on_stock_kafka |
 | K108 | mended in part | Idempotent Java producers are made to ask again; not measured among 48 brokers ([flips-at-full-size](flips-at-full-size.md)) | clients/region_returns |
 | K111 | mended | On one machine: [brokers leave room for another's backlog](bugs/rejoin-starves-under-load.md) | PushbackTest, by-hand/rejoin_on_a_full_line.py |
@@ -114,8 +114,8 @@ The rows about loosened checks are [with the changed tests](changed-tests-0.5.1.
 | K141 | mended | [truncation-never-ends](bugs/truncation-never-ends.md) | In its file |
 | K142 | mended | [Refused until `accept-restore`](bugs/backup-replaces-its-standby.md) | LostStampsTest, by-hand/backup_replaces_its_standby.py |
 | K143 | refuted | By reading only: [d949e0dd closed the gap before 0.5.0](bugs/deletion-just-after-a-failover.md) | none |
-| K144 | mended in part | A stall of up to 3 s is outwaited; stock Kafka loses it at any, [overtaking-batches](bugs/overtaking-batches.md) | through_two_lossless_flips.py; XF by-hand/stalled_first_batch.py |
-| K145 | mended in part | Both other forms were real, and are mended. A renewed producer ID is left, in a model, [id-changes-links-at-a-switchover](bugs/id-changes-links-at-a-switchover.md) | by-hand/id_changes_links_in_a_transaction.py; XF SuccessionTest |
+| K144 | mended in part | A stall of up to 3 s is outwaited; stock Kafka loses it at any. Refusing for good was built, and stopped idle producers, [overtaking-batches](bugs/overtaking-batches.md) | through_two_lossless_flips.py; XF by-hand/stalled_first_batch.py |
+| K145 | mended in part | No fenced instance goes on. In 1 of a model's 300,000 seeds a live one is fenced, [id-changes-links-at-a-switchover](bugs/id-changes-links-at-a-switchover.md) | by-hand/id_changes_links_in_a_transaction.py; XF SuccessionTest |
 | K146 | refuted for groups | Late transaction coordinators are not staged, [stale-shadows](stale-shadows.md) | by-hand/late_coordinators.py |
 | K147 | mended in part | The index's leader voids a late entry; its pieces can outlast a purge, [late-save-replaces-the-quarantine](bugs/late-save-replaces-the-quarantine.md) | LateEntriesTest, by-hand/late_index_entry.py |
 | K148 | not attempted | By reading: a writer without a lease refuses unclean elections, so the election came before the failover, and that loss is the operator's and not the failover's, [complete-only-on-proof](complete-only-on-proof.md) | LeaselessIT (the refusal); no XF |
@@ -127,7 +127,7 @@ The rows about loosened checks are [with the changed tests](changed-tests-0.5.1.
 | K154 | mended | [new-writer-loses-power](bugs/new-writer-loses-power.md) | In its file |
 | K155 | mended | [short-writer-degrades-by-itself](bugs/short-writer-degrades-by-itself.md) | In its file |
 | K156 | no fix can exist | [Unless every write is synced](protection-states.md) | none |
-| K157 | not attempted | [The old witness cannot tell](bugs/backups-older-than-the-link.md); naming the witness in the agent's file is left to try | LostRegionIT (the mended part) |
+| K157 | mended in part | [`former.witnesses` shuts the old witness out, and `check` asks for it](bugs/backups-older-than-the-link.md) | links/backup_with_a_former_witness.py; XF AlikeHistoriesTest |
 | K158 | mended | The offline coordinator takes the same path, and is not staged, [group-left-to-another-link](bugs/group-left-to-another-link.md) | inherited_group.py |
 | K159 | mended | [clone-serves-a-truncated-file](bugs/clone-serves-a-truncated-file.md); no test needs the pinned point | platform/rehearsal_ends.py |
 | K160 | mended in part | Events are stored until sent; truncations and gaps are still not sent ([webhook-events-died-with-their-broker](bugs/webhook-events-died-with-their-broker.md)) | platform/settings_are_obeyed |
@@ -148,7 +148,7 @@ The rows about loosened checks are [with the changed tests](changed-tests-0.5.1.
 | K179 | mended | [The agent sets the buffer](bugs/degrades-at-full-size.md#the-followers-buffer); not measured | SocketBuffersTest |
 | K184 | not attempted | "Unexpected key set" shows on stock Kafka, 17 times. The 5 s of failing lists are ours, in place of short ones ([short-lists](bugs/short-lists.md)) | by-hand/on_stock_kafka |
 | K192 | mended | The note of a refill counts for nothing at a lossless flip: [members-lost-at-a-switchover](bugs/members-lost-at-a-switchover.md) | RefilledShadowIT |
-| K193 | mended in part | It was real. A rejoin waits for the settlement, [point-before-the-settlement](bugs/point-before-the-settlement.md) | by-hand/rejoin_beside_an_unsettled_coordinator.py; XF SuccessionTest |
+| K193 | mended | A first point waits for every link's settlement, [point-before-the-settlement](bugs/point-before-the-settlement.md) | by-hand/rejoin_beside_an_unsettled_coordinator.py, SuccessionTest |
 | K194 | mended | The alignment repeats the check, [relink-over-unproven-records](bugs/relink-over-unproven-records.md) | standby_keeps_what_nobody_gave_up.py |
 | K195 | mended | A copy is distrusted once its note may be gone, [notes-too-large](bugs/notes-too-large.md) | ElectedLineagesTest |
 | K196 | mended | Only markers tell the time, [replica-emptied-in-a-backfill](bugs/replica-emptied-in-a-backfill.md) | LogSimulationTest |
