@@ -15,7 +15,7 @@ The standby left such settings out, and only warned. The old writer then made it
 
 A copy keeps a setting that its writer's Kafka does not know (`TopicSettings.unknownTo`). The writer's defaults already name all that it knows, so no call has changed.
 
-**Left:** Kafka 4.3 cannot apply the setting while it writes, and `check` warns of that beforehand. By reading, the setting is lost if that cluster is upgraded before the way back, or the other is rebuilt from it.
+**Left:** Kafka 4.3 cannot apply the setting while it writes, and `check` warns of that beforehand. The setting is lost if that cluster is upgraded before the way back, and by reading also if the other is rebuilt from it.
 
 ## Failed attempt
 
@@ -24,7 +24,7 @@ But a switchover matches topics by the call that levelling uses, so it paused wr
 
 ## Test
 
-`TopicPlanTest`, and `by-hand/unknown_setting_at_a_switchover.py` on both releases.
+`TopicPlanTest`, and `by-hand/unknown_setting_at_a_switchover.py` on both releases. That is then expected to fail for the upgrade.
 
 ## Cost
 
