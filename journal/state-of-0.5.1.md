@@ -1,41 +1,55 @@
-# What 0.5.1 has fixed so far, and what is left
+# What 0.5.1 has fixed, and what is left
 
-K numbers are those of the list of 0.5.0's known bugs, written "0.5.0 K12" in [bugs/](bugs). The version in the build is still 0.5.0.
+K numbers are those of the list of 0.5.0's known bugs, written "0.5.0 K12" in [bugs/](bugs). [One table](known-bugs-of-0.5.0.md) has the outcome of each that loses, misleads or hangs.
+Of the 81 bugs that were shown by running 0.5.0, 80 are fixed, some with a remainder that their files name. The other is [history-3](bugs/advised-trigger-rebalances.md), which stock Kafka has too.
 
-| Bugs | Number | Fixed | Open |
-|---|---|---|---|
-| Shown by running 0.5.0 | 81 | 80, some with a remainder that their files name | history-3 |
-| Found by three testers of 0.5.0 | 14 | 14 | |
-| Found by three testers of the first fixes | 7, of which the fixes had caused 3 | 5 | Parts of cutsa-1 and owners-1 |
-| Found by running old tests on a default link | 2 | | Part of [the throttle](bugs/throttle-is-overdrawn.md), [kafkajs's commits](bugs/kafkajs-keeps-a-dead-coordinator.md) |
-| Found by three testers of ac724613, and by the drill | 21 | 18, some with a remainder | secure-5; parts of record-2 and secure-8 |
-| Found by four testers of the later fixes | 19, of which the fixes had caused 18 | 11, some by undoing the fix | Parts of marks-4, keeps-3, -4 and -6, and guards-2 to -5 |
-
-[One table](known-bugs-of-0.5.0.md) has the outcome of each known bug that loses, misleads or hangs.
+Every set of new testers found new bugs, the last one too. So more are to be expected.
 
 ## Left, worst first
 
-1. K42, and K43 under transaction version 1: a commit [can be torn](lost-markers.md#left) after the writer lost its marker. The attempt ended wrong transactions, and was taken out. Then record-2's offsets.
-2. [Eleven rows with a safe fix to try](arguments-checked-0.5.1.md): K144, which loses a batch, K45 and K157, which give two writers, and K2, K5, K30, K54, K65, K75, K102 and K192.
-3. After a lossy failover: K18 for consumer groups, whose fix was undone; K11 and K23 after the next flip; K41.
-4. K105, K106, K111 and K179 are mended only as far as a narrow line on one machine shows. One stall of 22.8 s after a writer's node was killed is untraced.
-5. Clients: K94, K114 and history-3; K121's run on stock Kafka. Untraced failures: K88, K93, K95, K98, K99, K176 and K178. Their seeds have not run again.
-6. Unstaged leads: K145, K193 and most of K198; unknown topic settings only warn; shadows have no quarantine; a restored backup may lift a later cut-over's fence;
-   a version 2 marker may be written wrongly once its coordinator's log is compacted; others that keep state from `Broker.beforeMetadata` may miss the opening. Each bug's file has more under "Left".
+On a default link:
 
-## What the fixes have not met
+1. A degraded writer's unclean election or restore [can tear a version 1 commit](lost-markers.md#left), as on stock Kafka (K42, K43). A rarer form [commits a dead version 2 instance's part](bugs/epoch-issued-twice.md).
+2. A stalled librdkafka thread [can lose its first batch](bugs/overtaking-batches.md), as on stock Kafka (K144).
+3. Two writers after a restore behind a cut line, [without `link.id` or `former.witnesses`](bugs/backups-older-than-the-link.md), or [from a snapshot that looks like a restart](bugs/backup-before-a-change-of-topics.md) (K44 to K46, K157).
+4. A failover loses the commits of [a share group's namesake](bugs/bare-share-group-keeps-its-name.md). `restore-topic` loses [the place of a share group that does not cross](bugs/restore-forgets-own-groups.md).
+5. [A deletion that timed out](bugs/records-deleted-ahead-of-the-standby.md) can take effect after a change of leader and a failover.
+6. Stalls: [Connect beside a silent region](bugs/connect-beside-a-silent-region.md), [writes beside a crash and a lost standby](bugs/offline-partition-stops-the-link.md), and [librdkafka with SASL](bugs/librdkafka-stays-after-an-isolation.md#left).
+7. K105, K106, K111 and K179 are mended only as far as a narrow line on one machine shows.
 
-- **No tester ran** the later fixes of share groups, inherited groups, producers' answers, replays, Connect, clones, full lines, seals or the witness, nor the way clients now move in a switchover.
-  Of the mends made after the testers' reports, only those of lost markers and of permissions met one.
-- Most new cases have one broker a side. Races were not run five times, and some finders' scripts were restaged and not rerun.
-- K10, K20, K72, K147, K149, K160, K179, K195 and K197, conn-8, and an unheard `link alter` have no test that was seen to fail. secure-4, -6 and -8 and record-3 failed only in their finders' scripts.
-  keeps-1, keeps-7 and a revocation that was confirmed while it waited have no test in the suite. K66's fix is not in the simulation.
-- About half of the cases and classes begin on an asynchronous link. The drill, the running clients and the runbooks run in both modes.
-- No `main-job`, `power-loss` or `chaos-small` drill has run on this code. `neighbours` ran twice before most of the later fixes: it [found a hang](bugs/coordinator-loads-for-ever.md), and then passed. It is not in the suite.
+After a lossy failover: K18, the rest of K11 and K23, K28, K30 and K41.
 
-[Other readers](changed-tests-0.5.1.md) checked the tests that changed, and list the promises that read differently. A8 does too, and so does Q8 [for a sink on a compacted topic](bugs/replay-of-a-sink-on-a-compacted-topic.md).
+A fix may still exist, and was not built, for K30, K41, K102, Connect's stalls, the overdrawn throttle, and a backup of an earlier link.
 
-## What the first fixes cost together
+## Never traced
+
+- K93, K98, K99 and K176 did not repeat. Seeds 8010 and 5201 have not run again.
+- One stall of 22.8 s after a writer's node was killed, and one of 137 s in a share group after a lossless failover, at a load of 260.
+- In a tester's upgrade under load, seven members lost their partitions at lossless flips, in mid-upgrade and at the writer's restore. A direct reader of the restored cluster read records again.
+- `rewound_groups` once named another link's groups. A standby's direct listener once described a share group's offsets from its own last turn as the writer.
+- One librdkafka producer stored a record twice in an unlinked topic after its whole cluster was killed. No control ran on stock Kafka.
+
+The leads are with [clients](leads-of-clients-0.5.1.md), [logs](leads-of-logs-0.5.1.md), [protection](leads-of-protection.md) and [migration](bugs/leads-on-migration-and-monitoring.md).
+
+## The last check
+
+It is **not passed**: these ran beside other work, at loads of 100 to 360, and none on the final code.
+
+| What | On | Result |
+|---|---|---|
+| `main-job` 8007, `power-loss` 8008, `chaos-small` 8001 to 8003 | 7c1f059c | Passed |
+| `chaos-small` 8006, on Kafka 4.3 | 7c1f059c | Failed on [a late marker](bugs/marker-overtakes-a-write.md), which is mended |
+| `chaos-small` 8004, secured | 7c1f059c, 157b4def | Failed twice: first on that marker, then on [a wrong rule of the checker](bugs/out-of-range-after-two-elections.md). Both times [transactions timed out](bugs/timed-out-across-two-elections.md) too |
+| [The finders' 81 scripts](finders-scripts-0.5.1.md) | 7c1f059c | 76 passed. Three need `link.id=none`, one rejects a right refusal, and apps-6 failed, which is now mended |
+| A loaded upgrade from 0.5.0, with flips half-way | c5881988 | Passed: 44,355 records and 4,353 commits |
+| A tester's own upgrade, with restores | 157b4def | 222,431 records: none lost outside a lossy failover, doubled, torn or skipped |
+| A tester's record of clients, five default links and one asynchronous, 85 faults | 157b4def | 923,000 records through 62 flips: none lost outside a lossy failover, but one with `acks=1` |
+| Connect, Streams and librdkafka on two opposite links | 157b4def | 77,000 records and 18,800 transactions through 30 flips: none torn, doubled or skipped |
+| Both simulations | Every run of the suite | Passed |
+
+Most new cases have one broker a side, and most ran once or twice. [Other readers](changed-tests-0.5.1.md) checked the tests that changed, and list the promises that read differently.
+
+## What the fixes cost together
 
 The `smoke` drill with `mode = sync` and `rtt_ms = 60`, on 2 x 3 brokers at 5 MB/s, on an idle machine of 32 cores. The two commits ran in turn, three times each, and every run kept every promise. These are medians and ranges.
 
@@ -48,14 +62,18 @@ The `smoke` drill with `mode = sync` and `rtt_ms = 60`, on 2 x 3 brokers at 5 MB
 | A failover, s | 4.3 (3.8 to 4.4) | 4.0 (3.9 to 4.1) |
 | CPU of the whole drill, s | 2,174 (2,057 to 2,350) | 2,110 (2,104 to 2,123) |
 
-All ranges overlap. At this rate a failover has little to sync, so its cost at full size is not known.
+The same comparison with 6fd3c228 was much noisier, on both sides.
 
-## The upgrade from 0.5.0
+| | b2c90192 | 6fd3c228 |
+|---|---|---|
+| A write's p99, ms | 270 (177 to 351) | 172 (164 to 194) |
+| A commit's p99, ms | 805 (677 to 967) | 657 (604 to 730) |
+| A switchover, s | 2.1 (2.0 to 2.7) | 2.2 (2.2 to 3.3) |
+| Its gap in writes, s | 1.2 (1.0 to 1.3) | 1.3 (1.3 to 1.5) |
+| A failover, s | 4.3 (3.8 to 4.7) | 4.6 (4.3 to 4.7) |
 
-`by-hand/upgrade.py` ran once with `PLAN=synchronous`: a secured pair under load, with a switchover and a lossless failover half-way. It ended as failed, for one check alone.
-That required `lost` to be incomplete for a rejoin by the previous release, which is true only before 0.5.0. The check now follows the release, and the script was not run again.
+The later fixes were not measured together. The first table's ranges all overlap. At this rate a failover has little to sync, so its cost at full size is not known.
 
 ## The whole suite
 
-`.ci/run` passed on be81123a in 45 minutes. On cac68f01, beside other work, it took 56, and 12 jobs failed. Two were regressions: a producer's start hung, and a failover could commit an undecided transaction.
-All twelve have been mended. [Its time](suite-time.md#past-40-minutes-again) should be under 40 minutes.
+`.ci/run` took 45 minutes on be81123a, 41.5 on 6fd3c228 and 39 on 157b4def. [Its time](suite-time.md#past-40-minutes-again) says what was tried.
