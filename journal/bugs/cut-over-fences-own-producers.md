@@ -28,6 +28,11 @@ It does so before the fence, and again once the logs are final. With over 100,00
 
 `cases/migration/cut_over_fences_own_producer.py`. Without the fix both of its producers are fenced. It ends as the expected failure for the one whose ID clashes. `own_things_stay.py` requires the name.
 
+## Left
+
+A producer that began on a link's other cluster is not looked for, since only the cluster that issued an ID has a note of that. With a clashing ID, its transaction in the migrated topic fails, and a restart mends that.
+A model testing the runbooks found it, and saw no loss. Fencing it at the cut-over would cost the same restart, and was not built. `by-hand/peers_producer_after_a_cut_over.py` is the expected failure.
+
 ## Cost
 
 One more call to each broker while writes are paused, on a cluster that issued producer IDs before its first link or migration.
