@@ -36,7 +36,12 @@ The adapted copies differ in one thing: after `sandbox up`, `pair` in `lib.py` a
 
 Six are races, and ran five times each. Besides the one that fails, all passed five times: `mass_revocation` in its adapted form, `restored_topic_lost_losslessly`, `restored_topic_skips_share_group`, `switchover_tears_unlinked_commit` and `woken_broker_reports_a_recopy`.
 
+## A second run
+
+Twenty-one ran again on the build of 3d156969: the twenty about permissions, migration, `link apply` and the webhook's TLS, once each, and `librdkafka_leaves_an_isolated_writer` five times.
+All passed, `mass_revocation` and `rehearsal_keeps_lifted_denial` in their adapted forms. Three passed because the cut-over was refused.
+
 ## What a pass does not show
 
 Several scripts accept a refusal. Both `half_deleted_topic` scripts, `restored_topic_lost_losslessly` and the two about refused permissions and settings passed because the failover asked for `--accept-loss`.
-The scripts' other forms and controls were not run, and neither were the fixes that came after 7c1f059c.
+The scripts' other forms and controls were not run. The other sixty did not run on the fixes that came after 7c1f059c.
