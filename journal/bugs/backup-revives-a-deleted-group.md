@@ -19,11 +19,11 @@ Each coordinator stores the patterns under which it last copied all groups (`Sel
 
 Adopting nothing after a change of generation was rejected by reading: it would delete an own group that a later `link alter` had come to cover.
 
-**Left, by reading:** a backup taken with an earlier release has no such patterns, and nor has a link whose patterns pass 10,000 characters.
+**Left:** a backup taken with an earlier release has no such patterns, and nor has a link whose patterns pass 10,000 characters.
 
 ## Test
 
-`cases/groups/backup_of_a_deleted_group.py`, which failed before the fix.
+`cases/groups/backup_of_a_deleted_group.py`, which failed before the fix. `by-hand/backup_without_its_patterns.py` is expected to fail for long patterns.
 
 ## Cost
 

@@ -1,53 +1,6 @@
-"""The standby is backed up. Then a group is deleted, the link's topics are altered, and the writes go to the standby and
-back. After the standby's restore, the group must not pass for that cluster's own."""
+"""A group that was deleted must stay so after the standby's restore, though the link's topics have changed."""
 
-import time
+from lib import main
+from revivals import restore_after_a_deletion
 
-from lib import admin, attempt, committed, main, named, need, pair, patiently, until, write
-from linking import await_ready, commit, create_topics, link
-from synchronous import await_zero_loss
-
-
-def switch_to(p, standby):
-    await_ready(standby, "main")
-    await_zero_loss(p)
-    p.command("switchover", standby)
-
-
-def check():
-    with pair("--combined", "--no-link") as p:
-        create_topics(p, "pay")
-        write(p.east, "pay", named("v", 0, 100))
-        link(p, "main", "--topics", "pay")
-        await_ready(p.west, "main")
-        commit(p.east, "billing", "pay", 60)
-        until(lambda: committed(p.west, "billing", "pay") == 60, "the offset crosses")
-        time.sleep(2)
-        p.act("backup", "west")
-        tool = admin(p.east)
-        patiently(lambda: tool.delete_consumer_groups(["billing"])["billing"].result(30))
-        await_ready(p.west, "main")
-        p.command("link alter", p.east, "--topics", "pay", "--topics", "later.*")
-        switch_to(p, p.west)
-        switch_to(p, p.east)
-        await_zero_loss(p)
-
-        p.act("restore", "west")
-        p.act("start", "west")
-        replace = (
-            "link",
-            "replace-standby",
-            "--bootstrap-server",
-            p.east,
-            "--writer",
-            p.layout["clusters"]["east"]["peer"],
-        )
-        until(lambda: attempt(*replace).returncode == 0, "the standby is replaced")
-        p.command("rejoin", p.west)
-        switch_to(p, p.west)
-        offset = committed(p.west, "billing", "pay")
-        need(offset < 0, f"the deleted group is back at {offset}")
-        return "the group stays deleted"
-
-
-main(check)
+main(restore_after_a_deletion)
