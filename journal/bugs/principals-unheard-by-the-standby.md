@@ -9,7 +9,7 @@ Only the failover policy was waited for. A promoted standby also goes by its own
 
 ## Fix
 
-The command, and its repetition, fail until an armed standby has them. A pause and a throttle still succeed, since they matter only while the standby hears the writer. A repeated `link apply` finds nothing to change, and succeeds.
+The command, and its repetition, fail until an armed standby has them. A pause and a throttle still succeed, since they matter only while the standby hears the writer. A repeated `link apply` [does so too](repeated-apply-confirms-an-unheard-mode.md).
 
 ## Test
 

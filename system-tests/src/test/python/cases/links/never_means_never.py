@@ -4,6 +4,7 @@ that is not in force."""
 import json
 import os
 import signal
+from pathlib import Path
 
 from lib import attempt, expect, main, pair, until
 from nodes import Log, acknowledged, begin, checked, pids, restart
@@ -52,6 +53,11 @@ def change_unheard(p):
     expect_refusal(p, "the standby has not heard", "--mode", "sync")
     for _ in range(2):
         expect_refusal(p, "the standby has not heard", "--exclude-principals", "auditor")
+    for setting in "mode: sync", "exclude-principals: auditor":
+        file = Path(p.folder, "links.yaml")
+        file.write_text(f"links: [{{link: main, {setting}}}]")
+        done = attempt("link", "apply", "--bootstrap-server", p.east, "-f", file)
+        expect("the standby has not heard" in done.stderr, f"link apply of {setting}: {done.stdout} {done.stderr}")
     p.act("heal", "east")
 
 

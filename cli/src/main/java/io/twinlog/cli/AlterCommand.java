@@ -79,7 +79,7 @@ final class AlterCommand extends ClusterCommand {
 
     @Override
     protected void run(Remote cluster) {
-        Checked checked = check(cluster, true);
+        Checked checked = check(cluster);
         Preview preview = checked.preview();
         if (dryRun) {
             ObjectNode json = Json.TEXT.valueToTree(preview);
@@ -96,13 +96,12 @@ final class AlterCommand extends ClusterCommand {
         output.result(cost.addTo(LinkText.json(info, cluster)), () -> LinkText.of(info, cluster) + cost.text());
     }
 
-    /** @param typed whether the operator has named each setting, and so means it even if it is stored already */
-    Checked check(Remote cluster, boolean typed) {
+    Checked check(Remote cluster) {
         LinkInfo before = cluster.ask(new Operator.DescribeLink(options.link()));
         LinkSpec now = before.link().spec();
         var naming = new ClusterNames.NameClusters(now.name(), name, peerName);
         policy.check(cluster, before.link());
-        AlterLink alter = alteration(now, typed);
+        AlterLink alter = alteration(now);
         Preview found = cluster.ask(new LinkChecks.PreviewAlter(alter));
         List<String> changes = new ArrayList<>(found.changes());
         changes.addAll(SpecChanges.between(
@@ -139,19 +138,18 @@ final class AlterCommand extends ClusterCommand {
                 : WriteCost.of(cluster, info.link().spec());
     }
 
-    private AlterLink alteration(LinkSpec now, boolean typed) {
+    /** Principals and listeners are sent even if they are stored already, since the standby may not have heard. */
+    private AlterLink alteration(LinkSpec now) {
         NameFilter principals = filters.principals(now.principals());
         List<String> listeners = filters.followingListeners(now.followingListeners());
         return new AlterLink(
                 now.name(),
                 ifChanged(now.topics(), filters.topics(now.topics())),
                 ifChanged(now.groups(), filters.groups(now.groups())),
-                typed && (filters.principals != null || filters.excludedPrincipals != null)
+                filters.principals != null || filters.excludedPrincipals != null
                         ? principals
                         : ifChanged(now.principals(), principals),
-                typed && filters.followingListeners != null
-                        ? listeners
-                        : ifChanged(now.followingListeners(), listeners),
+                filters.followingListeners != null ? listeners : ifChanged(now.followingListeners(), listeners),
                 peer == null ? null : peer.list(),
                 witness,
                 peerWitness == null ? witness : peerWitness,

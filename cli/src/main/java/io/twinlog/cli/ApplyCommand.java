@@ -52,12 +52,15 @@ final class ApplyCommand extends ClusterCommand {
                 .forEach(entry -> unmatched.put(entry.link(), entry));
         Result result = new Result(dryRun, new ArrayList<>(), new ArrayList<>());
         Map<String, LinkPlan> plans = new LinkedHashMap<>();
+        List<LinkPlan> unchanged = new ArrayList<>();
         for (LinkEntry entry : wanted) {
             LinkPlan plan = new LinkPlan(cluster, entry, commonFlags());
             plan.check(unmatched.remove(entry.link()));
             plan.changes.forEach(change -> result.changes().add(new Line(entry.link(), change)));
             plan.notes.forEach(note -> result.notes().add(new Line(entry.link(), note)));
-            if (!plan.changes.isEmpty()) {
+            if (plan.changes.isEmpty()) {
+                unchanged.add(plan);
+            } else {
                 plans.values().forEach(plan::checkApart);
                 plans.put(entry.link(), plan);
             }
@@ -71,6 +74,7 @@ final class ApplyCommand extends ClusterCommand {
                 plan.carryOut();
                 output.progress("Applied link '" + link + "'.");
             });
+            unchanged.forEach(LinkPlan::confirm);
         }
         output.result(result, () -> lines(result.changes()) + lines(result.notes()) + ending(result));
     }

@@ -8,6 +8,7 @@ import io.twinlog.core.ErrorCode;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.call.LinkChecks.Preview;
 import io.twinlog.core.link.NameFilter;
+import io.twinlog.core.link.Phase;
 import io.twinlog.core.sync.LinkRules;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -34,6 +35,7 @@ final class LinkPlan {
     private final List<String> gainedTopics = new ArrayList<>();
     private final Map<String, Object> settings = new HashMap<>();
     private Runnable order = () -> {};
+    private boolean writes;
 
     /** @param common the flags that both commands take from the operator */
     LinkPlan(Remote cluster, LinkEntry wanted, List<String> common) {
@@ -88,6 +90,13 @@ final class LinkPlan {
 
     void carryOut() {
         order.run();
+    }
+
+    /** For a plan without changes. An earlier run may have stored them on the writer, and failed before the standby heard. */
+    void confirm() {
+        if (writes) {
+            order.run();
+        }
     }
 
     private void checkCreation() {
@@ -145,10 +154,12 @@ final class LinkPlan {
             add("peer-name", wanted.cluster(there).get(NAME));
         }
         AlterCommand alter = Twinlog.parsed(new AlterCommand(), flags);
-        AlterCommand.Checked checked = alter.check(cluster, false);
+        AlterCommand.Checked checked = alter.check(cluster);
         alter.refuseInUse(checked);
         describe(checked.preview());
         order = () -> alter.carryOut(cluster, checked);
+        writes = checked.before().link().phase() == Phase.WRITING
+                && checked.before().link().state().change() == null;
     }
 
     private void describe(Preview preview) {
