@@ -34,6 +34,9 @@ final class Pilot {
     @Nullable
     Approach approach;
 
+    /** The last switchover that was ordered during a first copy. */
+    FlipOrders.@Nullable Ordered duringFirstCopy;
+
     private final Site site;
     private final UUID id;
     private final Driver.Archive archive;

@@ -41,6 +41,21 @@ class JoiningTest extends SynchronousStories {
         assertThat(world.west.link().spec().topics()).isEqualTo(SimOperator.topics(2));
     }
 
+    /** A command sends its order again when the answer is slow. */
+    @Test
+    void eachRepeatOfAnOrderHearsWhatWasLeftBehind() {
+        addTopics(120_000);
+        var command = new Operator.StartFlip(null, Kind.SWITCHOVER, false, 30_000, false).withId(world.randomId());
+        world.network.enter(world.west, command, (ok, no) -> {});
+        world.clock.runFor(5000);
+
+        for (int repeat = 0; repeat < 2; repeat++) {
+            assertThat(((Operator.Progress) ask(world.west, command)).leftBehind())
+                    .containsExactly("x");
+        }
+        runUntil(() -> world.west.link().phase() == Phase.WRITING);
+    }
+
     @Test
     void aTopicThatTheStandbyHasIsCopiedOutsideThePromiseToo() {
         ask(world.east, selecting(2));
