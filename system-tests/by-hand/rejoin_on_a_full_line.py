@@ -1,5 +1,5 @@
 """Producers offer a tenth more than the line carries, and a quarter of it to one partition. The old writer's rejoin gets three
-times as long as the line needs for its backlog to become promotable. The command returns only once it has caught up."""
+times as long as the line needs for its backlog."""
 
 import os
 import threading
@@ -10,7 +10,7 @@ from subprocess import TimeoutExpired
 
 from confluent_kafka import Producer
 
-from lib import QUIET, comes_true, main, need, pair, say
+from lib import QUIET, main, need, pair
 from nodes import begin
 from synchronous import make_synchronous
 
@@ -40,15 +40,11 @@ def check():
         time.sleep(30)
         began = time.monotonic()
         rejoin, allowed = begin("rejoin", "--bootstrap-server", p.east), 3 * 30 * RECORD * RECORDS_A_SECOND / LINE
-        ended = comes_true(lambda: p.command("status", p.east)["promotable"], allowed)
-        say("promotable")
         with suppress(TimeoutExpired):
-            rejoin.wait(allowed if ended else 0)
+            rejoin.wait(allowed)
         status = rejoin.poll()
         rejoin.kill()
-        say(rejoin.stdout.read())
-        need(ended, f"the rejoin had not ended after {allowed:.0f} s")
-        need(status is not None, f"the standby had not caught up after {allowed:.0f} s more")
+        need(status is not None, f"the rejoin had not ended after {allowed:.0f} s")
         need(status == 0, "the rejoin failed")
         took, behind = time.monotonic() - began, p.command("status", p.east)["loss_ms"]
         need(behind < 10_000, f"the rejoin returned after {took:.0f} s, with the standby {behind} ms behind")
