@@ -197,6 +197,60 @@ The refusal of G7 and C6 now also lasts through later flips.
 | K8, K9 | A drained topic is now kept. On Kafka 4.3 a restored group can get a namesake's lower offset, and read again |
 | O3, O8 | A kept copy's size of zero is shown as `null`. A lossless failover's webhook `id` has a suffix, so a withdrawn verdict comes under another |
 
+## The last changes
+
+A fourth model that wrote none of them read 157b4def to aa6e561e, and ran nothing. `Tears.beyond` then got the form that it asked for.
+
+### Tests
+
+| Test | Change | Verdict |
+|---|---|---|
+| The drill's `Tears.beyond` (995a634e) | After a drill failed, an out-of-range answer is judged by the log's end, not by its time | **Looser.** It is right for a log that is still short, and stricter during an election. But after the old window it also excuses a false answer for 10 s once the log has regrown, and for ever if it regrew only by markers or sends with no known offset. To restore it, ask there for proof that the log was short |
+| `rejoin_on_a_full_line`, by hand | No longer an expected failure. The command got 99 s to be promotable, and 99 s more to return | It was **looser in time,** since it had 99 s in all. aa6e561e restores that limit, so it is now stricter |
+| `timed_out_deletion` (new, then changed in 410091e2) | It waits 30 s, not 10, and the line is cut before the deletion | **Looser** than its first form. No test is left in which the standby has stored the deletion and the line heals |
+| `move_between_disks`, `rehearsal_without_the_writer` (410091e2) | The first cuts the moved log back by hand. The second runs with `never` and a longer transaction timeout | As strict in what they assert. The second asks more than the script by hand that it replaces, but no longer on a default link |
+| `librdkafka_leaves_an_isolated_writer`, by hand | It accepts no standing producer. A new form with logins accepts one, in one call | Stricter |
+| `share_group_has_the_name` | The switchover must be refused, and then keep both commits. The expected failure moves to a failover | Stricter, given that a refusal now stands in for the loss |
+| `misleading_answers` | Two answers are now required, and their remainders are expected to fail. The member follows the flip, and is paused until a second into the description | Stricter. A slower member has no expected failure |
+| `late_lifting` | An abort and a second migration come before the cut-over, and a second backup is restored | Stricter. The new migration inherits the given-up fence, so the first backup still tests it |
+| `from_the_survivor` | A purge must leave the partial range, and take it with `--partial` | Stricter |
+| `SuccessionTest` and its model | Two expected failures are now required to pass, and their seeds must fail without each fix. The model's first point waits as the product's now does | Stricter. One new expected failure names a single seed, beyond the default 30,000 |
+| `failed_deletion_at_a_failover`, `unknown_setting_at_a_switchover`, `SentPagesTest`, `OwnTopicsDenialTest` | Each expected failure moves to what its fix leaves | As strict or stricter. The first requires its old form only with `CONTROL=1` |
+| The other changed tests and support files | Added steps, new arguments, moved helpers, and one expected failure less | As strict or stricter |
+
+### Promises
+
+| Promise | Now |
+|---|---|
+| F1, F3, K5 | A switchover waits up to 45 s for added topics. It is refused for a permission that the standby cannot apply, or a share group that has a mirrored group's name |
+| G2, S2 | A failover still loses that group's offsets. A member that needs over 5.5 s to follow a lossless flip can lose its partitions |
+| B7, N5 | `rejoin` returns only within 5 s of the writer, and fails if the backlog has not shrunk for a minute |
+| Q10, K10, N5 | A purge keeps partial ranges without `--partial`. `link apply` fails until the standby has heard, even with nothing to change |
+| C1, C2, C5, C6 | Connect needs four more settings for a silent region, and a restart of failed tasks after any failover. About 1 in 1,000 transactional librdkafka producers with SASL stands still. Late aiokafka and kafka-python members need a restart |
+| S1, S2 | After a deletion of records times out, the writer withholds them and later deletes them. A new leader or a follower can still serve them before a lossless failover deletes them |
+| S5 | While degraded, version 1 transactions wait for the writer's disks, up to 5 s for each marker |
+| T2 | Narrower breaches: a degraded link loses no version 1 marker with the power, and a dead instance's part is committed only after a further election or compaction |
+| T1 | The stall that loses a librdkafka batch is given as 3 s or 300 ms, and transactions are no longer named as the remedy. An idle producer whose ID a migration brings is fenced, or its sends fail |
+| K3 | A setting that the standby's Kafka lacks returns with the way back, unless that cluster is upgraded first |
+| K8, K9, O3 | A restore returns the offsets of consumer groups that do not cross, but not of such share groups, and can revive a just-deleted group. `loss_ms` is unknown until the topic is copied |
+| W1, R5, U3 | A replaced witness must be listed in `former.witnesses`, or a backup can get its leases. Release 0.5.0 does not know that key |
+| R4 | Keeping the standby's history makes the whole failover lossy if it has followed a topic that allows unclean elections |
+| H1 | Whole again: with the writer dead, a clone has the last commits |
+| M3, M4 | A restored destination can lift the fence of a source without ACLs. A late fence is no longer lifted once any cut-over from that source has opened |
+| A2, U6 | With the agent removed, the quarantine is open under `allow.everyone.if.no.acl.found`, and no longer to a grant on `*` |
+| G1 | After the writer's unclean election a group can start over, which is now listed as stock Kafka's behaviour |
+
+### Arguments
+
+| Row | Verdict | Left to try |
+|---|---|---|
+| K30 | Holds against ignoring followers' reboots, since this broker led. Nothing was built, and the other proposal is not answered. Groups read again and lose nothing | Let the operator choose to withhold the later offsets |
+| K102 | Holds as a choice, not as a proof. One cure works and is refused for its cost; the other would only narrow the race. Neither seed loses a record | Use the hidden kind of range; have the leader ask every follower before it truncates |
+| K41 | Does not hold. The new objections are about order and size, and records are still stored twice | Remember the replayed sequences, refuse such a retry retriably while the replay is unfinished, and answer it as a repeat afterwards |
+| K53 | The attempt was real, and shows that two promises conflict. But it cost only availability, and the rules say to keep such a fix | Keep the wait for a start that fences somebody, and record its cost |
+| K144 | Holds as a failed attempt: it breaks idle producers in plain use, and stock Kafka loses the record too. That no fix exists is not shown | Ask the former leader whether it refused an earlier batch of that producer, and refuse for good only then |
+| The throttle | Holds as a choice: nothing is lost or answered wrongly. Nothing more was built, and L8 stays broken by one burst | Allow a throttled copy one request at a time only until its first answers have been counted |
+
 ## What 0.5.0 had narrowed or loosened
 
 | Row | What had changed | Today | Why |

@@ -93,7 +93,7 @@ The rows about loosened checks are [with the changed tests](changed-tests-0.5.1.
 | K85 | mended | In the simulation only, [open-after-a-torn-election](bugs/open-after-a-torn-election.md) | LogSimulationTest, seed 4079516 |
 | K86 | mended | Earlier: the switchover gives up in 2 s, [switchover-waits-for-share-state](bugs/switchover-waits-for-share-state.md) | share_state_away_at_a_switchover.py |
 | K87 | no fix can exist | [A broker that can confirm no pin cannot know that it was replaced](pinning-the-witness.md), unless every change of pin waits for dead brokers | `PIN_NEVER_LAPSES` |
-| K88 | refuted | It showed again, and was traced: the answers were true, and the checker's rule was wrong, [out-of-range-after-two-elections](bugs/out-of-range-after-two-elections.md) | TearsTest, by-hand/two_unclean_elections.py |
+| K88 | refuted in part | It showed again. 15 of 24 answers are proven true, and the rest were probably on their way as the log regrew, [out-of-range-after-two-elections](bugs/out-of-range-after-two-elections.md) | TearsTest, by-hand/two_unclean_elections.py |
 | K89 | mended | [coordinators-epoch-moves-at-a-start](bugs/coordinators-epoch-moves-at-a-start.md) | In its file |
 | K92 | attempted and failed | A member that stops at a take-back is reproduced, and looks like K114. The pipeline and the lost partitions were not staged ([librdkafka-locks-up-at-a-dead-leader](bugs/librdkafka-locks-up-at-a-dead-leader.md)) | XF by-hand/readers_at_a_take_back |
 | K94 | not reproduced | Three more runs of the failing command passed. Its suspected cause [is mended](bugs/marker-overtakes-a-write.md) | none |

@@ -39,7 +39,7 @@ It is **not passed**: these ran beside other work, at loads of 100 to 360, and n
 |---|---|---|
 | `main-job` 8007, `power-loss` 8008, `chaos-small` 8001 to 8003 | 7c1f059c | Passed |
 | `chaos-small` 8006, on Kafka 4.3 | 7c1f059c | Failed on [a late marker](bugs/marker-overtakes-a-write.md), which is mended |
-| `chaos-small` 8004, secured | 7c1f059c, 157b4def | Failed twice: first on that marker, then on [a wrong rule of the checker](bugs/out-of-range-after-two-elections.md). Both times [transactions timed out](bugs/timed-out-across-two-elections.md) too |
+| `chaos-small` 8004, secured | 7c1f059c, 157b4def | Failed twice: first on that marker, then on [late answers that offsets were out of range](bugs/out-of-range-after-two-elections.md). Both times [transactions timed out](bugs/timed-out-across-two-elections.md) too |
 | [The finders' 81 scripts](finders-scripts-0.5.1.md) | 7c1f059c | 76 passed. Three need `link.id=none`, one rejects a right refusal, and apps-6 failed, which is now mended |
 | A loaded upgrade from 0.5.0, with flips half-way | c5881988 | Passed: 44,355 records and 4,353 commits |
 | A tester's own upgrade, with restores | 157b4def | 222,431 records: none lost outside a lossy failover, doubled, torn or skipped |

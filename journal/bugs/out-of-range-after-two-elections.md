@@ -1,7 +1,7 @@
 # Groups read again from offset 0 after two unclean elections
 
 IDs: 0.5.0 K88
-State: traced; the answers were true, and the drill's checker was wrong
+State: traced; 15 of 24 answers are proven true, and the other nine were probably true when they left the broker
 Found by: a model's [last check of 0.5.0](../last-check-0.5.md#on-the-final-code), in `chaos-small` with seed 8001. It showed again on 157b4def, in the secured drill with seed 8004
 
 ## How it showed
@@ -27,8 +27,12 @@ One guess was wrong: that a doubted log keeps the group waiting until the line i
 
 ## Fix
 
-`Tears.beyond` now asks whether the answer was true, and not when it came. The position must lie within the tear, and no record that reaches it may have been acknowledged more than 10 s before the answer.
-That is stricter during an election, where any answer used to pass. It is looser afterwards only for a log that is still short. The product is unchanged, so the fix costs nothing.
+`Tears.beyond` also excuses a later answer, on proof that it was true: a record within the tear and below the position was acknowledged after it. The product is unchanged, so the fix costs nothing.
+
+A first form excused any answer unless the log was seen to have regrown. A model that did not write it found that looser, since a log can regrow by markers alone, and asked for this proof.
+
+On the second run's record, nine answers still fail the check. Each was noted at most 1.8 s after the last record below its position was acknowledged, while that client's fetches took 2 to 3 s.
+The record does not say when a fetch was sent, so they cannot be proven, and the rule was not widened for them.
 
 ## Test
 

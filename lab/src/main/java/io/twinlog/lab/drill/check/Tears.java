@@ -36,12 +36,14 @@ final class Tears {
             return sent.sentUs() < fault.electedUs() && sent.doneUs() > fault.startUs();
         }
 
-        /** Whether this record shows that the new history had reached the position, well before that time. */
-        boolean regrew(Sent sent, long position, long atUs) {
-            return sent.acknowledged()
-                    && sent.offset() >= position - 1
-                    && sent.doneUs() > fault.electedUs()
-                    && sent.doneUs() + Excuses.BUFFERED_US < atUs;
+        /** Whether this record shows that the new history was still being filled below the position after that time. */
+        boolean refilled(Sent sent, long position, long atUs) {
+            return tear != UNSEEN
+                    && sent.acknowledged()
+                    && tear.contains(sent.offset())
+                    && sent.offset() < position
+                    && sent.doneUs() > atUs
+                    && atUs > fault.startUs();
         }
 
         /** Whether a client could still have been acting on the discarded history. */
@@ -123,10 +125,7 @@ final class Tears {
     /** Whether a position that counted discarded records may still have lain beyond the log's end at this time. */
     boolean beyond(long position, long atUs, Collection<Sent> sends) {
         return any(e -> e.tear.contains(position - 1)
-                && (e.tear == UNSEEN
-                        ? e.felt(atUs)
-                        : atUs > e.fault.startUs()
-                                && sends.stream().noneMatch(sent -> e.regrew(sent, position, atUs))));
+                && (e.felt(atUs) || sends.stream().anyMatch(sent -> e.refilled(sent, position, atUs))));
     }
 
     /** Whether a group that had committed in a discarded history had to go back to this record. */

@@ -112,20 +112,13 @@ class TearsTest {
     }
 
     @Test
-    void aTornOffsetMayBeOutOfRangeForAsLongAsTheLogIsShort() throws IOException {
+    void aLateAnswerThatAnOffsetIsOutOfRangeNeedsProofThatTheLogWasShort() throws IOException {
         tear(PLAIN, 5, 7);
-        story.store(story.send(PLAIN, PRODUCER, 0, 5, 86));
-        story.events.add(new OutOfRange(PLAIN, GROUP, 7, -1, us(103)));
+        story.events.add(new OutOfRange(PLAIN, GROUP, 7, -1, us(101)));
+        story.assertBroken(Rule.NO_FATAL_ERROR, "offset 7 is outside");
+        story.store(story.send(PLAIN, PRODUCER, 0, 5, 102));
         story.assertPasses();
-    }
-
-    @Test
-    void aTornOffsetIsInRangeOnceTheLogHasReachedItAgain() throws IOException {
-        tear(PLAIN, 5, 7);
-        story.store(story.send(PLAIN, PRODUCER, 0, 5, 86));
-        story.events.add(new OutOfRange(PLAIN, GROUP, 6, -1, us(95)));
-        story.assertPasses();
-        story.events.add(new OutOfRange(PLAIN, GROUP, 6, -1, us(97)));
+        story.events.add(new OutOfRange(PLAIN, GROUP, 6, -1, us(104)));
         story.assertBroken(Rule.NO_FATAL_ERROR, "offset 6 is outside");
     }
 
