@@ -34,4 +34,4 @@ Each such request takes one more round trip and one write to the standby's metad
 ## Test
 
 `links/changes_wait_for_the_standby.py`, which used to require the new start behind the cut line. `links/writer_dies_in_a_deletion.py` has the start that is taken back for a new leader.
-`links/switchover_refuses_a_deletion.py` fails without the question at the cut. `links/timed_out_deletion.py` has the withheld records. `by-hand/failed_deletion_at_a_failover.py` is the expected failure, with a restart.
+`links/switchover_refuses_a_deletion.py` fails without the question at the cut. `links/timed_out_deletion.py` has the withheld records, and `by-hand/stored_deletion_times_out.py` the same once the standby has stored the start. `by-hand/failed_deletion_at_a_failover.py` is the expected failure, with a restart.

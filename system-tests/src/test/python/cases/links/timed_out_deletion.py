@@ -12,7 +12,7 @@ def check():
         p.lag()
         order_deletion(p, 3)
         need(
-            comes_true(lambda: (fetch(p.east, 2), start(p.east)) == (NOT_LEADER, None), 30),
+            comes_true(lambda: (fetch(p.east, 2), start(p.east)) == (NOT_LEADER, None), 10),
             "the writer serves records that a failover would delete",
         )
         need(fetch(p.east, 3) == 0, "the writer withholds the other records too")
