@@ -16,18 +16,33 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Where the commit markers lay that a standby has dropped in following its writer's election. The recovery point keeps the
- * other parts of a commit whose marker it has passed, so a cut must commit this part too.
+ * Where the markers lay that a standby has dropped in following its writer's election. The recovery point keeps the
+ * other parts of a commit whose marker it has passed, so a cut must commit this part too. A dropped abort is noted
+ * for the writer, whose producer's next commit would take those records in.
  */
 public final class DroppedMarkers {
     public static final String KEY = "dropped-markers.";
 
-    /** @param offset the marker's, in its {@code leaderEpoch} */
-    public record Dropped(PartitionId partition, AbortedTransaction commit, long offset, int leaderEpoch) {
+    /**
+     * @param commit the transaction that it ended, also if it {@code aborts}
+     * @param offset the marker's, in its {@code leaderEpoch}
+     */
+    public record Dropped(
+            PartitionId partition, AbortedTransaction commit, long offset, int leaderEpoch, boolean aborts) {
+        /** @param firstEpoch that of its first record. A later leader may have given that offset to another transaction */
+        public boolean ended(AbortedTransaction open, int firstEpoch) {
+            return open.producerId() == commit.producerId()
+                    && open.topic().equals(commit.topic())
+                    && open.partition() == commit.partition()
+                    && open.firstOffset() == commit.firstOffset()
+                    && firstEpoch <= leaderEpoch;
+        }
+
         /** A mark of a later epoch counts wherever it lies: a round moves it only with the commits that wrote its log. */
         boolean isPassedBy(@Nullable Position mark) {
             return mark != null
@@ -47,12 +62,21 @@ public final class DroppedMarkers {
     /** @param undone the log's commits that a truncation to that offset undoes */
     public static List<Dropped> from(UnifiedLog log, long offset, List<AbortedTransaction> undone) {
         Map<Long, AbortedTransaction> open = new HashMap<>();
+        TopicPartition name = log.topicPartition();
+        Map<Long, Long> aborted = Internals.abortedAcross(log, offset);
+        aborted.forEach((producer, first) ->
+                open.put(producer, new AbortedTransaction(producer, -1, name.topic(), name.partition(), first)));
         undone.forEach(commit -> open.put(commit.producerId(), commit));
         List<Dropped> markers = new ArrayList<>();
         Batches.find(log, offset, open.isEmpty() ? offset : log.logEndOffset(), batch -> {
             AbortedTransaction commit = batch.isControlBatch() ? open.remove(batch.producerId()) : null;
             if (commit != null) {
-                markers.add(new Dropped(LinkView.id(log), commit, batch.baseOffset(), batch.partitionLeaderEpoch()));
+                markers.add(new Dropped(
+                        LinkView.id(log),
+                        commit,
+                        batch.baseOffset(),
+                        batch.partitionLeaderEpoch(),
+                        !undone.contains(commit)));
             }
             return open.isEmpty();
         });
@@ -98,12 +122,29 @@ public final class DroppedMarkers {
                 && Batches.find(log, election, cut, batch -> batch.producerId() == producerId) == cut;
     }
 
-    /** A partition that is cut late belongs to the generation before the one that its link writes. */
+    /** On the standby. Leaves out those of a topic that has been made again. */
+    public static List<Dropped> aborts(LinkView view, Link link) {
+        return noted(view, link)
+                .filter(dropped -> {
+                    var topic = view.image().topics().getTopic(dropped.commit().topic());
+                    return dropped.aborts()
+                            && topic != null
+                            && LinkView.id(topic.id())
+                                    .equals(dropped.partition().topic());
+                })
+                .toList();
+    }
+
     private static Stream<Dropped> passed(LinkView view, Coverage coverage, Link link) {
+        return noted(view, link)
+                .filter(dropped -> !dropped.aborts() && dropped.isPassedBy(coverage.marked(link, dropped.partition())));
+    }
+
+    /** A partition that is cut late belongs to the generation before the one that its link writes. */
+    private static Stream<Dropped> noted(LinkView view, Link link) {
         return Attachments.all(view, link, KEY, Stored.class).values().stream()
                 .filter(stored -> stored.generation() == link.state().localBand() - 1)
-                .flatMap(stored -> stored.markers().stream())
-                .filter(dropped -> dropped.isPassedBy(coverage.marked(link, dropped.partition())));
+                .flatMap(stored -> stored.markers().stream());
     }
 
     /** Blocks. The driver removes the notes that no cut can need. */

@@ -1,7 +1,9 @@
 package io.twinlog.agent.producers;
 
 import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.call.Access;
+import io.twinlog.agent.log.DroppedMarkers;
 import io.twinlog.agent.log.Losses;
 import io.twinlog.agent.mirror.writer.Acceptance;
 import io.twinlog.core.Call;
@@ -30,9 +32,19 @@ final class DroppedCommits {
     /** To the standby. */
     record ListDroppedCommits(UUID link) implements Call<Unmarked> {}
 
+    /** To the standby. */
+    record ListDroppedAborts(String link) implements Call<Aborts> {}
+
+    record Aborts(List<DroppedMarkers.Dropped> markers) {}
+
     private DroppedCommits() {}
 
     static void serve(Broker broker) {
+        broker.calls().serve(ListDroppedAborts.class, Access.NODE, (call, caller) -> {
+            LinkView view = broker.view();
+            Link link = view.chosen(call.link());
+            return new Aborts(link.phase().mirrors() ? DroppedMarkers.aborts(view, link) : List.of());
+        });
         broker.calls()
                 .serve(
                         ListDroppedCommits.class,
@@ -63,6 +75,22 @@ final class DroppedCommits {
                     >= ends.getOrDefault(new TopicPartition(one.topic(), one.partition()), Long.MAX_VALUE));
         }
         return commits;
+    }
+
+    /** Blocks. On the writer: the abort markers that the standby has dropped, or empty if it is silent. */
+    static Optional<List<DroppedMarkers.Dropped>> aborts(Broker broker, Link link) {
+        try {
+            return Optional.of(
+                    link.state().arming().bindsWriter()
+                            ? broker.network()
+                                    .await(Address.peer(link.spec()), new ListDroppedAborts(link.name()), TIMEOUT)
+                                    .markers()
+                            : List.of());
+        } catch (NoAnswer silence) {
+            return Optional.empty();
+        } catch (Refusal earlierRelease) {
+            return Optional.of(List.of());
+        }
     }
 
     /** Blocks. On the writer: those of both clusters, or empty if the standby is silent. */

@@ -6,6 +6,7 @@ import io.twinlog.agent.broker.Health;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.broker.Openings;
 import io.twinlog.agent.broker.Protections;
+import io.twinlog.agent.log.DroppedMarkers.Dropped;
 import io.twinlog.agent.log.Internals;
 import io.twinlog.agent.log.Leader;
 import io.twinlog.agent.log.Losses;
@@ -118,6 +119,11 @@ public final class LostMarkers {
                         .map(ProducerStateEntry::lastDataOffset)
                         .orElse(-1L);
             }
+        }
+
+        boolean wasEndedBy(Dropped marker) {
+            return marker.ended(open, epochAt(leader.log(), open.firstOffset()))
+                    && epochAt(leader.log(), lastOffset) <= marker.leaderEpoch();
         }
 
         Optional<ProducerState> producer() {
@@ -346,12 +352,15 @@ public final class LostMarkers {
                 .filter(suspect -> !broker.service(LostTails.class).mayReturn(link, suspect.leader.name()))
                 .collect(Collectors.toSet());
         Optional<Set<AbortedTransaction>> commits = DroppedCommits.all(broker, link);
+        Optional<List<Dropped>> aborts = commits.flatMap(answered -> DroppedCommits.aborts(broker, link));
         boolean awaited = broker.service(Protections.class).holding(link) == Protections.Holding.EVERYTHING;
         for (Suspect suspect : unclear) {
             if (commits.orElse(Set.of()).contains(suspect.open)) {
                 end(suspect, link, true);
+            } else if (aborts.orElse(List.of()).stream().anyMatch(suspect::wasEndedBy)) {
+                end(suspect, link, false);
             } else if (suspect.stage.hangs
-                    || (commits.isPresent() && followed.contains(suspect))
+                    || (aborts.isPresent() && followed.contains(suspect))
                     || (!awaited && System.nanoTime() - suspect.dueNanos > STANDBY_WAIT.toNanos())) {
                 leave(suspect);
             }

@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 
 class DroppedMarkersTest {
     private static final Dropped AT_20 =
-            new Dropped(new PartitionId(new UUID(0, 1), 0), new AbortedTransaction(7, 0, "topic", 0, 10), 20, 5);
+            new Dropped(new PartitionId(new UUID(0, 1), 0), new AbortedTransaction(7, 0, "topic", 0, 10), 20, 5, false);
 
     @Test
     void aCommitBeyondThePointIsAbortedLikeItsOtherParts() {
@@ -25,6 +25,12 @@ class DroppedMarkersTest {
     void thePointKeepsOneThatItPassedBeforeOrAfterTheElection() {
         assertThat(AT_20.isPassedBy(new Position(21, 5))).isTrue();
         assertThat(AT_20.isPassedBy(new Position(15, 6))).isTrue();
+    }
+
+    @Test
+    void aLaterTransactionAtTheSameOffsetIsNotTheOneThatItEnded() {
+        assertThat(AT_20.ended(AT_20.commit(), 5)).isTrue();
+        assertThat(AT_20.ended(AT_20.commit(), 6)).isFalse();
     }
 
     @Test

@@ -122,7 +122,9 @@ final class Truncator {
 
     /** A failover has aborted what an earlier writer's suffix commits, and an accepted restore has given it up. */
     private Stream<DroppedMarkers.Dropped> droppedMarkers(Link link, Plan plan, List<AbortedTransaction> undone) {
-        if (undone.isEmpty() || Acceptance.of(broker.view(), link).stage() != Acceptance.Stage.DONE) {
+        if (!plan.hasSuffix()
+                || plan.copy().shadow != null
+                || Acceptance.of(broker.view(), link).stage() != Acceptance.Stage.DONE) {
             return Stream.empty();
         }
         Leader leader = plan.copy().leader;
