@@ -22,7 +22,7 @@ All were judged by reasoning.
 
 Under version 2 the epoch tells. Under version 1 it may be any transaction of that epoch which listed the partition. So the coordinator's log proves an outcome only if it has them all, cannot have lost its own end, and they all ended alike.
 
-The standby's note of a dropped commit marker decides the rest. It is not used after an accepted restore, which gives up the commit's other parts and its decision.
+The standby's note of a dropped marker, of a commit or [an abort](bugs/dropped-abort-is-committed.md), decides the rest. It is not used after an accepted restore, which gives up the commit's other parts and its decision.
 
 ## Wrong guesses
 
@@ -67,10 +67,10 @@ A commit that straddles any election or switchover joins the recovery point only
 ## Left
 
 - A version 1 marker without the standby's note is not written again if its epoch has had both outcomes in the partition, has a transaction under way there, or began before a flip or a compaction of its coordinator's log.
-  Nor is it after a loss of power, which may have shortened that log too; only an asynchronous link loses one so. The history names it, and `check` fails while it hangs. Its producer's next transaction takes it in, and a lossless failover aborts it.
+  Nor is it after a loss of power, which may have shortened that log too. On a synchronous link such a marker has either crossed or been synced. The history names it, and `check` fails while it hangs. Its producer's next transaction takes it in, and a lossless failover aborts it.
   `version_1_marker_that_never_crossed.py` is the expected failure of both.
 - A lossless failover [can still commit](bugs/epoch-issued-twice.md) a dead version 2 instance's part, if its coordinator's log issued the epoch twice and then had another election. `check` fails beforehand.
-- The standby notes no dropped abort markers, and none of offsets.
+- The standby notes no dropped markers of offsets.
 - A loss that the disks do not show, and that nobody chose, is found only when the standby compares. The producer may have written by then.
 - A writer that has no standby yet stores no doubt, so a second election before the repair ends the hold.
 - A version 1 transaction that lost nothing can be named as `unproven` too, if it was open at such an election or restore. Nothing tells it from one that has taken an earlier one in, so the event only says that a marker may have been lost.

@@ -33,5 +33,5 @@ Nor does this keep the records of a transaction whose markers were still on thei
 ## Cost
 
 While a link is degraded, paused or unarmed, each request for version 1 markers waits for a call to each replica and a sync there. Unlinked transactions in the same request wait with it.
-On a paused link with three replicas, one librdkafka producer's transaction over 12 partitions took a median of 80 ms before and 74 ms after, in one run each. That disk syncs in 0.25 ms; a slow one will show.
+On a paused link with three replicas, one librdkafka producer's transaction over 12 partitions took a median of 148 ms before and 156 ms after, in one run each on an overloaded machine. That disk syncs in 0.25 ms; a slow one will show.
 The sandbox's `power-loss` goes by Kafka's checkpoint, so it takes synced markers unless `log.flush.offset.checkpoint.interval.ms` is short.
