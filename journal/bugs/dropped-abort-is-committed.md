@@ -1,5 +1,6 @@
 # An aborted record became visible after the standby had dropped its abort marker
 
+IDs: seams-1
 State: fixed; open if the standby is silent for 10 s after it has followed, on a link that may degrade
 Found by: a model testing the seams between this release's fixes
 

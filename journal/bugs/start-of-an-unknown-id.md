@@ -27,6 +27,8 @@ That remainder has no fix within the promises. The new writer has the same bytes
 | That start waits for the link too | An isolated writer cannot degrade, so its unlinked applications could not start again. They must not wait for a link. With it, librdkafka could not start within 60 s in `unlinked_beside_a_lost_link.py`, where the link waits for a standby that is cut off |
 | A failover fences every ID that last wrote outside the links | Unlinked transactions raise the epoch unseen, so it must fence the live instance too, even if there was no start. After a lossless failover no producer may need a restart |
 
+The first rule costs only availability, and a fix is otherwise kept at that price. It was left out because the promise that unlinked applications wait for no link was not to change in this release.
+
 ## Test
 
 `cases/producers/lossless_on_a_link_of_some_topics.py` and `start_beside_two_links.py`. `start_beside_a_paused_link.py` has the degraded link, and `start_that_crossed_elsewhere.py` the other shadow.
