@@ -1,7 +1,7 @@
 # A degraded writer's loss of power took a version 1 marker, and tore its commit
 
 IDs: 0.5.0 K42, K43
-State: fixed for a loss of power on a synchronous link; open for an unclean election, a restore and an asynchronous link
+State: fixed for a loss of power on a synchronous link, once the marker was answered; open for an unclean election, a restore and an asynchronous link
 Found by: a model's independent check of 238cfea3
 
 ## How it showed
@@ -24,7 +24,7 @@ A replica that does not answer within 5 s is passed over.
 | Stay degraded while such a part hangs | The lossy failover aborts it too, and loses acknowledged records besides |
 
 So a failover that aborts such a part is still called lossless. `check` fails beforehand, and the history has it as `hanging`.
-Nor does this keep the records of a transaction whose markers were still on their way.
+Nor does this help [a transaction whose markers were still on their way](adding-lost-with-the-power.md).
 
 ## Test
 
