@@ -19,6 +19,7 @@ If the topic will cross, it then calls the other cluster, which sets the offsets
 A group that Kafka has removed meanwhile is marked as that cluster's own again, or it would come back as a mirrored one and have its commits refused.
 
 The call comes after the topic is made. Before it, a restore that failed would leave offsets there for any later topic of that name.
+A model testing this fix restored a topic as a cut line healed. The standby had yet to set its copy aside, found none, and answered that all was done. It now waits for that, and fails after 8 s.
 
 **Left:** if the other cluster does not answer, the restore goes on, and it and `history` say so. Waiting would leave no way to restore after a region is lost.
 A share group that does not cross has no offsets in either log, and Kafka deletes its state with the topic. No fix was built for that.

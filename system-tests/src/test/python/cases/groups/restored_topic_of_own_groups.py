@@ -1,6 +1,8 @@
 """Groups that do not cross get their offsets back with a deleted topic, each on its own cluster: one that the link
 excludes, and one that reads only the standby. The first topic is restored from the standby's copy, the second from the
-writer's."""
+writer's. The third is restored as a cut line heals, before the standby has heard of its deletion."""
+
+import threading
 
 from deleting import kept_copies
 from lib import admin, committed, main, named, need, pair, patiently, until, write
@@ -17,7 +19,7 @@ def delete(p, topic):
 def check():
     with pair("--combined", "--set", "auto.create.topics.enable=false") as p:
         p.command("link alter", p.east, "--exclude-groups", "excluded")
-        p.topics(first=1, second=1)
+        p.topics(first=1, second=1, third=1)
         due = {(p.east, "mirrored"): 10, (p.east, "excluded"): 20, (p.west, "excluded"): 30, (p.west, "reader"): 40}
 
         def need_offsets(topic):
@@ -26,7 +28,7 @@ def check():
             need(found == list(due.values()), f"in {topic}, the offsets {list(due.values())} came back as {found}")
 
         admin_of = {at: admin(at) for at in (p.east, p.west)}
-        for topic in ("first", "second"):
+        for topic in ("first", "second", "third"):
             write(p.east, topic, named("order", 0, 50))
             for (at, group), offset in due.items():
                 patiently(lambda: commit(at, group, topic, offset))
@@ -48,6 +50,17 @@ def check():
         await_zero_loss(p)
         need_offsets("second")
         commit(p.west, "reader", "second", 41)
+
+        p.lag()
+        write(p.east, "third", ["late"])
+        admin_of[p.east].delete_topics(["third"])["third"].result(60)
+        healing = threading.Timer(3, p.act, ["heal", "east"])
+        healing.start()
+        answer = p.command("link restore-topic", p.east, "--topic", "third")
+        healing.join()
+        await_zero_loss(p)
+        if not answer["from"]["omission"]:
+            need_offsets("third")
         return "each group has its own offset again"
 
 
