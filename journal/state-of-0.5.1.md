@@ -9,7 +9,8 @@ Every set of new testers found new bugs, the last one too. So more are to be exp
 
 On a default link:
 
-1. A degraded writer's unclean election or restore [can tear a version 1 commit](lost-markers.md#left), as on stock Kafka (K42, K43). A rarer form [commits a dead version 2 instance's part](bugs/epoch-issued-twice.md).
+1. A degraded writer's loss of power [can tear a commit of its last seconds, or show aborted records](bugs/adding-lost-with-the-power.md), in both versions. It was found last, and no fix was tried.
+   Its unclean election or restore [can tear a version 1 commit](lost-markers.md#left), as on stock Kafka (K42, K43). A rarer form [commits a dead version 2 instance's part](bugs/epoch-issued-twice.md).
 2. A stalled librdkafka thread [can lose its first batch](bugs/overtaking-batches.md), as on stock Kafka (K144).
 3. Two writers after a restore behind a cut line, [without `link.id` or `former.witnesses`](bugs/backups-older-than-the-link.md), or [from a snapshot that looks like a restart](bugs/backup-before-a-change-of-topics.md) (K44 to K46, K157).
 4. A failover loses the commits of [a share group's namesake](bugs/bare-share-group-keeps-its-name.md). `restore-topic` loses [the place of a share group that does not cross](bugs/restore-forgets-own-groups.md).
@@ -19,7 +20,7 @@ On a default link:
 
 After a lossy failover: K18, the rest of K11 and K23, K28, K30 and K41.
 
-A fix may still exist, and was not built, for K30, K41, K102, Connect's stalls, the overdrawn throttle, and a backup of an earlier link.
+A fix may still exist, and was not built, for the first of these, K30, K41, K102, K144, Connect's stalls, the overdrawn throttle, and a backup of an earlier link.
 
 ## Never traced
 
@@ -29,7 +30,10 @@ A fix may still exist, and was not built, for K30, K41, K102, Connect's stalls, 
 - `rewound_groups` once named another link's groups. A standby's direct listener once described a share group's offsets from its own last turn as the writer.
 - One librdkafka producer stored a record twice in an unlinked topic after its whole cluster was killed. No control ran on stock Kafka.
 
-The leads are with [clients](leads-of-clients-0.5.1.md), [logs](leads-of-logs-0.5.1.md), [protection](leads-of-protection.md) and [migration](bugs/leads-on-migration-and-monitoring.md).
+By reading only: a mark of a later epoch always counts as past a dropped marker, which could commit one part of a half-written commit if the transaction log had an unclean election too.
+`rejoin` skips its wait if its first look at the status fails. A clone lets an unmarked transactional offset override a later plain commit.
+
+The other leads are with [clients](leads-of-clients-0.5.1.md), [logs](leads-of-logs-0.5.1.md), [protection](leads-of-protection.md) and [migration](bugs/leads-on-migration-and-monitoring.md).
 
 ## The last check
 
@@ -47,6 +51,8 @@ It is **not passed**: these ran beside other work, at loads of 100 to 360, and n
 | Connect, Streams and librdkafka on two opposite links | 157b4def | 77,000 records and 18,800 transactions through 30 flips: none torn, doubled or skipped |
 | Both simulations | Every run of the suite | Passed |
 
+The 20 scripts on protection and the 20 on migration ran again on some of the last fixes, with the same results.
+The mends of what the last testers of fixes found met no tester, but for one load on [the dropped abort](bugs/dropped-abort-is-committed.md).
 Most new cases have one broker a side, and most ran once or twice. [Other readers](changed-tests-0.5.1.md) checked the tests that changed, and list the promises that read differently.
 
 ## What the fixes cost together
