@@ -199,7 +199,7 @@ The refusal of G7 and C6 now also lasts through later flips.
 
 ## The last changes
 
-A fourth model that wrote none of them read 157b4def to aa6e561e, and ran nothing. `Tears.beyond` then got the form that it asked for.
+A fourth model that wrote none of them read 157b4def to aa6e561e, and ran nothing. `Tears.beyond` then got the form that it asked for. `timed_out_deletion` got its 10 s back, and its first form is `by-hand/stored_deletion_times_out.py`.
 
 ### Tests
 

@@ -82,4 +82,4 @@ The later fixes were not measured together. The first table's ranges all overlap
 
 ## The whole suite
 
-`.ci/run` took 45 minutes on be81123a, 41.5 on 6fd3c228 and 39 on 157b4def. [Its time](suite-time.md#past-40-minutes-again) says what was tried.
+`.ci/run` took 45 minutes on be81123a, 41.5 on 6fd3c228 and 39 on 157b4def. On 410091e2, beside other work, a case failed on [a race at a broker's start](bugs/emptied-broker-is-not-elected.md). [Its time](suite-time.md#past-40-minutes-again) says what was tried.

@@ -1,5 +1,6 @@
 # A degraded writer's loss of power can give its last transactions the outcome of the next
 
+IDs: seams-2
 State: open
 Found by: a model testing the seams between this release's fixes
 
