@@ -1,7 +1,7 @@
 # What became of 0.5.0's known bugs
 
 K numbers are rows of the list of 0.5.0's known bugs. The models that worked on each row gave its outcome. XF is an expected failure.
-[A second reader](arguments-checked-0.5.1.md) checked the new arguments, and names eleven rows that still have a safe fix to try, whatever this table says.
+[A second reader](arguments-checked-0.5.1.md) checked the new arguments. [The last reading](changed-tests-0.5.1.md#arguments) names six rows that still have a fix to try, whatever this table says.
 The rows about loosened checks are [with the changed tests](changed-tests-0.5.1.md). [The state of 0.5.1](state-of-0.5.1.md) has the other failures that were never traced.
 
 | Row | Outcome | Why | Test |

@@ -20,7 +20,7 @@ On a default link:
 
 After a lossy failover: K18, the rest of K11 and K23, K28, K30 and K41.
 
-A fix may still exist, and was not built, for the first of these, K30, K41, K102, K144, Connect's stalls, the overdrawn throttle, and a backup of an earlier link.
+A fix may still exist, and was not built, for the first of these, K30, K41, K53, K102, K144, Connect's stalls, the overdrawn throttle, and a backup of an earlier link.
 
 ## Never traced
 
