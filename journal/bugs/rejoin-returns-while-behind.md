@@ -15,6 +15,8 @@ Producers offered 1.1 times what the line carries. `rejoin` succeeded after 70 s
 
 The command then waits until the standby is level, or no partition is known to be over 5 s behind (`CatchingUp`). If the backlog has not shrunk for a minute, it fails with `not-ready`, and says that the cluster has rejoined.
 
+At first it skipped the wait if its first look at the status failed, which a reader found. It now looks again for a minute, and then fails in the same way.
+
 | Other form | Why not |
 |---|---|
 | The rejoin itself waits | The standby would become promotable later, and on a line that never suffices not at all |
@@ -23,7 +25,7 @@ The command then waits until the standby is level, or no partition is known to b
 
 ## Test
 
-`by-hand/rejoin_on_a_full_line.py`, which showed the bug, and `CatchingUpTest`. In one run the standby was promotable after 65 s and 56.7 s behind, and the command returned 14 s later. Only the unit test has a backlog that never shrinks.
+`by-hand/rejoin_on_a_full_line.py`, which showed the bug, and `CatchingUpTest`. In one run the standby was promotable after 65 s and 56.7 s behind, and the command returned 14 s later. Only the unit test has a backlog that never shrinks, or a status that fails.
 
 ## Cost
 

@@ -19,6 +19,11 @@ final class CatchingUp {
     private @Nullable PartitionLag worst;
     private long fewestRecords = Long.MAX_VALUE;
     private long gainedNanos;
+    private boolean heard;
+
+    CatchingUp(long nowNanos) {
+        gainedNanos = nowNanos;
+    }
 
     /**
      * What the command still waits for. Refused once the backlog has stopped shrinking.
@@ -29,11 +34,21 @@ final class CatchingUp {
         if (status != null) {
             note(status, nowNanos);
         }
+        boolean overdue = nowNanos - gainedNanos > PATIENCE.toNanos();
+        if (!heard) {
+            if (overdue) {
+                throw new Refusal(
+                        ErrorCode.NOT_READY,
+                        "This cluster has rejoined, but has given no status for a minute, so its lag is not known; "
+                                + "see 'twinlog check'. Repeat the command to wait again and get the report.");
+            }
+            return Optional.of("promotable; asking how far behind it is");
+        }
         if (worst == null) {
             return Optional.empty();
         }
         String behind = "%s behind in %s-%d".formatted(Text.time(worst.lagMs()), worst.topic(), worst.partition());
-        if (nowNanos - gainedNanos > PATIENCE.toNanos()) {
+        if (overdue) {
             throw new Refusal(
                     ErrorCode.NOT_READY,
                     "This cluster has rejoined and is promotable, but it is " + behind + ", and has gained nothing for "
@@ -43,6 +58,7 @@ final class CatchingUp {
     }
 
     private void note(LinkStatus status, long nowNanos) {
+        heard = true;
         List<PartitionLag> late = status.lags().stream()
                 .filter(lag -> lag.lagMs() != null && lag.lagMs() > CLOSE.toMillis())
                 .filter(lag -> status.phase().mirrors() && !status.zeroLoss())

@@ -147,7 +147,7 @@ abstract class FlipCommand extends ClusterCommand {
     }
 
     private static void awaitCaughtUp(Remote cluster, String link, Consumer<String> tell) throws InterruptedException {
-        CatchingUp backlog = new CatchingUp();
+        CatchingUp backlog = new CatchingUp(System.nanoTime());
         Optional<String> left;
         while ((left = backlog.after(status(cluster, link), System.nanoTime())).isPresent()) {
             tell.accept(left.get());

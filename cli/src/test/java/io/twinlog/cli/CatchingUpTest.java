@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 class CatchingUpTest {
     private static final long SECOND = 1_000_000_000;
 
-    private final CatchingUp backlog = new CatchingUp();
+    private final CatchingUp backlog = new CatchingUp(0);
 
     @Test
     void waitsForAsLongAsTheBacklogShrinks() {
@@ -36,8 +36,16 @@ class CatchingUpTest {
     }
 
     @Test
+    void aFirstLookThatFailsIsRepeatedForAMinute() {
+        assertThat(backlog.after(null, 0)).isPresent();
+        assertThat(backlog.after(null, 59 * SECOND)).isPresent();
+        assertThatThrownBy(() -> backlog.after(null, 61 * SECOND))
+                .isInstanceOf(Refusal.class)
+                .hasMessageContainingAll("has rejoined", "no status");
+    }
+
+    @Test
     void waitsOnlyForALagThatIsKnown() {
-        assertThat(backlog.after(null, 0)).isEmpty();
         assertThat(backlog.after(behind(null, null), 0)).isEmpty();
     }
 
