@@ -23,6 +23,8 @@ def check():
         p.act("heal", "east")
         await_zero_loss(p)
         write(p.east, "orders", ["returned"])
+        # A write that waits a second for its receipt rightly degrades this link again.
+        await_zero_loss(p)
         report, cuts = p.fail_over()
         need(report["lossless"], f"the failover had the doubt: {report['doubt']}")
         kept = len(read(p.west, "orders"))

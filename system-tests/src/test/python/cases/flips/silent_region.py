@@ -12,6 +12,7 @@ from confluent_kafka.admin import NewTopic
 
 from lib import Java, admin, main, need, pair, say, until
 from nodes import nodes
+from synchronous import await_zero_loss
 
 STOCK = bool(os.environ.get("STOCK"))
 WATCH = int(os.environ.get("WATCH", 60))
@@ -45,7 +46,8 @@ def check():
         )
         until(lambda: count(default, "ready") == count(tuned, "ready") == COUNT, "every producer writes", 120)
         if not STOCK:
-            p.settle()
+            # Some record is always on its way, so the lag need never be 0. The standby has all that was acknowledged.
+            await_zero_loss(p)
         for target in [f"east/{leader}" for leader in ids[:3]] if STOCK else ["east"]:
             p.act("pause", target)
         began = time.monotonic()
