@@ -27,7 +27,8 @@ def check():
         dry_run = begin("rejoin", "--bootstrap-server", p.east, "--dry-run")
         need(any("orders-0" in line for line in dry_run.stdout), "the dry run says nothing of 20 records that would go")
         p.act("start", "east/102")
-        need("20 in all" in dry_run.stdout.read(), "the dry run does not list them once they have a leader")
+        said = dry_run.stdout.read()
+        need("20 in all" in said, f"the dry run does not list them once they have a leader: {said[-600:]}")
 
         p.command("rejoin", p.east)
         p.act("backup", "west")

@@ -13,6 +13,7 @@ import io.twinlog.core.NoAnswer;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.call.ClusterNames;
 import io.twinlog.core.call.Envelope;
+import io.twinlog.core.call.Operator.StartFlip;
 import io.twinlog.core.call.Reply;
 import io.twinlog.core.link.Link;
 import java.nio.BufferUnderflowException;
@@ -128,7 +129,10 @@ public final class Remote implements AutoCloseable {
                 obstacle.set(Futures.message(e));
                 if (System.nanoTime() - startNanos > PATIENCE.toNanos()) {
                     throw noAnswer(
-                            e, "it goes on by itself once it can, and repeating the command shows how far it is.");
+                            e,
+                            call instanceof StartFlip flip && flip.dryRun()
+                                    ? "nothing was changed, so repeat the dry run once that is over."
+                                    : "it goes on by itself once it can, and repeating the command shows how far it is.");
                 }
                 Thread.sleep(RETRY_PAUSE.toMillis());
             }

@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 
 /** What a flip would report if it ran now. Nothing is changed. */
 final class DryRuns {
@@ -88,6 +89,7 @@ final class DryRuns {
                 .thenCombine(
                         Rounds.askAll(site, new Steps.ReconcilePartitions(link.at(), true), Site.LONG),
                         (topics, brokers) -> {
+                            checkAllCompared(site, link, writer, topics.done(), brokers);
                             Findings found = new Findings();
                             found.suffixes.addAll(topics.suffixes());
                             for (Steps.Reconciled answer : brokers) {
@@ -99,6 +101,23 @@ final class DryRuns {
                                     && !writer.spec().coversTopic(aborted.topic()));
                             return done(Reports.of(link, order, writer.generation(), true, found, Map.of()));
                         });
+    }
+
+    /** A broker answers only for what it leads, and may hear of its election after the driver. */
+    private static void checkAllCompared(
+            Site site, Link link, Link writer, Set<PartitionId> onWriter, List<Steps.Reconciled> brokers) {
+        Set<PartitionId> left = new HashSet<>(onWriter);
+        brokers.forEach(answer -> left.removeAll(answer.done()));
+        List<String> unseen = site.cluster.topics(link.name()).stream()
+                .filter(topic -> writer.spec().coversTopic(topic.name()))
+                .flatMap(topic -> IntStream.range(0, topic.partitions())
+                        .filter(index -> left.contains(new PartitionId(topic.id(), index)))
+                        .mapToObj(index -> topic.name() + "-" + index))
+                .toList();
+        if (!unseen.isEmpty()) {
+            throw new NoAnswer(
+                    "no leader has answered for " + Names.some(unseen) + " yet, so what a rejoin drops is not known");
+        }
     }
 
     private static Operator.Progress done(FlipReport report) {

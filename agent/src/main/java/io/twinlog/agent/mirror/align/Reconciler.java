@@ -156,6 +156,6 @@ public final class Reconciler {
                         "the writer has yet to open " + leader.name() + ", so what a rejoin drops is not known");
             }
         }
-        return new Steps.Reconciled(done, suffixes, undone);
+        return new Steps.Reconciled(leaders.stream().map(Leader::id).collect(Collectors.toSet()), suffixes, undone);
     }
 }
