@@ -9,16 +9,11 @@ import time
 from books import come_back, create, fail_over, lost, replay, send, settle, stop_mirroring, transact, values
 from lib import CONTROL, main, need, pair, until
 from logs import extent
-
-SYNCED = (
-    "log.flush.interval.messages=1",
-    "log.flush.offset.checkpoint.interval.ms=200",
-    "log.initial.task.delay.ms=200",
-)
+from syncing import SYNCING, lose_only_power
 
 
 def check():
-    with pair(*(word for setting in SYNCED for word in ("--set", setting))) as p:
+    with pair(*SYNCING) as p:
         for topic in ("debits", "credits"):
             create(p, topic)
         p.command("link alter", p.east, "--throttle", "100KB")
@@ -27,7 +22,7 @@ def check():
         send(p.east, "debits", [{"value": os.urandom(50_000).hex()} for _ in range(300)])
         transact(p.east, "teller", ["debits", "credits"], ["100"])
         until(lambda: extent(p.east, "debits")[1] == 302 and values(p.east, "credits"), "the commit's markers")
-        p.act("power-loss", "east")
+        lose_only_power(p, "east")
         os.truncate(p.layout["clusters"]["east"]["brokers"][0]["dir"] + f"/data/credits-0/{0:020}.log", 0)
         p.act("heal", "east")
         p.act("start", "east")

@@ -10,19 +10,15 @@ from lib import attempt, main, named, need, pair, until, write
 from logs import commit
 from nodes import checked, pids
 from polling import is_withheld, stored
+from syncing import SYNCING, lose_only_power
 
-SYNCING = (
-    "log.flush.interval.messages=1",
-    "log.flush.offset.checkpoint.interval.ms=500",
-    "log.initial.task.delay.ms=1000",
-)
 # Longer than two sweeps of the marks.
 MARKED = 25
 GROUPS = ("new", "back")
 
 
 def check():
-    with pair(*(word for setting in SYNCING for word in ("--set", setting))) as p:
+    with pair(*SYNCING) as p:
         p.topics(t=1)
         write(p.east, "t", named("r", 0, 100))
         commit(p.east, "back", "t", 100)
@@ -36,7 +32,7 @@ def check():
         # Before the next sweep, as a rule.
         for pid in pids(p, "west"):
             os.kill(pid, signal.SIGKILL)
-        p.act("power-loss", "west")
+        lose_only_power(p, "west")
         p.act("kill", "east")
         p.act("start", "west")
         until(lambda: attempt("failover", "--bootstrap-server", p.west).returncode == 0, "the failover", 120)

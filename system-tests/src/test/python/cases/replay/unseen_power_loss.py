@@ -11,17 +11,7 @@ from confluent_kafka import Producer
 
 from books import brief, come_back, create, lost, replay, settle, stop_mirroring, values
 from lib import QUIET, attempt, main, need, pair, until
-
-# All is synced, so that the failure takes only what this case removes.
-SYNCED = [
-    word
-    for setting in (
-        "log.flush.interval.messages=1",
-        "log.flush.offset.checkpoint.interval.ms=200",
-        "log.initial.task.delay.ms=200",
-    )
-    for word in ("--set", setting)
-]
+from syncing import SYNCING, lose_only_power
 
 
 def keep_first_batch(segment):
@@ -30,7 +20,7 @@ def keep_first_batch(segment):
 
 
 def check():
-    with pair(*SYNCED) as p:
+    with pair(*SYNCING) as p:
         for topic in ("declined", "debits", "credits"):
             create(p, topic)
         settle(p, "west")
@@ -47,7 +37,7 @@ def check():
             producer.flush(30)
             end(30)
         until(lambda: values(p.east, "debits") and values(p.east, "credits"), "the commit's markers")
-        p.act("power-loss", "east")
+        lose_only_power(p, "east")
         data = p.layout["clusters"]["east"]["brokers"][0]["dir"] + "/data"
         keep_first_batch(f"{data}/declined-0/{0:020}.log")
         os.truncate(f"{data}/credits-0/{0:020}.log", 0)
