@@ -215,7 +215,7 @@ public final class Settlement {
             Map<Slot, Commit> copied = copies.contains(name) ? shard.offsets(name) : Map.of();
             WriterGroup<CoordinatorRecord> kept = reader.afterPowerLoss(
                     name, groups.getOrDefault(name, new WriterGroup<>(Map.of(), false, List.of())), copied);
-            if (!GroupMark.isReserved(name) && (kept.isBelow(copied) || kept.isBelow(reader.lowestUnsafe(name)))) {
+            if (shard.covers(name) && (kept.isBelow(copied) || kept.isBelow(reader.lowestUnsafe(name)))) {
                 rewound.add(ShareOffsets.owner(name));
             }
             if (kept.exists()) {
