@@ -9,10 +9,18 @@ import io.twinlog.core.NoAnswer;
 import io.twinlog.lab.sandbox.Node;
 import io.twinlog.lab.sandbox.Sandbox;
 import java.time.Duration;
+import java.util.List;
 import java.util.function.Predicate;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.message.ListTransactionsRequestData;
+import org.apache.kafka.common.message.ListTransactionsResponseData.TransactionState;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopicCollection;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.AbstractRequest;
+import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.ListTransactionsRequest;
+import org.apache.kafka.common.requests.ListTransactionsResponse;
 import org.apache.kafka.common.requests.MetadataRequest;
 import org.apache.kafka.common.requests.MetadataResponse;
 
@@ -52,6 +60,25 @@ public final class Brokers {
         });
     }
 
+    /** Once each broker's coordinators have loaded. Kafka's admin client throws instead while brokers differ on who is up. */
+    public static List<TransactionState> transactions(Sandbox sandbox, String cluster) {
+        var list = new ListTransactionsRequest.Builder(new ListTransactionsRequestData());
+        return sandbox.cluster(cluster).brokers().stream()
+                .map(broker -> await("the transactions of " + broker.name())
+                        .atMost(Duration.ofSeconds(60))
+                        .pollInSameThread()
+                        .ignoreException(NoAnswer.class)
+                        .until(
+                                () -> ((ListTransactionsResponse) ask(sandbox, broker.address(Node.DIRECT), list))
+                                        .data(),
+                                answer -> answer.errorCode() != Errors.COORDINATOR_LOAD_IN_PROGRESS.code()))
+                .flatMap(answer -> {
+                    Errors.forCode(answer.errorCode()).maybeThrow();
+                    return answer.transactionStates().stream();
+                })
+                .toList();
+    }
+
     private static void awaitEach(
             Sandbox sandbox, String cluster, String what, Predicate<MetadataResponseTopicCollection> condition) {
         await(what + " on " + cluster)
@@ -65,10 +92,15 @@ public final class Brokers {
     }
 
     private static MetadataResponseTopicCollection topics(Sandbox sandbox, String address) {
+        return ((MetadataResponse) ask(sandbox, address, MetadataRequest.Builder.allTopics()))
+                .data()
+                .topics();
+    }
+
+    private static AbstractResponse ask(Sandbox sandbox, String address, AbstractRequest.Builder<?> request) {
         Dialer dialer = Dialer.of(() -> sandbox.clientSettings(address));
         try (KafkaConnection broker = KafkaConnection.open(Endpoint.parse(address), dialer, ANSWER)) {
-            MetadataResponse answer = broker.call(MetadataRequest.Builder.allTopics(), ANSWER);
-            return answer.data().topics();
+            return broker.call(request, ANSWER);
         }
     }
 }

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.twinlog.Brokers;
 import io.twinlog.lab.sandbox.Await;
 import io.twinlog.lab.sandbox.Node;
 import io.twinlog.lab.sandbox.Sandbox;
@@ -242,13 +243,12 @@ class WholeTransactionsIT {
 
         sandbox.twinlog(EAST, "rejoin");
 
-        try (Admin admin = admin(EAST);
-                Reader east = Crash.readSettled(sandbox, EAST, "new-protocol");
+        try (Reader east = Crash.readSettled(sandbox, EAST, "new-protocol");
                 Reader west = Crash.readSettled(sandbox, WEST, "new-protocol")) {
             assertThat(east.endOffsets()).isEqualTo(west.endOffsets());
             assertThat(east.seen()).isEqualTo(west.seen());
-            assertThat(admin.listTransactions().all().get())
-                    .noneMatch(listed -> listed.state().name().matches("ONGOING|PREPARE.*"));
+            assertThat(Brokers.transactions(sandbox, EAST))
+                    .noneMatch(listed -> listed.transactionState().matches("Ongoing|Prepare.*"));
         }
     }
 

@@ -3,6 +3,7 @@ package io.twinlog.agent.migration;
 import io.twinlog.core.NoAnswer;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.sync.Names;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.EnumSet;
 import java.util.HashMap;
@@ -133,14 +134,8 @@ final class SourceTransactions implements AutoCloseable {
         if (!listsThem()) {
             return tail.unfinished();
         }
-        List<String> ids = source
-                .admin(
-                        "list its transactions",
-                        admin -> admin.listTransactions(new ListTransactionsOptions().filterStates(UNFINISHED))
-                                .all())
-                .stream()
-                .map(TransactionListing::transactionalId)
-                .toList();
+        List<String> ids =
+                listed().stream().map(TransactionListing::transactionalId).toList();
         Map<String, Unfinished> unfinished = new HashMap<>();
         source.admin(
                         "describe its transactions",
@@ -157,6 +152,18 @@ final class SourceTransactions implements AutoCloseable {
                     }
                 });
         return unfinished;
+    }
+
+    private Collection<TransactionListing> listed() {
+        try {
+            return source.admin(
+                    "list its transactions",
+                    admin -> admin.listTransactions(new ListTransactionsOptions().filterStates(UNFINISHED))
+                            .all());
+        } catch (IllegalArgumentException brokersChanged) {
+            // Kafka's client fails in this way when two answers name different brokers.
+            throw new NoAnswer("the source did not list its transactions, since a broker was joining or leaving");
+        }
     }
 
     private Set<InLog> inLogs(Set<String> topics) {

@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.twinlog.Brokers;
 import io.twinlog.lab.sandbox.Await;
 import io.twinlog.lab.sandbox.Sandbox;
 import io.twinlog.lab.sandbox.SandboxOptions;
@@ -328,10 +329,9 @@ class CrossingTransactionsIT {
     }
 
     private boolean isOpen(String id) {
-        try (Admin admin = admin(writer)) {
-            return get(admin.listTransactions().all()).stream()
-                    .anyMatch(one -> one.transactionalId().equals(id) && one.state() == TransactionState.ONGOING);
-        }
+        return Brokers.transactions(sandbox, writer).stream()
+                .anyMatch(one -> one.transactionalId().equals(id)
+                        && TransactionState.parse(one.transactionState()) == TransactionState.ONGOING);
     }
 
     private TransactionDescription describe(String id) {
