@@ -110,6 +110,7 @@ def check():
         wire.add("wire")
         need(wire.produce("wire", 1) == 0 and wire.finish(True) == 0, "it cannot go on under its old identity")
 
+        until(lambda: "retried" in read(p.west, "out") and "r1" in read(p.west, "wire"), "the last markers")
         results = read(p.west, "out") + read(p.west, "wire")
         need(results == ["before", "decided", "after", "again", "retried", "r1"], f"committed: {results}")
         offsets = [stored(p.west, group, "in") for group in ("decided", "undecided")]

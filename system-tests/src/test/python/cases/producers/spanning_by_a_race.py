@@ -8,7 +8,7 @@ import threading
 from confluent_kafka import KafkaException, TopicPartition
 
 from coordinators import ONE_LOG, consumer, instance
-from lib import Short, admin, main, need, pair, read
+from lib import Short, admin, main, need, pair, read, until
 from nodes import nodes, pids
 from pipelines import Librdkafka, Pipeline, link_some_topics
 
@@ -34,7 +34,7 @@ def check():
         producer.send_offsets_to_transaction([TopicPartition("linked", 0, 0)], group, 60)
         producer.commit_transaction(60)
         consumer(p, "spanning").committed([TopicPartition("linked", 0)], 60)
-        need(read(p.east, "linked") == ["first"], "inconclusive: the first transaction has not ended")
+        until(lambda: read(p.east, "linked") == ["first"], "the end of the first transaction")
 
         paused = follower(p)
         os.kill(paused, signal.SIGSTOP)

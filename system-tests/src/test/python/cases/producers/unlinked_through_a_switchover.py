@@ -3,7 +3,7 @@ is switched over. Each must then commit, with a result or without, and go on. So
 one whose input left the link after it had sent its offsets."""
 
 from coordinators import ONE_LOG
-from lib import main, need, pair, read
+from lib import comes_true, main, need, pair, read
 from linking import await_ready, create_topics
 from pipelines import Pipeline, libraries, link_some_topics
 from txns import JAVA_3, Txns
@@ -40,7 +40,9 @@ def check():
             for pipeline in quiet + writing:
                 pipeline.commit()
             for pipeline in writing:
-                need(pipeline.result() in read(pipeline.servers, pipeline.sink), f"{pipeline.result()} is missing")
+                # Its marker there can land after that of its offsets.
+                is_shown = comes_true(lambda one=pipeline: one.result() in read(one.servers, one.sink))
+                need(is_shown, f"{pipeline.result()} is missing")
             for pipeline in quiet + writing:
                 pipeline.prepare()
         return f"{len(quiet + writing)} pipelines went through two switchovers without an abort"

@@ -8,7 +8,7 @@ from contextlib import suppress
 from confluent_kafka import Producer
 from confluent_kafka.admin import NewTopic
 
-from books import answer, come_back, lost
+from books import answer, await_replay_markers, come_back, lost
 from coordinators import instance
 from lib import QUIET, Short, admin, attempt, comes_true, create_topic, main, need, pair, read, until
 from settling import Payer
@@ -70,6 +70,7 @@ def check():
         until(lambda: is_saved(p), "the new writer has the aborted records in its quarantine")
         need(replay(p, p.west, "--topic", "payments")[0] != 0, "half of the transaction was replayed")
         until(lambda: replay(p, p.west)[0] == 0, "a replay from the new writer")
+        await_replay_markers(p.west)
         need(all(read(p.west, topic) == ["checkpointed"] for topic in TOPICS), "the replay is not whole")
 
         come_back(p, "east")

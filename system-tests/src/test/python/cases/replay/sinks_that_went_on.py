@@ -4,7 +4,7 @@ topic, where the sink has since updated one of its keys. The other is large, and
 from confluent_kafka import Producer
 from confluent_kafka.admin import NewTopic
 
-from books import come_back
+from books import await_replay_markers, come_back
 from lib import QUIET, admin, attempt, create_topic, main, need, pair, read
 from synchronous import await_zero_loss
 
@@ -52,6 +52,7 @@ def check():
         faults = [
             f"a replay failed: {run.stderr}" for run in (replay(p, "upserts"), replay(p, "large")) if run.returncode
         ]
+        await_replay_markers(p.west)
         table = {value.split("=")[0]: value for value in read(p.west, "balances")}
         if wrong := dict(checkpointed + later).items() - table.items():
             faults.append(f"{len(wrong)} keys lack their last value")
