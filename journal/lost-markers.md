@@ -67,7 +67,7 @@ A commit that straddles any election or switchover joins the recovery point only
 ## Left
 
 - A version 1 marker without the standby's note is not written again if its epoch has had both outcomes in the partition, has a transaction under way there, or began before a flip or a compaction of its coordinator's log.
-  Nor is it after a loss of power, which may have shortened that log too. On a synchronous link such a marker has either crossed or been synced, unless it was [still on its way](bugs/adding-lost-with-the-power.md), which can happen under version 2 too. The history names it, and `check` fails while it hangs. Its producer's next transaction takes it in, and a lossless failover aborts it.
+  Nor is it after a loss of power, which may have shortened that log too. On a synchronous link such a marker has either crossed or been synced, or else [its decision has](bugs/adding-lost-with-the-power.md). The history names it, and `check` fails while it hangs. Its producer's next transaction takes it in, and a lossless failover aborts it.
   `version_1_marker_that_never_crossed.py` is the expected failure of both.
 - A lossless failover [can still commit](bugs/epoch-issued-twice.md) a dead version 2 instance's part, if its coordinator's log issued the epoch twice and then had another election. `check` fails beforehand.
 - The standby notes no dropped markers of offsets.

@@ -24,7 +24,7 @@ A replica that does not answer within 5 s is passed over.
 | Stay degraded while such a part hangs | The lossy failover aborts it too, and loses acknowledged records besides |
 
 So a failover that aborts such a part is still called lossless. `check` fails beforehand, and the history has it as `hanging`.
-Nor does this help [a transaction whose markers were still on their way](adding-lost-with-the-power.md).
+A transaction whose markers were still on their way needed [its other steps synced too](adding-lost-with-the-power.md).
 
 ## Test
 

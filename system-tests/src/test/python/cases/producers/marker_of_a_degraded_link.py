@@ -4,27 +4,15 @@ Its producer had begun the next transaction there, and aborts it. That must not 
 import os
 from pathlib import Path
 
-from confluent_kafka import Producer
-
-from coordinators import ONE_LOG
-from lib import QUIET, main, need, pair, read, until
-from markers import batches
+from coordinators import ONE_LOG, instance
+from lib import main, need, pair, read
+from markers import CHECKPOINTS_SOON, await_checkpoint, batches, synced_offset
 from nodes import nodes
 from synchronous import await_zero_loss
 
-CHECKPOINT = "recovery-point-offset-checkpoint"
-CHECKPOINTS_SOON = ("--set", "log.flush.offset.checkpoint.interval.ms=200", "--set", "log.initial.task.delay.ms=0")
-
-
-def await_checkpoint(folder):
-    """The first may have begun before this call."""
-    file, seen = folder / CHECKPOINT, set()
-    until(lambda: seen.add(file.stat().st_mtime_ns) or len(seen) > 2, "a checkpoint")
-
 
 def lose_power(folder):
-    lines = (line.split() for line in (folder / CHECKPOINT).read_text().splitlines())
-    synced = next(int(words[2]) for words in lines if words[0] == "paid")
+    synced = synced_offset(folder, "paid")
     segment = next(folder.glob("paid-0/*.log"))
     # Each batch has one offset.
     os.truncate(segment, sum(map(len, list(batches(segment))[: max(1, synced)])))
@@ -36,7 +24,7 @@ def check():
     with pair("--combined", *ONE_LOG, *CHECKPOINTS_SOON, brokers=2) as p:
         p.topics(paid=1, whole=1)
         folders = [Path(node["log_dir"]) for node in nodes(p, "east")]
-        producer = Producer({"bootstrap.servers": p.east, "transactional.id": "payer", **QUIET})
+        producer = instance(p, "payer")
         producer.init_transactions(60)
         await_zero_loss(p)
         p.lag()

@@ -9,7 +9,7 @@ from pathlib import Path
 from coordinators import ONE_LOG
 from lib import Java, main, need, pair, read, until, write
 from logs import configure
-from markers import batches, reboot, segment
+from markers import BELOW_A_MARKER, batches, reboot, segment
 from nodes import Log, nodes
 from pipelines import stable_offset
 from settling import Payer
@@ -17,7 +17,6 @@ from synchronous import await_zero_loss, high_watermark
 
 OFFSETS = "__consumer_offsets"
 SHARE_STATE = "__share_group_state"
-BELOW_A_MARKER = 75
 
 
 def limit_batches(p, size):

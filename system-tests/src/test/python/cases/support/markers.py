@@ -12,6 +12,21 @@ from nodes import nodes
 from settling import Payer
 from wire import Wire, compact, text
 
+BELOW_A_MARKER = 75
+CHECKPOINT = "recovery-point-offset-checkpoint"
+CHECKPOINTS_SOON = ("--set", "log.flush.offset.checkpoint.interval.ms=200", "--set", "log.initial.task.delay.ms=0")
+
+
+def await_checkpoint(folder):
+    """The first may have begun before this call."""
+    file, seen = folder / CHECKPOINT, set()
+    until(lambda: seen.add(file.stat().st_mtime_ns) or len(seen) > 2, "a checkpoint")
+
+
+def synced_offset(folder, topic):
+    lines = (line.split() for line in (folder / CHECKPOINT).read_text().splitlines())
+    return next(int(words[2]) for words in lines if words[0] == topic)
+
 
 def segment(p, cluster, topic):
     return max(glob.glob(f"{nodes(p, cluster)[0]['log_dir']}/{topic}-0/*.log"), key=os.path.getsize)

@@ -9,6 +9,7 @@ import io.twinlog.core.link.Link;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -28,6 +29,10 @@ final class CoordinatorGate {
 
     /** For whatever may hold up a group or transaction that is not the link's. */
     static final Duration BYSTANDERS_LIMIT = Duration.ofSeconds(1);
+
+    /** A transaction's steps, which a degraded link has {@link DegradedSyncs synced}. */
+    private static final Set<ApiKeys> STEPS = Set.of(
+            ApiKeys.ADD_PARTITIONS_TO_TXN, ApiKeys.ADD_OFFSETS_TO_TXN, ApiKeys.TXN_OFFSET_COMMIT, ApiKeys.END_TXN);
 
     private final Requests requests;
     private final Statements statements;
@@ -64,7 +69,8 @@ final class CoordinatorGate {
         CompletableFuture<AbstractResponse> answer = CompletableFuture.completedFuture(response);
         for (Statement statement : statements.in(request, response)) {
             answer = answer.thenCombine(
-                    stands(statement), (sofar, stands) -> stands ? sofar : withdrawn(request, sofar, statement));
+                    stands(request, statement),
+                    (sofar, stands) -> stands ? sofar : withdrawn(request, sofar, statement));
         }
         if (!answer.isDone() && request.header().apiKey() == ApiKeys.OFFSET_COMMIT) {
             // A member may commit at each poll, and its heartbeats must not queue behind that.
@@ -80,6 +86,14 @@ final class CoordinatorGate {
         }
         withdraw.accept(Withdrawals.error(request.header().apiKey()));
         return response;
+    }
+
+    private CompletableFuture<Boolean> stands(Request request, Statement statement) {
+        return stands(statement)
+                .thenCompose(stands -> stands && STEPS.contains(request.header().apiKey())
+                        ? logs.synced(statement.links(), statement.log(), statement.partition())
+                                .thenApply(synced -> true)
+                        : CompletableFuture.completedFuture(stands));
     }
 
     private CompletableFuture<Boolean> stands(Statement statement) {

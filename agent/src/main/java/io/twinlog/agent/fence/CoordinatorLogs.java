@@ -8,6 +8,7 @@ import io.twinlog.core.NoAnswer;
 import io.twinlog.core.call.Done;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.Shadow;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.ToLongFunction;
@@ -48,6 +49,11 @@ public interface CoordinatorLogs {
                 });
     }
 
+    /** What a step of a transaction waits for next, if one of the links may have let it go without a receipt. */
+    default CompletableFuture<Void> synced(List<Link> links, Shadow log, int partition) {
+        return CompletableFuture.completedFuture(null);
+    }
+
     static CoordinatorLogs of(Broker broker) {
         EntryEnds ends = new EntryEnds();
         return new CoordinatorLogs() {
@@ -77,6 +83,15 @@ public interface CoordinatorLogs {
                         local -> TransactionFence.entry(broker, transactionalId)
                                 .map(entry -> ends.of(entry, local.latestEpoch().orElse(-1), local::logEndOffset))
                                 .orElseGet(local::logEndOffset));
+            }
+
+            @Override
+            public CompletableFuture<Void> synced(List<Link> links, Shadow log, int partition) {
+                DegradedSyncs syncs = broker.service(DegradedSyncs.class);
+                return syncs.sync(
+                        links.stream().anyMatch(syncs::isDegraded)
+                                ? List.of(new TopicPartition(log.sourceTopic(), partition))
+                                : List.of());
             }
 
             private CompletableFuture<Void> crossed(

@@ -12,6 +12,7 @@ public final class Coordinators implements Component {
         broker.provide(CoordinatorLogs.class, logs);
         broker.provide(OffsetLinks.class, statements.offsets);
         broker.provide(UnlinkedGroups.class, statements.unlinked);
+        new DegradedSyncs(broker).register();
         new AddedWrites(broker, logs).register();
         new EmptyAborts(broker).register();
         new CoordinatorGate(

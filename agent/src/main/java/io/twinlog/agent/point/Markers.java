@@ -243,7 +243,8 @@ final class Markers {
         }
         CompletableFuture<Void> crossing = decided.crossing().get();
         if (crossing == null || crossing.isCompletedExceptionally()) {
-            crossing = logs.crossed(link, Shadow.TRANSACTIONS, log);
+            crossing = logs.crossed(link, Shadow.TRANSACTIONS, log)
+                    .thenCompose(crossed -> logs.synced(List.of(link), Shadow.TRANSACTIONS, log));
             decided.crossing().set(crossing);
             if (!crossing.isDone()) {
                 crossing.thenRun(this::sendSoon);

@@ -22,6 +22,7 @@ final class RequestWays {
                             "SequenceGaps",
                             "SharedProducers",
                             "AddedWrites")
+                    .hold("DegradedSyncs")
                     .gate("AddedWrites")
                     .after(
                             "Brakes",
