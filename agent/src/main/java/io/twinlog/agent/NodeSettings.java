@@ -38,7 +38,7 @@ public final class NodeSettings {
 
     private final @Nullable Path file;
     private final Duration mirrorInterval;
-    private final @Nullable UUID expectedLink;
+    private volatile @Nullable UUID expectedLink;
 
     private NodeSettings(@Nullable Path file) {
         this.file = file;
@@ -102,6 +102,18 @@ public final class NodeSettings {
     /** A link that this cluster is known to have had, whatever its disks say; as it was when the node started. */
     public Optional<UUID> expectedLink() {
         return Optional.ofNullable(expectedLink);
+    }
+
+    /** For when the last link has gone: the file may have come to name that one since the start, or none. */
+    public void linksEnded(Set<UUID> ended) {
+        try {
+            UUID link = readLink();
+            if (link == null || ended.contains(link)) {
+                expectedLink = null;
+            }
+        } catch (Refusal unreadable) {
+            // In doubt the cluster stays closed.
+        }
     }
 
     /**

@@ -7,6 +7,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -23,5 +25,22 @@ class NodeSettingsTest {
             assertThatThrownBy(() -> NodeSettings.of(file.toString()))
                     .hasMessageContainingAll("mirror.interval.ms", "from 1 to 250");
         }
+    }
+
+    @Test
+    void theLinkOfTheStartIsExpectedUntilTheOneThatTheFileNamesIsDeleted(@TempDir Path folder) throws IOException {
+        UUID first = new UUID(0, 1);
+        UUID second = new UUID(0, 2);
+        Path file = Files.writeString(folder.resolve("twinlog.properties"), "link.id=" + first);
+        NodeSettings settings = NodeSettings.of(file.toString());
+
+        for (Object unsure : List.of(first, new UUID(0, 3), "unreadable")) {
+            Files.writeString(file, "link.id=" + unsure);
+            settings.linksEnded(Set.of(second));
+            assertThat(settings.expectedLink()).contains(first);
+        }
+        Files.writeString(file, "link.id=" + second);
+        settings.linksEnded(Set.of(second));
+        assertThat(settings.expectedLink()).isEmpty();
     }
 }

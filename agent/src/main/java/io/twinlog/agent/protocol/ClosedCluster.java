@@ -101,6 +101,9 @@ public final class ClosedCluster implements Component {
     @Override
     public void beforeMetadata(LinkView previous, LinkView view) {
         missedTopics.see(view);
+        if (view.links().isEmpty() && !previous.links().isEmpty()) {
+            Agent.settings().linksEnded(view.serving().ignored());
+        }
         Serving next = view.serving();
         if (next.closed() && !next.equals(serving)) {
             LOG.warn(next.advice());

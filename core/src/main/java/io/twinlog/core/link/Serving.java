@@ -69,6 +69,7 @@ public record Serving(boolean closed, Set<UUID> awaited, Set<UUID> ignored) {
                 ? "This cluster is new, and closed to applications. If it replaces a lost region, run 'twinlog link "
                         + "replace-standby' on the writer; otherwise 'twinlog link create' or 'twinlog open' opens it."
                 : "This cluster has lost a link that the other one still has, and is closed to applications. Run "
-                        + "'twinlog link replace-standby' on the other one, after 'twinlog failover' if it is the standby.";
+                        + "'twinlog link replace-standby' on the other one, after 'twinlog failover' if it is the standby."
+                        + " If that link was deleted, and this cluster is no backup, 'twinlog open' opens it.";
     }
 }
