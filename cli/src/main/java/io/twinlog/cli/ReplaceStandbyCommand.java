@@ -35,7 +35,8 @@ final class ReplaceStandbyCommand extends ClusterCommand {
 
     @Option(
             names = "--vouch-peer-dead",
-            description = "If the new standby has another cluster ID: your word that the old one will never return.")
+            description =
+                    "If the new standby has another cluster ID or other addresses: your word that the old one will never return.")
     boolean vouchPeerDead;
 
     @Option(

@@ -77,6 +77,7 @@ class ReceiptsIT {
 
                 send(UUID.randomUUID(), 1, new Receipt(epoch, 3));
                 send(link, 2, new Receipt(epoch, 3));
+                send("a standby that was replaced", link, 1, new Receipt(epoch, 3));
                 send(link, 1, new Receipt(epoch - 1, 3));
                 send(link, 1, new Receipt(epoch + 1, 3));
                 send(link, 1, new Receipt(epoch, 4));
@@ -95,11 +96,16 @@ class ReceiptsIT {
         assertThat(east.read(partition)).hasSize(3);
     }
 
-    /** Returns once the writer has acted on it. */
     private static Reply send(UUID link, int generation, Receipt receipt) {
+        return send(sandbox.west().clusterId(), link, generation, receipt);
+    }
+
+    /** Returns once the writer has acted on it. */
+    private static Reply send(String cluster, UUID link, int generation, Receipt receipt) {
         Uuid topic = east.describeAll().get("t").topicId();
         var id = new PartitionId(new UUID(topic.getMostSignificantBits(), topic.getLeastSignificantBits()), 0);
-        SendReceipts call = SendReceipts.of(link, generation, Map.of(id, receipt), List.of());
+        SendReceipts call = SendReceipts.of(link, generation, Map.of(id, receipt), List.of())
+                .from(cluster);
         try (Connections connections = new Connections(Dialer.of(Map::of))) {
             return Carrier.send(
                     connections,

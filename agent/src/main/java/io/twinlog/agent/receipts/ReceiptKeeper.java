@@ -202,6 +202,9 @@ public final class ReceiptKeeper implements Component, Receipts {
                         && each.state().inOffice())
                 .findFirst()
                 .orElseThrow(() -> new NoAnswer("the other cluster does not write generation " + call.generation()));
+        if (call.clusterId() != null && !call.clusterId().equals(link.spec().peerClusterId())) {
+            throw new NoAnswer("cluster " + link.spec().peerClusterId() + " has replaced this one as the standby");
+        }
         Progress.Sender sender = sender(link, from);
         List<Partition> received = new ArrayList<>();
         call.unpack()

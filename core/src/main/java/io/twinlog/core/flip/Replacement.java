@@ -17,6 +17,7 @@ import io.twinlog.core.link.LinkSpec;
 import io.twinlog.core.link.Phase;
 import io.twinlog.core.link.Serving;
 import io.twinlog.core.link.SpecChanges;
+import java.util.Collections;
 import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
@@ -106,7 +107,16 @@ final class Replacement {
         String id = found.spec().peerClusterId();
         Contacts contacts = pilots.contacts(link);
         if (id.equals(link.spec().peerClusterId())) {
-            return contacts.require(found, "start it first").thenApply(news -> news.link() == null);
+            return contacts.require(found, "start it first").thenApply(news -> {
+                boolean moved = Collections.disjoint(
+                        found.spec().peerBootstrap(), link.spec().peerBootstrap());
+                if (news.link() == null && moved && !call.vouchPeerDead()) {
+                    throw new Refusal("The old standby of link '" + link.name() + "' has the same cluster ID as the "
+                            + "one at the new addresses, so if it returned, its receipts would count for that one. "
+                            + "If it is gone for good, run 'twinlog link replace-standby --vouch-peer-dead'.");
+                }
+                return news.link() == null;
+            });
         }
         if (id.equals(site.cluster.clusterId())) {
             throw new Refusal("The standby's addresses lead to this same cluster; give the other cluster's.");

@@ -8,15 +8,22 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
  * From a broker of the standby to the one that leads these partitions on the writer. Nothing waits for its answer.
  *
  * @param handedOver the copies that it has just ceased to lead, whose next leader must align before it gives a receipt
  * @param queued the copies that lack only what a full line is still bringing; none before release 0.5.1
+ * @param clusterId the sender's, since a standby that was replaced may return with the link; null before release 0.5.1
  */
 public record SendReceipts(
-        UUID linkId, int generation, List<Rows> rows, List<PartitionId> handedOver, List<PartitionId> queued)
+        UUID linkId,
+        int generation,
+        List<Rows> rows,
+        List<PartitionId> handedOver,
+        List<PartitionId> queued,
+        @Nullable String clusterId)
         implements Call<Done> {
     private static final int WIDTH = 2;
 
@@ -31,11 +38,16 @@ public record SendReceipts(
                 generation,
                 Rows.pack(receipts, each -> List.of((long) each.sourceEpoch(), each.end())),
                 handedOver,
-                List.of());
+                List.of(),
+                null);
     }
 
     public SendReceipts withQueued(List<PartitionId> copies) {
-        return new SendReceipts(linkId, generation, rows, handedOver, copies);
+        return new SendReceipts(linkId, generation, rows, handedOver, copies, clusterId);
+    }
+
+    public SendReceipts from(String cluster) {
+        return new SendReceipts(linkId, generation, rows, handedOver, queued, cluster);
     }
 
     public Map<PartitionId, Receipt> unpack() {

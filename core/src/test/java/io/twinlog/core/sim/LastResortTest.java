@@ -108,6 +108,21 @@ class LastResortTest extends Stories {
     }
 
     @Test
+    void anEmptyNamesakeAtNewAddressesReplacesTheStandbyOnlyOnTheOperatorsWord() {
+        world.forgetting.rebuild(world.west, false);
+        world.clock.runFor(15_000);
+
+        assertThat(ask(world.east, replaceElsewhere(false))).asString().contains("receipts", "--vouch-peer-dead");
+        assertThat(world.west.link()).isNull();
+        assertThat(ask(world.east, replaceElsewhere(true))).isInstanceOf(Operator.LinkInfo.class);
+        assertThat(world.west.link()).isNotNull();
+    }
+
+    private static Operator.ReplaceStandby replaceElsewhere(boolean vouched) {
+        return new Operator.ReplaceStandby(null, List.of("elsewhere"), List.of("peer"), null, vouched);
+    }
+
+    @Test
     void aWitnessThatIsSlowToStartPassesTheProbe() {
         world.witnesses.get(World.FIRST_WITNESS).slowMillis = 4000;
 

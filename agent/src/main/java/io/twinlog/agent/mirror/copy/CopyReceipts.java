@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Tells a synchronous link's writer each new high watermark of the copies that this broker leads. One thread tends it. */
 public final class CopyReceipts {
+    private final Supplier<String> clusterId;
     private final Supplier<Dialer> dialer;
     private final Predicate<Copy> partial;
     private final Map<Copy, Watch> watches = new HashMap<>();
@@ -33,7 +34,8 @@ public final class CopyReceipts {
     }
 
     /** @param partial whether a failover could not open a copy, since it is being made again */
-    CopyReceipts(Supplier<Dialer> dialer, Predicate<Copy> partial) {
+    CopyReceipts(Supplier<String> clusterId, Supplier<Dialer> dialer, Predicate<Copy> partial) {
+        this.clusterId = clusterId;
         this.dialer = dialer;
         this.partial = partial;
     }
@@ -85,7 +87,7 @@ public final class CopyReceipts {
     }
 
     private ReceiptLine line(Link link, Endpoint to) {
-        ReceiptLine line = new ReceiptLine(link, to, dialer.get(), copy -> receipt(copy, to));
+        ReceiptLine line = new ReceiptLine(clusterId.get(), link, to, dialer.get(), copy -> receipt(copy, to));
         line.start();
         return line;
     }

@@ -95,7 +95,7 @@ public final class LinkMirror {
                 : link;
         this.aligner = aligners.apply(this);
         this.resting = resting;
-        this.receipts = new CopyReceipts(this::dialer, partial);
+        this.receipts = new CopyReceipts(broker::clusterId, this::dialer, partial);
         this.renewals = new ShadowRenewals(broker, broker.network(), this::wake);
         this.turn = new TurnRound(broker, feeds, this::wake);
     }

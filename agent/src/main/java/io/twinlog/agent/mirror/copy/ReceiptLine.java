@@ -50,6 +50,7 @@ final class ReceiptLine {
     /** All are sent again this often, which also finds a connection whose other end has gone. */
     private static final long REPEAT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+    private final String clusterId;
     private final Link link;
     private final Endpoint endpoint;
     private final Dialer dialer;
@@ -70,7 +71,9 @@ final class ReceiptLine {
     private record Sent(SendReceipts call, long nanos) {}
 
     /** @param receipts gives null for a copy that has none for this broker now */
-    ReceiptLine(Link link, Endpoint endpoint, Dialer dialer, Function<Copy, @Nullable Receipt> receipts) {
+    ReceiptLine(
+            String clusterId, Link link, Endpoint endpoint, Dialer dialer, Function<Copy, @Nullable Receipt> receipts) {
+        this.clusterId = clusterId;
         this.link = link;
         this.endpoint = endpoint;
         this.dialer = dialer;
@@ -149,8 +152,9 @@ final class ReceiptLine {
         if (news.isEmpty() && left.isEmpty() && queued.isEmpty()) {
             return false;
         }
-        SendReceipts call =
-                SendReceipts.of(link.spec().id(), link.generation(), news, left).withQueued(queued);
+        SendReceipts call = SendReceipts.of(link.spec().id(), link.generation(), news, left)
+                .withQueued(queued)
+                .from(clusterId);
         connection.send(Carrier.request(Envelope.of(call, TIMEOUT, link.spec().peerClusterId())), TIMEOUT);
         inFlight.add(new Sent(call, System.nanoTime()));
         return true;
