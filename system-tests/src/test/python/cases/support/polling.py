@@ -4,10 +4,9 @@ import threading
 import time
 from contextlib import suppress
 
-from confluent_kafka import Consumer, ConsumerGroupTopicPartitions, KafkaError, KafkaException, TopicPartition
-from confluent_kafka.admin import AdminClient
+from confluent_kafka import Consumer, KafkaError, KafkaException, TopicPartition
 
-from lib import QUIET, committed, patiently, until, write
+from lib import QUIET, committed, position, prober, until, write
 
 
 class Polling(threading.Thread):
@@ -78,9 +77,7 @@ def stored(servers, group, topic, partition=0):
 
 def is_withheld(servers, group, topic):
     """Whether the group's coordinator answers, but asks its consumers to wait for their offset."""
-    client = AdminClient({"bootstrap.servers": servers, "client.id": "adminclient-probe", **QUIET})
-    asked = [ConsumerGroupTopicPartitions(group, [TopicPartition(topic, 0)])]
-    answer = patiently(lambda: client.list_consumer_group_offsets(asked)[group].result(30)).topic_partitions[0]
+    answer = position(prober(servers), group, topic)
     return answer.error is not None and answer.error.code() == KafkaError.UNSTABLE_OFFSET_COMMIT
 
 
