@@ -6,7 +6,7 @@ from contextlib import suppress
 
 from confluent_kafka import Consumer, KafkaError, KafkaException, TopicPartition
 
-from lib import QUIET, committed, position, prober, until, write
+from lib import QUIET, as_tool, committed, position, until, write
 
 
 class Polling(threading.Thread):
@@ -77,8 +77,7 @@ def stored(servers, group, topic, partition=0):
 
 def is_withheld(servers, group, topic):
     """Whether the group's coordinator answers, but asks its consumers to wait for their offset."""
-    answer = position(prober(servers), group, topic)
-    return answer.error is not None and answer.error.code() == KafkaError.UNSTABLE_OFFSET_COMMIT
+    return position(as_tool(servers), group, topic)[1] == KafkaError.UNSTABLE_OFFSET_COMMIT
 
 
 def stranded(servers, topic, **settings):

@@ -11,7 +11,7 @@ import socket
 import subprocess
 import tempfile
 import uuid
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager
 
 from confluent_kafka import ConsumerGroupTopicPartitions, KafkaException, Producer, TopicPartition
 from confluent_kafka.admin import (
@@ -267,8 +267,7 @@ class Node:
         """Returns the name of the error, or None."""
         client = AdminClient(self.login(user))
         offsets = ConsumerGroupTopicPartitions(group, [TopicPartition(topic, 0, offset)])
-        with suppress(KafkaException):  # The commit gets a refusal of its own.
-            lib.position(client, group, topic)  # The first group of a cluster has to wait for a coordinator.
+        self.committed(group, topic)  # Unlike the commit, this waits for a new cluster to make its coordinators.
 
         def attempt():
             if error := client.alter_consumer_group_offsets([offsets])[group].result(60).topic_partitions[0].error:
@@ -281,7 +280,7 @@ class Node:
             return failure.args[0].name()
 
     def committed(self, group, topic, partition=0):
-        return lib.position(self.admin, group, topic, partition).offset
+        return lib.position(self.login(), group, topic, partition)[0]
 
     def add(self, *texts):
         for made in self.admin.create_acls([acl(text) for text in texts]).values():
