@@ -8,17 +8,28 @@ import java.util.function.Function;
 
 /** The {@code server.properties} of a sandbox node. */
 final class KafkaSettings {
+    private static final String HEARTBEAT = "broker.heartbeat.interval.ms";
+
     /** Many brokers share one machine, so each gets few threads and small buffers and indexes. */
     private static final Map<String, String> MODEST = Map.of(
-            "num.network.threads", "2",
-            "num.io.threads", "4",
-            "background.threads", "4",
-            "log.index.size.max.bytes", "262144",
-            "log.cleaner.dedupe.buffer.size", "16777216",
-            "group.coordinator.threads", "2",
-            "socket.send.buffer.bytes", "-1",
-            "socket.receive.buffer.bytes", "-1",
-            "broker.heartbeat.interval.ms", "500");
+            "num.network.threads",
+            "2",
+            "num.io.threads",
+            "4",
+            "background.threads",
+            "4",
+            "log.index.size.max.bytes",
+            "262144",
+            "log.cleaner.dedupe.buffer.size",
+            "16777216",
+            "group.coordinator.threads",
+            "2",
+            "socket.send.buffer.bytes",
+            "-1",
+            "socket.receive.buffer.bytes",
+            "-1",
+            HEARTBEAT,
+            "500");
 
     /** In a stretched cluster east replicates by INTERNAL and west by PEER. So at each site, the other's is relayed. */
     private static final Map<String, String> CROSSED = Map.of(Node.INTERNAL, Node.PEER, Node.PEER, Node.INTERNAL);
@@ -35,6 +46,8 @@ final class KafkaSettings {
         settings.putAll(replication(options));
         if (options.secured) {
             settings.putAll(security.kafkaSettings(cluster.name()));
+            // The interval is also a heartbeat's timeout, and after a missed one a TLS handshake must fit into it.
+            settings.remove(HEARTBEAT);
         }
         settings.putAll(options.settings);
         settings.putAll(options.clusterSettings.getOrDefault(cluster.name(), Map.of()));
