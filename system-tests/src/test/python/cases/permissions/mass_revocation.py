@@ -13,9 +13,10 @@ from rights import linked, topic
 from secured import Keys
 
 COUNT = 9000
+LONG_USER = "u" * 4200
 
 
-def grant(keys, user, name):
+def grant(keys, user, name, count=COUNT):
     acls = [
         AclBinding(
             ResourceType.TOPIC,
@@ -26,7 +27,7 @@ def grant(keys, user, name):
             AclOperation.READ,
             AclPermissionType.ALLOW,
         )
-        for n in range(COUNT)
+        for n in range(count)
     ]
     for done in keys.root["east"].create_acls(acls, request_timeout=120).values():
         done.result()
@@ -57,11 +58,13 @@ def check():
         need(len(whole) == 2, f"two requests of {COUNT} ACLs were split into batches of {batches}")
         until(lambda: not keys.grants("west", "team"), "every revocation crosses", 120)
         try:
-            grant(keys, "u" * 200, "t" * 200)
+            # Few and long, since Kafka compares each ACL with every other as it answers, and asks again after 30 s.
+            grant(keys, LONG_USER, "t" * 250, 1000)
             need(False, "a request of over 8 MiB with its notes was taken")
         except KafkaException as refusal:
             need(refusal.args[0].code() == KafkaError.POLICY_VIOLATION, f"a request that cannot fit got {refusal}")
-        need(not keys.grants("east", "u" * 200), "part of a refused request applies")
+            need("send it in parts" in refusal.args[0].str(), f"it was refused for another reason: {refusal}")
+        need(not keys.grants("east", LONG_USER), "part of a refused request applies")
         return "each request is one batch, and every revocation crossed"
 
 
