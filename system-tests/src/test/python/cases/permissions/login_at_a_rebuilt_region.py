@@ -1,19 +1,19 @@
-"""A secured region is installed again, and so knows no application's user. A refused login is fatal to a client, so it must hang up."""
+"""A secured region is installed again, and so knows no application's user. A refused login is fatal to a client, so it must hang up.
+So must a standby's following listener at any time, since it cannot know that it has all of the writer's users."""
 
 import socket
 import ssl
 import struct
 
-from lib import main, need, pair
-from rights import direct
+from lib import main, need, pair, until
 from secured import Keys
 from wire import HUNG_UP, Wire, text
 
 SASL_HANDSHAKE, SASL_AUTHENTICATE, REFUSED = 17, 36, 58
 
 
-def log_in(keys, cluster):
-    wire = Wire(direct(keys, cluster))
+def log_in(keys, cluster, listener="direct"):
+    wire = Wire(keys.p.layout["clusters"][cluster][listener])
     tls = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
     tls.load_verify_locations(f"{keys.dir}/clusters.pem")
     wire.socket = tls.wrap_socket(socket.create_connection(wire.address, 60), server_hostname=wire.address[0])
@@ -28,6 +28,9 @@ def check():
         need(
             log_in(keys, "east") == log_in(keys, "west") == REFUSED, "a linked cluster does not refuse an unknown user"
         )
+        until(lambda: log_in(keys, "east", "clients") == REFUSED, "the writer's following listener refuses")
+        errors = {log_in(keys, "west", "clients") for _ in range(3)}
+        need(errors == {HUNG_UP}, f"the standby's following listener answered the login with errors {errors}")
         p.act("rebuild", "west")
         p.act("start", "west")
         error = log_in(keys, "west")

@@ -19,12 +19,17 @@ public final class Logins {
 
     public static @Nullable Throwable softened(ListenerName listener, byte[] request, @Nullable Throwable failure) {
         Broker broker = Broker.running();
-        return failure instanceof SaslAuthenticationException
-                        && broker != null
-                        && (broker.service(Following.class).isOutOfTouch(listener.value())
-                                || (awaitsUsers(broker.view()) && isApplications(broker, listener, request)))
+        return failure instanceof SaslAuthenticationException && broker != null && mayBeWrong(broker, listener, request)
                 ? new IOException("The login failed, and only the writer can refuse it for good", failure)
                 : failure;
+    }
+
+    /** To hear from the writer says nothing of its users, which come by way of the driver and the controller. */
+    private static boolean mayBeWrong(Broker broker, ListenerName listener, byte[] request) {
+        Following following = broker.service(Following.class);
+        return following.isOutOfTouch(listener.value())
+                || ((following.leadsToPeer(listener.value()) || awaitsUsers(broker.view()))
+                        && isApplications(broker, listener, request));
     }
 
     /** A region that was installed again has no users while it is closed, and gets them as it replaces the standby. */

@@ -1,0 +1,27 @@
+# A standby that heard from the writer refused its new users for good
+
+IDs: 0.5.1 wires-1
+State: fixed
+Found by: a model testing clients and their connections
+
+## How it showed
+
+The standby's controller was down, and the writer was given a new user. Of 20 Java producers that knew both clusters, 16 died of a refused login.
+
+## Cause
+
+[The earlier fix](stale-refusals.md) hung up only while a broker heard from no writer. Each broker asks the writer for its layout itself, but users come by way of the driver and the controller.
+
+## Fix
+
+A following listener that leads to the other cluster hangs up on every login that fails. Twinlog's own commands still get the refusal.
+
+The writer could instead name its users' revision in each answer. That answer is up to 2 s old, so a user who is confirmed meanwhile would still be refused.
+
+## Test
+
+`cases/permissions/login_at_a_rebuilt_region.py`. `stale_refusals.py` checks that a wrong password still gets its error, from the writer.
+
+## Cost
+
+A client with a wrong password that knows only the standby's following listener sees closed connections and no reason. A direct listener gives it.
