@@ -309,7 +309,10 @@ class Node:
             "--json",
             *more,
         )
-        return done.returncode, json.loads(done.stdout or json.dumps({"stderr": done.stderr}))
+        answer = json.loads(done.stdout or json.dumps({"stderr": done.stderr}))
+        if verb == "status" and "state" not in answer:
+            lib.say("migrate status:", answer)
+        return done.returncode, answer
 
     def begin(self, source, *more):
         code, answer = self.migrate("start", "--source", source.address, *more)
