@@ -23,6 +23,8 @@ final class DeletionAnswers {
 
     private final LocalMetadata metadata;
     private final Loop loop;
+    /** Only the loop uses it. */
+    private final List<Answer> answers = new ArrayList<>();
 
     /** @param topic null if this broker had not heard of it when Kafka answered */
     private record Awaited(
@@ -47,13 +49,12 @@ final class DeletionAnswers {
                 awaited.add(new Awaited(result, link, topicOf(view, result)));
             }
         }
-        CompletableFuture<Void> ended = new CompletableFuture<>();
         if (awaited.isEmpty()) {
-            ended.complete(null);
-        } else {
-            review(awaited, metadata.committedOffset(), loop.nanos() + Confirmations.LIMIT.toNanos(), ended);
+            return CompletableFuture.completedFuture(null);
         }
-        return ended;
+        Answer answer = new Answer(awaited);
+        loop.execute(() -> begin(answer));
+        return answer.ended;
     }
 
     /** The early versions of the answer have only its name. */
@@ -66,28 +67,57 @@ final class DeletionAnswers {
         return topic == null ? null : LinkView.id(topic.id());
     }
 
-    /** @param stored a place in the metadata log beyond the deletions */
-    private void review(
-            List<Awaited> awaited, CompletableFuture<Long> stored, long deadline, CompletableFuture<Void> ended) {
-        LinkView view = metadata.seen().view();
-        if (view.image().offset()
-                >= stored.exceptionally(silence -> Long.MAX_VALUE).getNow(Long.MAX_VALUE)) {
-            awaited.removeIf(each -> hasEnded(view, each));
+    private void begin(Answer answer) {
+        answers.add(answer);
+        if (answers.size() == 1) {
+            review();
         }
-        if (awaited.isEmpty() || loop.nanos() - deadline > 0) {
+    }
+
+    /** One timer for all, since hundreds of them would take the processor from the deletions. */
+    private void review() {
+        try {
+            LinkView view = metadata.seen().view();
+            answers.removeIf(answer -> answer.ends(view));
+        } finally {
+            if (!answers.isEmpty()) {
+                loop.schedule(PAUSE, this::review);
+            }
+        }
+    }
+
+    private final class Answer {
+        private final List<Awaited> awaited;
+        private final long deadline = loop.nanos() + Confirmations.LIMIT.toNanos();
+        private final CompletableFuture<Void> ended = new CompletableFuture<>();
+        /** A place in the metadata log beyond the deletions. */
+        private CompletableFuture<Long> stored = metadata.committedOffset();
+
+        private long reviewedOffset = -1;
+
+        Answer(List<Awaited> awaited) {
+            this.awaited = awaited;
+        }
+
+        boolean ends(LinkView view) {
+            if (stored.isCompletedExceptionally()) {
+                stored = metadata.committedOffset();
+            }
+            long offset = view.image().offset();
+            if (offset != reviewedOffset
+                    && offset >= stored.exceptionally(silence -> Long.MAX_VALUE).getNow(Long.MAX_VALUE)) {
+                reviewedOffset = offset;
+                awaited.removeIf(each -> hasEnded(view, each));
+            }
+            if (!awaited.isEmpty() && loop.nanos() - deadline <= 0) {
+                return false;
+            }
             awaited.forEach(each -> fail(
                     each,
                     Errors.REQUEST_TIMED_OUT,
                     "The deletion is stored, and goes on once the standby has given up its copy."));
             ended.complete(null);
-        } else {
-            loop.schedule(
-                    PAUSE,
-                    () -> review(
-                            awaited,
-                            stored.isCompletedExceptionally() ? metadata.committedOffset() : stored,
-                            deadline,
-                            ended));
+            return true;
         }
     }
 

@@ -3,7 +3,6 @@ package io.twinlog.agent.sync;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.controller.ControllerCalls;
-import io.twinlog.agent.fence.StoredDeletions;
 import io.twinlog.agent.log.Attachments;
 import io.twinlog.agent.producers.OutlastingCommits;
 import io.twinlog.core.NoAnswer;
@@ -13,6 +12,7 @@ import io.twinlog.core.link.Link;
 import io.twinlog.core.link.Phase;
 import io.twinlog.core.store.Json;
 import io.twinlog.core.sync.Deletion;
+import io.twinlog.core.sync.DeletionQueue;
 import io.twinlog.core.sync.DeletionSteps;
 import io.twinlog.core.sync.Leaving;
 import io.twinlog.core.sync.TopicSpec;
@@ -52,6 +52,7 @@ final class DeletionDriver {
     private final EarlyDeletions early;
     private final OutlastingCommits outlasting;
     private final Set<Work> running = ConcurrentHashMap.newKeySet();
+    private final Map<String, DeletionQueue> queues = new HashMap<>();
 
     private record Work(String link, Set<String> keys) {}
 
@@ -75,17 +76,24 @@ final class DeletionDriver {
     /** Begins what is due. Does not block. */
     synchronized void tend() {
         LinkView view = metadata.seen().view();
+        queues.keySet().removeIf(name -> view.link(name) == null);
         for (Link link : broker.isDriver() && broker.isCurrent(view) ? view.links() : List.<Link>of()) {
+            List<String> queue = queues.computeIfAbsent(link.name(), name -> new DeletionQueue())
+                    .update(view.attachmentNames(link.name()));
             List<Work> begun = running.stream()
                     .filter(work -> work.link().equals(link.name()))
                     .toList();
-            List<Deletion> due = StoredDeletions.of(view, link).stream()
-                    .filter(each -> isDue(link, each)
-                            && begun.stream().noneMatch(work -> work.keys().contains(each.key())))
+            if (begun.size() >= BATCHES) {
+                continue;
+            }
+            List<Deletion> due = queue.stream()
+                    .filter(key -> begun.stream().noneMatch(work -> work.keys().contains(key)))
+                    .flatMap(key -> view.attachment(link.name(), key, Deletion.class).stream())
+                    .filter(each -> isDue(link, each))
                     .sorted(Comparator.comparing(Deletion::decided).reversed())
                     .limit(BATCH_TOPICS)
                     .toList();
-            if (!due.isEmpty() && begun.size() < BATCHES) {
+            if (!due.isEmpty()) {
                 begin(
                         link,
                         due.stream()
@@ -134,8 +142,9 @@ final class DeletionDriver {
     private void step(Work work, BiPredicate<Link, Deletion> chosen, BiConsumer<Link, List<Deletion>> action) {
         LinkView view = metadata.seen().view();
         Link link = view.chosen(work.link());
-        List<Deletion> some = StoredDeletions.of(view, link).stream()
-                .filter(each -> work.keys().contains(each.key()) && isDue(link, each) && chosen.test(link, each))
+        List<Deletion> some = work.keys().stream()
+                .flatMap(key -> view.attachment(link.name(), key, Deletion.class).stream())
+                .filter(each -> isDue(link, each) && chosen.test(link, each))
                 .toList();
         if (!some.isEmpty()) {
             action.accept(link, some);

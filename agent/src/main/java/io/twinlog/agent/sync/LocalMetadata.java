@@ -41,6 +41,7 @@ final class LocalMetadata {
 
     private final Broker broker;
     private volatile Seen seen;
+    private Set<UUID> decided;
 
     /** @param revision changes with anything that is synced, but not with a link's phase or attachments */
     record Seen(LinkView view, long revision) {
@@ -52,16 +53,21 @@ final class LocalMetadata {
     LocalMetadata(Broker broker) {
         this.broker = broker;
         seen = new Seen(broker.view(), 0);
+        decided = StoredDeletions.decided(seen.view());
     }
 
     synchronized void applied(LinkView view, MetadataDelta delta) {
+        Set<UUID> decidedBefore = decided;
+        if (view.image().configs() != seen.image().configs()) {
+            decided = StoredDeletions.decided(view);
+        }
         boolean changed = delta.topicsDelta() != null
                 || delta.clusterDelta() != null
                 || delta.aclsDelta() != null
                 || delta.clientQuotasDelta() != null
                 || delta.scramDelta() != null
                 || !roles(view).equals(roles(seen.view()))
-                || !StoredDeletions.decided(view).equals(StoredDeletions.decided(seen.view()))
+                || !decided.equals(decidedBefore)
                 || (delta.configsDelta() != null
                         && !Set.of(LinkView.STATE)
                                 .containsAll(delta.configsDelta().changes().keySet()));
