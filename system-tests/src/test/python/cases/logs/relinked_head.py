@@ -9,15 +9,18 @@ import json
 from confluent_kafka import Producer
 
 from lib import QUIET, attempt, main, named, need, pair, read, until, write
-from logs import await_ready, create, extent, identical, named_in, trim
+from logs import await_ready, configure, create, extent, identical, named_in, trim
 
 RETENTION = {"kept": {}, "by-time": {"retention.ms": "3600000"}, "by-size": {"retention.bytes": "1000"}}
+# Kafka rolls a segment by its records' own times, and deletes one that has only expired records.
+ONE_SEGMENT = {"segment.ms": str(2**62), "retention.ms": "-1"}
+EAGER = ("--set", "log.retention.check.interval.ms=200", "--set", "log.initial.task.delay.ms=0")
 
 
 def check():
-    with pair() as p:
+    with pair(*EAGER) as p:
         for topic, settings in RETENTION.items():
-            create(p, topic, settings)
+            create(p, topic, ONE_SEGMENT if topic == "by-time" else settings)
         p.topics(other=1)
         producer = Producer({"bootstrap.servers": p.east, **QUIET})
         for topic in RETENTION:
@@ -26,6 +29,7 @@ def check():
                 producer.produce(topic, value.encode(), partition=0, timestamp=1000 if topic == "by-time" else 0)
             need(producer.flush(30) == 0, "inconclusive: writes failed")
             write(p.east, topic, named("new", 0, 200), **{"batch.num.messages": 10})
+        configure(p.east, "by-time", RETENTION["by-time"])
         until(lambda: all(extent(p.west, topic) == (0, 300) for topic in RETENTION), "the standby has the records")
         p.command("link alter", p.east, "--exclude-topics", "|".join(RETENTION), "--drop-in-use")
         until(lambda: p.command("status", p.west)["partitions"] == 1, "the topics have left the link")
@@ -49,6 +53,7 @@ def check():
         identical(p, p.west)
         again = named_in(p, p.west, "recopy")
         need(again == {"kept"}, f"copied again: {again}")
+        need(all(extent(p.east, topic) == (0, 300) for topic in RETENTION), "inconclusive: the writer deleted a head")
         p.command("switchover", p.west)
         need(read(p.west, "kept") == named("old", 0, 100) + named("new", 0, 200), "the switchover lost records")
         return "only the copy that lacked needed records was made again"
