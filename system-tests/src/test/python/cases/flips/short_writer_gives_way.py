@@ -1,6 +1,7 @@
 """The only broker of a synchronous link's writer comes back on an empty disk, and takes a lease again. With automatic
 failover on, the standby must take over by itself, with every acknowledged record and commit."""
 
+from emptied import start_on_new_disk
 from lib import committed, main, named, need, pair, read, until, write
 from logs import commit
 from synchronous import await_zero_loss
@@ -13,7 +14,7 @@ def check():
         write(p.east, "pay", named("p", 0, 50))
         commit(p.east, "tellers", "pay", 50)
         p.act("wipe", "east/101")
-        p.act("start", "east/101")
+        start_on_new_disk(p)
         until(lambda: p.command("status", p.east)["takes_writes"], "the writer has a lease again")
         # Turned on earlier, it would have failed over for the writer's silence.
         p.command("link alter", p.east, "--auto-failover", "on")

@@ -4,6 +4,7 @@ not degrade the link: the failover which keeps the standby's records is then sti
 from confluent_kafka import KafkaException
 from confluent_kafka.admin import NewTopic
 
+from emptied import start_on_new_disk
 from lib import admin, attempt, main, named, need, pair, read, write
 from restores import await_problem
 from synchronous import await_zero_loss
@@ -25,7 +26,7 @@ def check():
         await_zero_loss(p)
         p.act("wipe", "east/101")
         p.lag()
-        p.act("start", "east/101")
+        start_on_new_disk(p)
         await_problem(p.east, "writer-in-doubt")
         need(not is_created(p.east, "other"), "the change was acknowledged without the standby")
         failover = attempt("failover", "--bootstrap-server", p.west, "--depose-live-writer")

@@ -5,6 +5,7 @@ comes back on an empty disk, the standby must keep every record and the group's 
 The shadows that are left from then must not close it after the switch back.
 """
 
+from emptied import start_on_new_disk
 from lib import committed, main, named, need, pair, read, until, write
 from logs import await_ready, commit, exported
 from nodes import acknowledged, checked, nodes, restart
@@ -43,7 +44,7 @@ def check():
         await_ready(p.west)
 
         p.act("wipe", "east/101")
-        p.act("start", "east/101")
+        start_on_new_disk(p)
         await_problem(p.east, "writer-short", "pay-0", "__consumer_offsets-")
         await_problem(p.west, "copies-differ")
         for cluster in (p.east, p.west):

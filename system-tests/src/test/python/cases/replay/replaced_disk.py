@@ -7,6 +7,7 @@ import uuid
 from pathlib import Path
 
 from books import brief, come_back, create, fail_over, lost, replay, settle, stop_mirroring, transact, values
+from emptied import start_on_new_disk
 from lib import CONTROL, main, named, need, pair, until
 
 
@@ -33,6 +34,8 @@ def check():
         fail_over(p, "east")
         if not CONTROL:
             replace(second)
+            p.act("heal", "east")
+            start_on_new_disk(p)
         come_back(p, "east")
         report = brief(lost(p, "west")[1])
         outcome = replay(p, "east", "west", "--all", "--transactions", "committed")
