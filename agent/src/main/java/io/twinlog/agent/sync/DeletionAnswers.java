@@ -23,7 +23,7 @@ final class DeletionAnswers {
 
     private final LocalMetadata metadata;
     private final Loop loop;
-    /** Only the loop uses it. */
+    /** Oldest first. Only the loop uses it. */
     private final List<Answer> answers = new ArrayList<>();
 
     /** @param topic null if this broker had not heard of it when Kafka answered */
@@ -78,7 +78,15 @@ final class DeletionAnswers {
     private void review() {
         try {
             LinkView view = metadata.seen().view();
-            answers.removeIf(answer -> answer.ends(view));
+            // The limit is for a deletion that stands still, not for one in a queue that moves.
+            boolean moved = false;
+            for (Answer answer : answers) {
+                moved |= answer.advances(view);
+                if (moved) {
+                    answer.movedNanos = loop.nanos();
+                }
+            }
+            answers.removeIf(Answer::ends);
         } finally {
             if (!answers.isEmpty()) {
                 loop.schedule(PAUSE, this::review);
@@ -88,18 +96,18 @@ final class DeletionAnswers {
 
     private final class Answer {
         private final List<Awaited> awaited;
-        private final long deadline = loop.nanos() + Confirmations.LIMIT.toNanos();
         private final CompletableFuture<Void> ended = new CompletableFuture<>();
         /** A place in the metadata log beyond the deletions. */
         private CompletableFuture<Long> stored = metadata.committedOffset();
 
         private long reviewedOffset = -1;
+        private long movedNanos = loop.nanos();
 
         Answer(List<Awaited> awaited) {
             this.awaited = awaited;
         }
 
-        boolean ends(LinkView view) {
+        boolean advances(LinkView view) {
             if (stored.isCompletedExceptionally()) {
                 stored = metadata.committedOffset();
             }
@@ -107,9 +115,13 @@ final class DeletionAnswers {
             if (offset != reviewedOffset
                     && offset >= stored.exceptionally(silence -> Long.MAX_VALUE).getNow(Long.MAX_VALUE)) {
                 reviewedOffset = offset;
-                awaited.removeIf(each -> hasEnded(view, each));
+                return awaited.removeIf(each -> hasEnded(view, each));
             }
-            if (!awaited.isEmpty() && loop.nanos() - deadline <= 0) {
+            return false;
+        }
+
+        boolean ends() {
+            if (!awaited.isEmpty() && loop.nanos() - movedNanos <= Confirmations.LIMIT.toNanos()) {
                 return false;
             }
             awaited.forEach(each -> fail(
