@@ -1,13 +1,14 @@
 """A deleted topic comes back with its group's last offset: if the group is in another link, and if it committed while the
 link was paused. In that case both the writer's copy and the standby's must have it. A topic whose records had all been
-deleted comes back too, and the offset of a group that was deleted a minute earlier does not."""
+deleted comes back too, and the offset of a group that was deleted a minute earlier does not. The offset of a
+transaction that commits well after the deletion does."""
 
 import time
 
-from confluent_kafka import TopicPartition
+from confluent_kafka import Consumer, Producer, TopicPartition
 
 from deleting import kept_copies
-from lib import admin, committed, expect, main, named, need, pair, patiently, until, write
+from lib import QUIET, admin, committed, expect, main, named, need, pair, patiently, until, write
 from linking import await_ready, commit, create_topics, link
 from synchronous import high_watermark
 
@@ -31,6 +32,24 @@ def drained_comes_back(p):
         expect(found == (50, 30), f"a topic without records came back with this end and offset: {found}")
 
 
+def late_commit_comes_back(p):
+    write(p.east, "a-input", named("order", 0, 50))
+    patiently(lambda: commit(p.east, "a-pipeline", "a-input", 10))
+    group = Consumer({"bootstrap.servers": p.east, "group.id": "a-pipeline", **QUIET}).consumer_group_metadata()
+    settings = {"transactional.id": "a-pipeline", "transaction.timeout.ms": 600_000}
+    producer = Producer({"bootstrap.servers": p.east, **settings, **QUIET})
+    producer.init_transactions(90)
+    producer.begin_transaction()
+    producer.send_offsets_to_transaction([TopicPartition("a-input", 0, 20)], group, 60)
+    delete(p, "a-input")
+    until(lambda: kept_copies(p, p.west)["a-input"]["groups"], "the standby's first look at the offsets")
+    time.sleep(5)  # Its second, if the first was early.
+    producer.commit_transaction(60)
+    p.command("link restore-topic", p.west, "--topic", "a-input", "--as", "input")
+    offset = committed(p.west, "a-pipeline", "input")
+    expect(offset == 20, f"a transaction committed 20 after the deletion, and the group has {offset}")
+
+
 def delete_group(p):
     write(p.east, "a-searched", named("order", 0, 50))
     patiently(lambda: commit(p.east, "a-search", "a-searched", 40))
@@ -49,7 +68,7 @@ def group_stays_deleted(p, since):
 
 def check():
     with pair("--no-link", "--combined") as p:
-        create_topics(p, *TOPICS, "a-searched", "a-stays", "b-stays")
+        create_topics(p, *TOPICS, "a-searched", "a-input", "a-stays", "b-stays")
         for name in "ab":
             link(p, name, "--mode", "sync", "--topics", f"{name}-.*", "--groups", f"{name}-.*")
         await_ready(p.west, "a", "b")
@@ -75,6 +94,7 @@ def check():
                 offsets[cluster, topic] = committed(servers, "a-billing", f"saved-{topic}")
         need(set(offsets.values()) == {30}, f"the group had committed 30 in each, and has {offsets}")
         drained_comes_back(p)
+        late_commit_comes_back(p)
         group_stays_deleted(p, since)
         return "each copy has its group's offset"
 

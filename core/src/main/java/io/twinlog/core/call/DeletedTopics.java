@@ -23,7 +23,7 @@ public interface DeletedTopics {
      * @param offsets its groups' last offsets; null for the few seconds until they are collected
      * @param marks where the recovery point lay, by partition; null before release 0.3.1
      * @param own whether the writer kept it, since its standby lacked a part
-     * @param provisional whether the offsets are from a shadow that had yet to reach the deletion
+     * @param provisional whether the offsets are from a shadow that had yet to reach the deletion, or a transaction may still change them
      * @param outlasting the transactions that were open at the deletion, as far as this cluster was told of them
      * @param aliveMs when the writer still had the topic, by its clock, if that was just before the deletion; otherwise 0
      * @param apart collected with the offsets, for a standby's copy, from release 0.5.1

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 
 /**
  * The offsets that groups had on a topic before Kafka removed them with it, from one partition of an offsets log. A commit
@@ -46,6 +47,8 @@ public final class LastOffsets {
 
     private final long aliveMs;
     private final long noticedMs;
+    private boolean uncovered;
+    private boolean seenCommit;
 
     /**
      * @param aliveMs when the writer is last known to have had the topic; 0 if never
@@ -61,6 +64,7 @@ public final class LastOffsets {
      * @param named whether it has the topic's ID
      */
     public void committed(GroupOffset offset, long place, long producerId, boolean named) {
+        seenCommit = true;
         Written written = new Written(offset, place, named);
         if (producerId < 0) {
             put(written);
@@ -69,11 +73,39 @@ public final class LastOffsets {
         }
     }
 
+    /** A plain one that a failover has undone. */
+    public void lostCommit() {
+        seenCommit = true;
+    }
+
+    /** Otherwise compaction may have taken them all, and an earlier look stands. */
+    public boolean hasSeenCommit() {
+        return seenCommit;
+    }
+
     public void transactionEnded(long producerId, boolean committed) {
         List<Written> written = open.remove(producerId);
         if (written != null && committed) {
             written.forEach(this::put);
         }
+    }
+
+    /**
+     * Before the end of a transaction whose commit lies beyond the recovery point.
+     *
+     * @param lost the groups for which a failover has undone it
+     */
+    public void commitsUncovered(long producerId, Predicate<String> lost) {
+        List<Written> written = open.get(producerId);
+        if (written != null) {
+            uncovered = true;
+            written.removeIf(each -> lost.test(each.offset().group()));
+        }
+    }
+
+    /** Whether a transaction with such offsets may yet commit, or be undone by a failover. */
+    public boolean isUnsettled() {
+        return uncovered || !open.isEmpty();
     }
 
     public void removed(String group, int partition, long timeMs) {

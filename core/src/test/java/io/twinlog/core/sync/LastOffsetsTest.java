@@ -39,6 +39,30 @@ class LastOffsetsTest {
     }
 
     @Test
+    void aTransactionThatOutlastsTheDeletionIsAwaited() {
+        last.committed(offset("billing", 6), 0, 7, true);
+        last.removed("billing", 0, NOTICED_MS);
+        assertThat(last.isUnsettled()).isTrue();
+
+        last.commitsUncovered(8, group -> true);
+        last.transactionEnded(7, true);
+        assertThat(last.isUnsettled()).isFalse();
+        assertThat(last.offsets(true)).containsExactly(offset("billing", 6));
+    }
+
+    @Test
+    void aCommitBeyondThePointIsUndoneOnlyForTheGroupsThatFailedOver() {
+        last.committed(offset("billing", 5), 0, -1, true);
+        last.committed(offset("billing", 6), 1, 7, true);
+        last.committed(offset("other", 9), 2, 7, true);
+        last.commitsUncovered(7, "billing"::equals);
+        last.transactionEnded(7, true);
+
+        assertThat(last.isUnsettled()).isTrue();
+        assertThat(last.offsets(false)).containsExactlyInAnyOrder(offset("billing", 5), offset("other", 9));
+    }
+
+    @Test
     void onlyTransactionsThatCommittedCount() {
         last.committed(offset("billing", 5), 0, 7, true);
         last.transactionEnded(7, true);

@@ -1,6 +1,8 @@
 package io.twinlog.agent.groups.coordinator;
 
 import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.broker.Coverage;
+import io.twinlog.agent.broker.Effects;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.call.Access;
 import io.twinlog.agent.log.Batches;
@@ -18,12 +20,14 @@ import io.twinlog.core.groups.Commit;
 import io.twinlog.core.groups.GroupMark;
 import io.twinlog.core.groups.Slot;
 import io.twinlog.core.link.Link;
+import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Position;
 import io.twinlog.core.link.Shadow;
 import io.twinlog.core.sync.LastOffsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -31,7 +35,9 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.TopicPartition;
@@ -57,8 +63,13 @@ public final class DeletedOffsets {
 
     private final Broker broker;
 
-    /** To any broker, best the leader of that partition of the shadow. */
-    public record CollectOffsets(String link, int coordinator, List<Kept> topics) implements Call<Collected> {}
+    /**
+     * To any broker, best the leader of that partition of the shadow.
+     *
+     * @param promoted whether the caller knows that a flip has made this cluster the writer. From release 0.5.1
+     */
+    public record CollectOffsets(String link, int coordinator, List<Kept> topics, boolean promoted)
+            implements Call<Collected> {}
 
     /** To the broker of one coordinator of a standby, for the groups that do not cross. From release 0.5.1. */
     public record CollectOwnOffsets(int coordinator, List<Kept> topics) implements Call<Collected> {}
@@ -67,13 +78,27 @@ public final class DeletedOffsets {
      * By the ID of the kept copy.
      *
      * @param unlinked those of the writer's groups that a standby's copy does not restore on its own cluster
+     * @param unsettled the copies that are {@linkplain LastOffsets#isUnsettled unsettled}. From release 0.5.1
      */
-    public record Collected(Map<UUID, List<GroupOffset>> offsets, Map<UUID, List<GroupOffset>> unlinked) {
-        public static final Collected NONE = new Collected(Map.of(), Map.of());
+    public record Collected(
+            Map<UUID, List<GroupOffset>> offsets, Map<UUID, List<GroupOffset>> unlinked, Set<UUID> unsettled) {
+        public static final Collected NONE = new Collected(Map.of(), Map.of(), Set.of());
 
         public Collected {
             unlinked = Objects.requireNonNullElse(unlinked, Map.of());
+            unsettled = Objects.requireNonNullElse(unsettled, Set.of());
         }
+    }
+
+    /**
+     * Which of a log's commits a lossy failover keeps.
+     *
+     * @param failedOver the groups that have been through one
+     * @param markers by producer
+     */
+    private record Survival(
+            Predicate<String> failedOver, Predicate<Position> plain, BiPredicate<Long, Position> markers) {
+        static final Survival ALL = new Survival(group -> false, commit -> true, (producerId, marker) -> true);
     }
 
     /** To the broker of one coordinator. The topic does not exist yet, so that no member starts without them. */
@@ -103,20 +128,41 @@ public final class DeletedOffsets {
     private Collected collect(CollectOffsets call) {
         Link link = broker.view().chosen(call.link());
         Set<UUID> arrived = arrived(link, call.topics());
-        Collected collected = new Collected(new HashMap<>(), new HashMap<>());
-        scan(source(link, call.topics()), call.coordinator(), call.topics(), Kept::aliveMs)
+        Collected collected = new Collected(new HashMap<>(), new HashMap<>(), new HashSet<>());
+        scan(source(link, call.topics()), call.coordinator(), call.topics(), Kept::aliveMs, survival(link, call))
                 .forEach((id, last) -> {
                     var kept = last.offsets(arrived.contains(id)).stream()
                             .collect(Collectors.partitioningBy(offset -> isKept(link, call.topics(), offset.group())));
                     collected.offsets().put(id, kept.getOrDefault(true, List.of()));
                     collected.unlinked().put(id, kept.getOrDefault(false, List.of()));
+                    if (last.isUnsettled()) {
+                        collected.unsettled().add(id);
+                    }
                 });
         return collected;
     }
 
+    /** As for the offsets of topics that still exist. */
+    private Survival survival(Link link, CollectOffsets call) {
+        LinkView view = broker.view();
+        if (call.promoted() && view.cuts(link).isEmpty()) {
+            throw new NoAnswer("broker " + broker.brokerId() + " has yet to hear of the flip");
+        }
+        if (call.topics().stream().anyMatch(Kept::own) || view.losesNothing(link)) {
+            return Survival.ALL;
+        }
+        Coverage coverage = broker.service(Coverage.class);
+        PartitionId shadow = new PartitionId(Shadow.OFFSETS.pointId(), call.coordinator());
+        return new Survival(
+                group -> call.promoted() && view.hasGroup(link.spec(), group),
+                broker.service(Effects.class).safeOffsets(link, shadow),
+                (producerId, marker) -> coverage.covers(link, shadow, marker.offset(), marker.leaderEpoch())
+                        && coverage.coversCommit(link, shadow, producerId, marker.offset(), marker.leaderEpoch()));
+    }
+
     private Collected collectOwn(CollectOwnOffsets call) {
         Map<UUID, List<GroupOffset>> all = new HashMap<>();
-        scan(Coordinator.TOPIC, call.coordinator(), call.topics(), Kept::deletedMs)
+        scan(Coordinator.TOPIC, call.coordinator(), call.topics(), Kept::deletedMs, Survival.ALL)
                 .forEach((id, last) -> all.put(id, last.offsets(false)));
         if (all.isEmpty()) {
             return Collected.NONE;
@@ -125,7 +171,7 @@ public final class DeletedOffsets {
         return await(CoordinatorInternals.runtime(broker).scheduleReadOperation("twinlog", log, (shard, committed) -> {
             all.replaceAll((id, offsets) ->
                     offsets.stream().filter(each -> isOwn(shard, each.group())).toList());
-            return new Collected(all, Map.of());
+            return new Collected(all, Map.of(), Set.of());
         }));
     }
 
@@ -140,7 +186,8 @@ public final class DeletedOffsets {
         return link == null ? null : new Shard(loaded, view, link);
     }
 
-    private Map<UUID, LastOffsets> scan(String log, int coordinator, List<Kept> topics, ToLongFunction<Kept> aliveMs) {
+    private Map<UUID, LastOffsets> scan(
+            String log, int coordinator, List<Kept> topics, ToLongFunction<Kept> aliveMs, Survival survival) {
         Map<String, List<Kept>> byName = topics.stream().collect(Collectors.groupingBy(Kept::topic));
         Map<UUID, LastOffsets> found = new HashMap<>();
         Function<Kept, LastOffsets> lastOf = kept ->
@@ -154,12 +201,18 @@ public final class DeletedOffsets {
             }
             for (RecordBatch batch : chunk.batches()) {
                 if (batch.isControlBatch()) {
+                    Position marker = new Position(batch.baseOffset(), batch.partitionLeaderEpoch());
+                    if (Batches.isCommit(batch) && !survival.markers().test(batch.producerId(), marker)) {
+                        found.values()
+                                .forEach(last -> last.commitsUncovered(batch.producerId(), survival.failedOver()));
+                    }
                     found.values().forEach(last -> last.transactionEnded(batch.producerId(), Batches.isCommit(batch)));
                 } else {
-                    batch.forEach(record -> read(coordinator, batch, record, byName, lastOf));
+                    batch.forEach(record -> read(coordinator, batch, record, byName, lastOf, survival));
                 }
             }
         } while (!chunk.atEnd());
+        found.values().removeIf(last -> !last.hasSeenCommit());
         return found;
     }
 
@@ -193,7 +246,8 @@ public final class DeletedOffsets {
             RecordBatch batch,
             Record record,
             Map<String, List<Kept>> byName,
-            Function<Kept, LastOffsets> lastOf) {
+            Function<Kept, LastOffsets> lastOf,
+            Survival survival) {
         CoordinatorRecord decoded = GroupRecords.decode(record);
         if (decoded == null || !(decoded.key() instanceof OffsetCommitKey key)) {
             return;
@@ -208,8 +262,15 @@ public final class DeletedOffsets {
                     GroupRecords.commit((OffsetCommitValue) decoded.value().message());
             boolean unnamed = commit.topicId().equals(Commit.NO_TOPIC_ID);
             if (unnamed
-                    ? commit.timestampMs() < kept.deletedMs()
-                    : commit.topicId().equals(kept.topicId())) {
+                    ? commit.timestampMs() >= kept.deletedMs()
+                    : !commit.topicId().equals(kept.topicId())) {
+                continue;
+            }
+            if (!batch.isTransactional()
+                    && !survival.plain().test(new Position(record.offset(), batch.partitionLeaderEpoch()))
+                    && survival.failedOver().test(key.group())) {
+                last.lostCommit();
+            } else {
                 last.committed(
                         new GroupOffset(key.group(), coordinator, key.partition(), commit.offset(), commit.metadata()),
                         record.offset(),

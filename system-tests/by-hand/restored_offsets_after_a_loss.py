@@ -1,0 +1,70 @@
+"""One broker's line to the standby is cut, so pipelines' results stay behind while their offsets cross. Their input is
+deleted, and a lossy failover follows. `restore-topic` must not put them past the results that were lost."""
+
+import time
+
+from confluent_kafka import Consumer, Producer, TopicPartition
+from confluent_kafka.admin import NewTopic
+
+from deleting import kept_copies
+from lib import QUIET, admin, committed, create_topic, expect, main, named, need, pair, read, until, write
+from restores import ONE_EACH
+from synchronous import await_zero_loss
+
+
+class Pipeline:
+    def __init__(self, p, name, once):
+        self.name, self.once, self.done = name, once, 0
+        self.consumer = Consumer({"bootstrap.servers": p.east, "group.id": name, "enable.auto.commit": False, **QUIET})
+        self.consumer.committed([TopicPartition("in", 0)], 60)
+        self.producer = Producer({"bootstrap.servers": p.east, **({"transactional.id": name} if once else {}), **QUIET})
+        if once:
+            self.producer.init_transactions(90)
+
+    def work(self):
+        self.done += 100
+        offsets = [TopicPartition("in", 0, self.done)]
+        if self.once:
+            self.producer.begin_transaction()
+        for value in named("result", self.done - 100, self.done):
+            self.producer.produce(self.name, value.encode())
+        need(self.producer.flush(60) == 0, "inconclusive: the results were not written")
+        if self.once:
+            self.producer.send_offsets_to_transaction(offsets, self.consumer.consumer_group_metadata(), 60)
+            self.producer.commit_transaction(60)
+        else:
+            self.consumer.commit(offsets=offsets, asynchronous=False)
+
+
+def check():
+    with pair("--combined", *ONE_EACH, brokers=3) as p:
+        east = admin(p.east)
+        await_zero_loss(p)
+        known = east.list_topics(timeout=30)
+        busy = [topic.partitions[0].leader for topic in known.topics.values() if len(topic.partitions) == 1]
+        far, *near = sorted(known.brokers, key=lambda broker: (busy.count(broker), -broker))
+        create_topic(east, NewTopic("in", 1, replica_assignment=[[*near, far]]))
+        write(p.east, "in", named("r", 0, 300))
+        for name in ("plain", "once"):
+            create_topic(east, NewTopic(name, 1, replica_assignment=[[far, *near]]))
+        pipelines = Pipeline(p, "plain", False), Pipeline(p, "once", True)
+        for each in pipelines:
+            each.work()
+            until(lambda: committed(p.west, each.name, "in") == 100, "the offset on the standby")
+        p.act("cut", f"east/{far}", "--to", "west")
+        for each in pipelines:
+            each.work()
+        east.delete_topics(["in"], request_timeout=60)["in"].result(70)
+        until(lambda: kept_copies(p, p.west).get("in", {}).get("groups"), "the standby's first look at the offsets")
+        time.sleep(3)
+        p.act("kill", "east")
+        p.command("failover", p.west, "--accept-loss")
+        p.command("link restore-topic", p.west, "--topic", "in")
+        for each in pipelines:
+            results, offset = len(read(p.west, each.name)), committed(p.west, each.name, "in")
+            need(results == 100, f"inconclusive: {each.name} has {results} results")
+            expect(offset == 100, f"{each.name} resumes at {offset}, and has 100 results")
+        return "each pipeline resumes where its results end"
+
+
+main(check)
