@@ -1,5 +1,6 @@
 """One broker's line to the standby is cut, so pipelines' results stay behind while their offsets cross. Their input is
-deleted, and a lossy failover follows. `restore-topic` must not put them past the results that were lost."""
+deleted, and a lossy failover follows. `restore-topic` must not put them past the results that were lost, nor
+bring back unasked what their undone transactions wrote to another deleted topic."""
 
 import time
 
@@ -7,7 +8,7 @@ from confluent_kafka import Consumer, Producer, TopicPartition
 from confluent_kafka.admin import NewTopic
 
 from deleting import kept_copies
-from lib import QUIET, admin, committed, create_topic, expect, main, named, need, pair, read, until, write
+from lib import QUIET, admin, attempt, committed, create_topic, expect, main, named, need, pair, read, until, write
 from restores import ONE_EACH
 from synchronous import await_zero_loss
 
@@ -26,6 +27,7 @@ class Pipeline:
         offsets = [TopicPartition("in", 0, self.done)]
         if self.once:
             self.producer.begin_transaction()
+            self.producer.produce("debits", str(self.done))
         for value in named("result", self.done - 100, self.done):
             self.producer.produce(self.name, value.encode())
         need(self.producer.flush(60) == 0, "inconclusive: the results were not written")
@@ -43,7 +45,8 @@ def check():
         known = east.list_topics(timeout=30)
         busy = [topic.partitions[0].leader for topic in known.topics.values() if len(topic.partitions) == 1]
         far, *near = sorted(known.brokers, key=lambda broker: (busy.count(broker), -broker))
-        create_topic(east, NewTopic("in", 1, replica_assignment=[[*near, far]]))
+        for name in ("in", "debits"):
+            create_topic(east, NewTopic(name, 1, replica_assignment=[[*near, far]]))
         write(p.east, "in", named("r", 0, 300))
         for name in ("plain", "once"):
             create_topic(east, NewTopic(name, 1, replica_assignment=[[far, *near]]))
@@ -54,7 +57,9 @@ def check():
         p.act("cut", f"east/{far}", "--to", "west")
         for each in pipelines:
             each.work()
-        east.delete_topics(["in"], request_timeout=60)["in"].result(70)
+        for deleted in east.delete_topics(["in", "debits"], request_timeout=60).values():
+            deleted.result(70)
+        until(lambda: "debits" in kept_copies(p, p.west), "the kept copy")
         until(lambda: kept_copies(p, p.west).get("in", {}).get("groups"), "the standby's first look at the offsets")
         time.sleep(3)
         p.act("kill", "east")
@@ -64,6 +69,8 @@ def check():
             results, offset = len(read(p.west, each.name)), committed(p.west, each.name, "in")
             need(results == 100, f"inconclusive: {each.name} has {results} results")
             expect(offset == 100, f"{each.name} resumes at {offset}, and has 100 results")
+        done = attempt("link", "restore-topic", "--bootstrap-server", p.west, "--topic", "debits")
+        expect("offsets 2 to 3" in done.stderr, f"half of an undone commit is not named: {done.stdout} {done.stderr}")
         return "each pipeline resumes where its results end"
 
 

@@ -1,0 +1,27 @@
+# After a lossy failover, `restore-topic` brought back half of an undone commit unasked
+
+IDs: audit-3
+State: fixed until the next flip
+Found by: a model checking clients' records against the promises, by reading
+
+## How it showed
+
+A lagging standby had set a topic aside, with commits beyond its recovery point. A lossy failover undid those in the other topics. The restore needed no flag, and had the debits without their credits.
+
+## Cause
+
+`PartialCommits` asked only whether a commit was whole within the one topic, which it always is in a single partition.
+
+## Fix
+
+While the cluster writes the generation that a lossy failover began, every commit beyond the copy's marks needs `--accept-partial`, and is listed.
+
+**Left, by reading:** a copy that is restored only after a further flip is judged as before.
+
+## Test
+
+`by-hand/restored_offsets_after_a_loss.py`.
+
+## Cost
+
+The marks are those at the deletion. If the point caught up before the failover, whole commits are listed too.
