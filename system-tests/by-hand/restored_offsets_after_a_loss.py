@@ -1,4 +1,4 @@
-"""One broker's line to the standby is cut, so pipelines' results stay behind while their offsets cross. Their input is
+"""One of the standby's brokers is away, so pipelines' results stay behind while their offsets cross. Their input is
 deleted, and a lossy failover follows. `restore-topic` must not put them past the results that were lost, nor
 bring back unasked what their undone transactions wrote to another deleted topic."""
 
@@ -9,6 +9,7 @@ from confluent_kafka.admin import NewTopic
 
 from deleting import kept_copies
 from lib import QUIET, admin, attempt, committed, create_topic, expect, main, named, need, pair, read, until, write
+from logs import state
 from restores import ONE_EACH
 from synchronous import await_zero_loss
 
@@ -42,19 +43,16 @@ def check():
     with pair("--combined", *ONE_EACH, brokers=3) as p:
         east = admin(p.east)
         await_zero_loss(p)
-        known = east.list_topics(timeout=30)
-        busy = [topic.partitions[0].leader for topic in known.topics.values() if len(topic.partitions) == 1]
-        far, *near = sorted(known.brokers, key=lambda broker: (busy.count(broker), -broker))
-        for name in ("in", "debits"):
-            create_topic(east, NewTopic(name, 1, replica_assignment=[[*near, far]]))
+        p.topics(**{"in": 1, "debits": 1})
         write(p.east, "in", named("r", 0, 300))
         for name in ("plain", "once"):
-            create_topic(east, NewTopic(name, 1, replica_assignment=[[far, *near]]))
+            create_topic(east, NewTopic(name, 1, replica_assignment=[[103]], config={"min.insync.replicas": "1"}))
         pipelines = Pipeline(p, "plain", False), Pipeline(p, "once", True)
         for each in pipelines:
             each.work()
             until(lambda: committed(p.west, each.name, "in") == 100, "the offset on the standby")
-        p.act("cut", f"east/{far}", "--to", "west")
+        (holder,) = {f"west/{state(p.west, each.name).leader}" for each in pipelines}
+        p.act("stop", holder)
         for each in pipelines:
             each.work()
         for deleted in east.delete_topics(["in", "debits"], request_timeout=60).values():
@@ -63,6 +61,8 @@ def check():
         until(lambda: kept_copies(p, p.west).get("in", {}).get("groups"), "the standby's first look at the offsets")
         time.sleep(3)
         p.act("kill", "east")
+        p.act("start", holder)
+        until(lambda: state(p.west, "once").leader > 0, "the results' leader")
         p.command("failover", p.west, "--accept-loss")
         p.command("link restore-topic", p.west, "--topic", "in")
         for each in pipelines:
