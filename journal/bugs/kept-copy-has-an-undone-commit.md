@@ -2,7 +2,7 @@
 
 IDs: audit-3
 State: fixed until the next flip
-Found by: a model checking clients' records against the promises, by reading
+Found by: a model checking clients' records against the promises
 
 ## How it showed
 

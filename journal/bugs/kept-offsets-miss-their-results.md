@@ -1,6 +1,6 @@
 # `restore-topic` gave a pipeline an offset that did not match its results
 
-IDs: audit-1
+IDs: audit-1, audit-2
 State: fixed for a standby's copy; the first half also for a writer's
 Found by: a model checking clients' records against the promises
 
