@@ -19,11 +19,11 @@ A kept copy's offsets were final once the shadow had passed the deletion, whatev
 The offsets stay provisional while such a transaction is open or its commit is uncovered, for at most 20 minutes. `restore-topic` waits 10 s for that, and then refuses unless it has `--accept-partial`.
 After a promotion, provisional offsets are read once more, by the rule for topics that still exist. A coordinator's log that has been compacted since the last look keeps that look's offsets.
 
-**Left, by reading:** a transaction that is open across both the deletion and a flip, and commits after it, is missing. A writer's own copy keeps the offsets of its own log after a lossy failover. So does a group of another link that fails over alone.
+**Left:** a transaction that is open across both the deletion and a flip, and commits after it, is missing. By reading, a writer's own copy keeps the offsets of its own log after a lossy failover. So does a group of another link that fails over alone.
 
 ## Test
 
-A step of `links/kept_copies_have_their_offsets.py`, `by-hand/restored_offsets_after_a_loss.py` and `LastOffsetsTest`.
+A step of `links/kept_copies_have_their_offsets.py`, `by-hand/restored_offsets_after_a_loss.py` and `LastOffsetsTest`. `by-hand/kept_offsets_across_a_switchover.py` is the expected failure.
 
 ## Cost
 
