@@ -103,17 +103,30 @@ final class LocalMetadata {
 
     /** Blocks until the controller has made a change and this broker has applied it. */
     ControllerCalls.Applied change(Call<ControllerCalls.Applied> call) {
+        return change(call, CALL_TIMEOUT);
+    }
+
+    /** @param applying how long this broker may take over it */
+    ControllerCalls.Applied change(Call<ControllerCalls.Applied> call, Duration applying) {
         ControllerCalls.Applied applied = Futures.await(broker.network().call(Address.CONTROLLER, call, CALL_TIMEOUT));
-        reach(applied.offset());
+        reach(applied.offset(), applying);
         return applied;
     }
 
     void reach(long offset) {
-        await("apply its metadata", image -> image.offset() >= offset);
+        reach(offset, CALL_TIMEOUT);
     }
 
-    synchronized void await(String what, Predicate<MetadataImage> condition) {
-        long deadline = System.nanoTime() + CALL_TIMEOUT.toNanos();
+    private void reach(long offset, Duration limit) {
+        await("apply its metadata", image -> image.offset() >= offset, limit);
+    }
+
+    void await(String what, Predicate<MetadataImage> condition) {
+        await(what, condition, CALL_TIMEOUT);
+    }
+
+    private synchronized void await(String what, Predicate<MetadataImage> condition, Duration limit) {
+        long deadline = System.nanoTime() + limit.toNanos();
         try {
             while (!condition.test(seen.image()) && deadline - System.nanoTime() > 0) {
                 TimeUnit.NANOSECONDS.timedWait(this, deadline - System.nanoTime());
