@@ -28,7 +28,8 @@ A guess was wrong: that the quadratic work was most of it. The largest part is K
 
 ## Test
 
-`DeletionQueueTest`, and the case. Its sockets gave all 600 answers 90 s, which assumed a speed: with the order mended and the machine overloaded, 222 were still waiting then. It now fails if none is answered for 90 s, and still takes only success.
+`DeletionQueueTest`, and the case. It is unchanged, and gives each answer 90 s. On a loaded machine the last came 51 s and 56 s after the last request. On an overloaded one, before the 60 s were made to begin anew, 222 were still waiting at 90 s.
+A form that waited only for progress was withdrawn: a model that reread it found it looser, and that limit had not failed in the CI. No test shows the 60 s beginning anew.
 
 ## Cost
 

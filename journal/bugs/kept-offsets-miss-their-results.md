@@ -27,4 +27,4 @@ A step of `links/kept_copies_have_their_offsets.py`, `by-hand/restored_offsets_a
 
 ## Cost
 
-The offsets logs are read every 2 s while such a transaction is open.
+While such a transaction is open or uncovered, every partition of the offsets log is read from its start every 2 s, for up to 20 minutes. A `restore-topic` waits for the reading that is under way.

@@ -14,11 +14,11 @@ from wire import Wire, text
 class Deletion(Attempt):
     """One request to one broker, which nobody repeats."""
 
-    def __init__(self, broker, topic, seconds=90):
+    def __init__(self, broker, topic):
         self.code = None
         wire = Wire(f"127.0.0.1:{broker['ports']['DIRECT']}")
         wire.connect()
-        wire.socket.settimeout(seconds)
+        wire.socket.settimeout(90)
 
         def ask():
             self.code = wire.error(
