@@ -12,7 +12,7 @@ from confluent_kafka.admin import NewTopic
 
 from lib import Java, admin, main, need, pair, say, until
 from nodes import nodes
-from synchronous import await_zero_loss
+from synchronous import await_zero_loss, make_synchronous
 
 STOCK = bool(os.environ.get("STOCK"))
 WATCH = int(os.environ.get("WATCH", 60))
@@ -39,6 +39,8 @@ def check():
             east.create_topics([topic])["t"].result(30)
         else:
             p.topics(t=3)
+            # Otherwise one late receipt before the silence rightly degrades the link, and the failover is refused.
+            make_synchronous(p, "never")
         servers = p.east if STOCK else p.clients
         default, tuned = (
             Java(p, name, "Crossers", servers, str(COUNT), "3", *more)
