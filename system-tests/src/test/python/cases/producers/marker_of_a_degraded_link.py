@@ -5,7 +5,7 @@ import os
 from pathlib import Path
 
 from coordinators import ONE_LOG, instance
-from lib import main, need, pair, read
+from lib import comes_true, main, need, pair, read
 from markers import CHECKPOINTS_SOON, await_checkpoint, batches, synced_offset
 from nodes import nodes
 from synchronous import await_zero_loss
@@ -32,6 +32,9 @@ def check():
         for topic in ("paid", "whole"):
             producer.produce(topic, "committed")
         producer.commit_transaction(60)
+        # Now, since the next write would sync it too.
+        is_synced = comes_true(lambda: all(synced_offset(folder, "paid") > 1 for folder in folders))
+        need(is_synced, "a replica does not sync the marker")
         producer.begin_transaction()
         producer.produce("paid", "aborted")
         need(producer.flush(60) == 0, "inconclusive: the next transaction cannot write")
