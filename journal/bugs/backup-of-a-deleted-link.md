@@ -29,7 +29,8 @@ A writer that has deleted its link tells the witness of a last seat (`Seat#after
 ## Left
 
 The witness still grants if it stays out of reach without a restart for those ten minutes, or until that driver stops. That is the expected failure in `AlikeHistoriesTest`. Nor is it told if a standby deletes the link alone, on the word that its writer is gone for good.
-Restarting the witness ends both. To keep trying across restarts, the cluster would have to store the witnesses of its deleted links, which was not built.
+By reading, it also forgets nothing at a second deletion of the same link, as on a backup, since it knows the last seat by then. No test shows these two.
+Restarting the witness ends all three. To keep trying across restarts, the cluster would have to store the witnesses of its deleted links, which was not built.
 
 ## Cost
 
