@@ -34,14 +34,28 @@ Its clients stood still for 1.5 s before each loss, since the sandbox goes by th
 
 The case's first abort was of version 2, and still failed with the fix. Its client adds partitions as version 1 does, which no real one mixes, and so the coordinator's log could not prove the outcome.
 
+A reader feared that a commit could be acknowledged after its lease had ended during the sync. `TransactionFence` checks the lease again as the answer leaves.
+
 ## Cost
 
-While a link is degraded, paused or unarmed, each such step waits for a call to each replica and a sync there. Writes without a transaction do not, except behind one on their connection. A slow disk will show. This was not timed on a quiet machine.
+While a link is degraded, paused or unarmed, and so from each failover until its rejoin, each such step waits for a call to each replica and a sync there.
+A model testing the fix timed it once, on three brokers a side at a load of 150, with syncs that it delayed. These are medians and maxima in ms, of 4 to 102 transactions each.
+
+| | Linked, version 1 | Linked, version 2 | Unlinked, version 1 | Unlinked, version 2 |
+|---|---|---|---|---|
+| Zero loss | 986, 1,381 | 1,304, 1,535 | 545, 891 | 440, 1,148 |
+| Degraded | 998, 1,339 | 1,261, 1,617 | 483, 829 | 400, 891 |
+| Degraded, each sync 10 ms | 1,198, 1,566 | 1,545, 1,811 | 464, 847 | 343, 701 |
+| Degraded, one broker's syncs 500 ms | 13,198, 18,872 | 16,846, 18,924 | 195, 5,598 | 157, 8,023 |
+
+So one sick disk slows every linked transaction, since Kafka keeps its replicas in sync, and a log's sync is several of the disk's. Unlinked ones can wait behind them in the requests that brokers share.
+Plain writes then took up to 1 s, and not 0.2. No client got an error. Nothing was timed on a quiet machine, nor against the build before.
 A rejoin that truncates synced records takes Kafka's slower way, which rewrites a checkpoint.
 
 ## Left
 
 - An asynchronous link syncs nothing, like Kafka alone. The case with `ASYNC=1` is the expected failure.
-- A replica that does not answer within 5 s is passed over.
+- A replica whose sync fails, or takes over 5 s, is passed over in silence: also the leader's own, and a broker of release 0.5.0. A loss of power can then tear a commit as before. No test shows that.
+- A sync's wait is not cut short for the unlinked transactions that share its request. That was found too late to change.
 - A version 2 write that is appended just as the link degrades can reach a disk before its adding. It is not acknowledged until both have.
 - The history still names open version 1 transactions as `unproven` after such a loss, 24 times in that load, although none went wrong.

@@ -23,4 +23,4 @@ The cases that list through a Java client already count an error as no answer.
 
 ## Test
 
-`SourceTransactionsTest` has a stand-in whose second answer names another broker, which sets the client's fault off every time.
+`SourceTransactionsTest` has a stand-in whose second answer names another broker, which sets the client's fault off. Without the fix it failed with the same exception.
