@@ -16,11 +16,13 @@ The standby's controller was down, and the writer was given a new user. Of 20 Ja
 
 A following listener that leads to the other cluster hangs up on every login that fails. Twinlog's own commands still get the refusal.
 
+The hang-up first replaced Kafka's exception, as the earlier fix did. A second model saw that Kafka then neither delays, counts nor logs a wrong password. Now only the answer is dropped.
+
 The writer could instead name its users' revision in each answer. That answer is up to 2 s old, so a user who is confirmed meanwhile would still be refused.
 
 ## Test
 
-`cases/permissions/login_at_a_rebuilt_region.py`. `stale_refusals.py` checks that a wrong password still gets its error, from the writer.
+`cases/permissions/login_at_a_rebuilt_region.py`. It fails without the fix, and the finder's script passes with it. `stale_refusals.py` checks that a wrong password still gets its error, from the writer.
 
 ## Cost
 

@@ -4,12 +4,15 @@ So must a standby's following listener at any time, since it cannot know that it
 import socket
 import ssl
 import struct
+from pathlib import Path
 
 from lib import main, need, pair, until
+from nodes import nodes
 from secured import Keys
 from wire import HUNG_UP, Wire, text
 
 SASL_HANDSHAKE, SASL_AUTHENTICATE, REFUSED = 17, 36, 58
+FAILED = "Failed authentication with"
 
 
 def log_in(keys, cluster, listener="direct"):
@@ -29,8 +32,11 @@ def check():
             log_in(keys, "east") == log_in(keys, "west") == REFUSED, "a linked cluster does not refuse an unknown user"
         )
         until(lambda: log_in(keys, "east", "clients") == REFUSED, "the writer's following listener refuses")
+        log = Path(nodes(p, "west")[0]["dir"], "node.log")
+        before = log.read_text().count(FAILED)
         errors = {log_in(keys, "west", "clients") for _ in range(3)}
         need(errors == {HUNG_UP}, f"the standby's following listener answered the login with errors {errors}")
+        until(lambda: log.read_text().count(FAILED) >= before + 3, "Kafka logs those as failed logins")
         p.act("rebuild", "west")
         p.act("start", "west")
         error = log_in(keys, "west")

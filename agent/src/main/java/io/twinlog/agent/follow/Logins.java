@@ -5,11 +5,11 @@ import io.twinlog.agent.broker.Clients;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.Phase;
-import java.io.IOException;
 import java.nio.ByteBuffer;
 import net.bytebuddy.asm.Advice;
 import org.apache.kafka.common.errors.SaslAuthenticationException;
 import org.apache.kafka.common.network.ListenerName;
+import org.apache.kafka.common.network.Send;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.jspecify.annotations.Nullable;
 
@@ -17,11 +17,11 @@ import org.jspecify.annotations.Nullable;
 public final class Logins {
     private Logins() {}
 
-    public static @Nullable Throwable softened(ListenerName listener, byte[] request, @Nullable Throwable failure) {
+    public static boolean goesUnanswered(ListenerName listener, byte[] request, @Nullable Throwable failure) {
         Broker broker = Broker.running();
-        return failure instanceof SaslAuthenticationException && broker != null && mayBeWrong(broker, listener, request)
-                ? new IOException("The login failed, and only the writer can refuse it for good", failure)
-                : failure;
+        return failure instanceof SaslAuthenticationException
+                && broker != null
+                && mayBeWrong(broker, listener, request);
     }
 
     /** To hear from the writer says nothing of its users, which come by way of the driver and the controller. */
@@ -57,8 +57,12 @@ public final class Logins {
         static void exit(
                 @Advice.FieldValue("listenerName") ListenerName listener,
                 @Advice.Argument(0) byte[] request,
-                @Advice.Thrown(readOnly = false) @Nullable Throwable failure) {
-            failure = softened(listener, request, failure);
+                @Advice.FieldValue(value = "authenticationFailureSend", readOnly = false) @Nullable Send refusal,
+                @Advice.Thrown @Nullable Throwable failure) {
+            // Kafka still delays, counts and logs the failure.
+            if (goesUnanswered(listener, request, failure)) {
+                refusal = null;
+            }
         }
     }
 }
