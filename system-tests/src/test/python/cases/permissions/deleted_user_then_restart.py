@@ -6,7 +6,7 @@ STOCK=1 does the same on one cluster with no agent. CONTROL=1 deletes nobody.
 import os
 import time
 
-from lib import CONTROL, attempt, comes_true, main, need, pair, until
+from lib import CONTROL, attempt, main, need, pair, until
 from rights import PASSWORD, linked, topic
 from secured import Keys
 
@@ -27,21 +27,25 @@ def check():
         for user in () if CONTROL else LEAVERS:
             keys.delete_user(source, user)
         time.sleep(3)
-
-        def both_log_in():
-            return keys.logs_in("west", "operator", operator) and keys.logs_in("west", "shop", PASSWORD)
-
-        until(both_log_in, "the users log in")
+        until(
+            lambda: keys.logs_in("west", "operator", operator) and keys.logs_in("west", "shop", PASSWORD),
+            "the users log in",
+        )
         p.act("stop", "west/201")
         p.act("start", "west/201")
-        got = comes_true(both_log_in, 40)
+        end = time.monotonic() + 40
+        while not (got := keys.logs_in("west", "operator", operator)) and time.monotonic() < end:
+            time.sleep(1)
         known = sorted(keys.root["west"].describe_user_scram_credentials().result(30))
         failover = (
             ""
             if STOCK
             else attempt("failover", "--dry-run", "--bootstrap-server", p.west, *keys.operator).stderr.strip()[-200:]
         )
-        need(got, f"40 s after the restart a user cannot log in on west, which knows the users {known}. {failover}")
+        need(
+            got and keys.logs_in("west", "shop", PASSWORD),
+            f"40 s after the restart the operator cannot log in on west, which knows the users {known}. {failover}",
+        )
         return "the others log in"
 
 
