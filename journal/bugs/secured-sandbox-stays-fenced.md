@@ -1,7 +1,7 @@
 # A secured sandbox on a starved machine lost its broker at `link create`
 
 IDs: none
-State: fixed in the sandbox
+State: fixed in part, in the sandbox
 Found by: a model running cases on a starved machine
 
 ## How it showed
@@ -16,6 +16,9 @@ Meanwhile the node closed up to ten connections of its own a second. Those are p
 ## Fix
 
 A secured sandbox keeps Kafka's 2 s. No limit of any test is changed.
+
+Left: on a starved machine, `flips/second_addresses.py` met a controller that finished no handshake within 10 s, while each broker closed about ten connections a second. The interval does not cure that.
+A limit on the dials that are under way to one node probably would; it was not built. Another key type would not: under the sandbox's compiler, signing takes 2.1 ms with its EC keys, 1.9 with Ed25519 and 13.9 with RSA.
 
 ## Test
 
