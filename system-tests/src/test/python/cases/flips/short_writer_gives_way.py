@@ -13,6 +13,7 @@ def check():
         await_zero_loss(p)
         write(p.east, "pay", named("p", 0, 50))
         commit(p.east, "tellers", "pay", 50)
+        await_zero_loss(p)
         p.act("wipe", "east/101")
         start_on_new_disk(p)
         until(lambda: p.command("status", p.east)["takes_writes"], "the writer has a lease again")
