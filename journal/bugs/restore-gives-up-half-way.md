@@ -19,8 +19,8 @@ A restore waits up to ten minutes for a rename that the controller has stored. T
 
 ## Cost
 
-A driver whose broker applies no more metadata holds up its other work on kept copies for that long.
+A driver whose broker applies no more metadata holds up its other work on kept copies for that long. The link does not return to zero loss meanwhile, so no failover is lossless.
 
 ## Test
 
-That case, which failed so only on a starved machine. With the fix, 600 partitions on two shared cores were restored in 31 s.
+`by-hand/restore_of_a_slow_rename.py` freezes the broker for 17 s as it moves the logs. The case above failed so only on a starved machine. With the fix, 600 partitions on two shared cores were restored in 31 s.

@@ -27,6 +27,7 @@ A standby that does not sync can lose a reset in this way, like any other commit
 ## Fix
 
 Cases whose brokers sync each write now kill them and change the boot ID, and cut nothing at random (`support/syncing.py`).
+That alone would have passed a shadow that never syncs, as a second reader saw. So `resets_and_power.py` first demands that a checkpoint covers the shadows.
 `replay/unseen_power_loss.py` and `by-hand/power_loss_then_backlog.py` had the same race. The other cases wait for a checkpoint, or rest on one that Twinlog writes with its sync.
 
 ## Test

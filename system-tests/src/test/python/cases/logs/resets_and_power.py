@@ -11,7 +11,7 @@ from lib import attempt, main, named, need, pair, until, write
 from logs import commit
 from nodes import checked, pids
 from polling import is_withheld, stored
-from syncing import SYNCING, lose_only_power
+from syncing import SYNCING, lose_only_power, need_synced
 
 # Longer than two sweeps of the marks.
 MARKED = 25
@@ -32,6 +32,7 @@ def check():
         for group in ("excluded", *GROUPS):
             commit(p.east, group, "t", 20)
         until(lambda: all(stored(p.west, group, "t") == 20 for group in GROUPS), "the commits cross")
+        need_synced(p, "west", "__twinlog.*.offsets-*")
         # Before the next sweep, as a rule.
         for pid in pids(p, "west"):
             os.kill(pid, signal.SIGKILL)
