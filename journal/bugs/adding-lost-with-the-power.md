@@ -49,7 +49,8 @@ A model testing the fix timed it once, on three brokers a side at a load of 150,
 | Degraded, one broker's syncs 500 ms | 13,198, 18,872 | 16,846, 18,924 | 195, 5,598 | 157, 8,023 |
 
 So one sick disk slows every linked transaction, since Kafka keeps its replicas in sync, and a log's sync is several of the disk's. Unlinked ones can wait behind them in the requests that brokers share.
-Plain writes then took up to 1 s, and not 0.2. No client got an error. Nothing was timed on a quiet machine, nor against the build before.
+Plain writes then took up to 1 s, and not 0.2. No client got an error. A repeat gave the same. The build before took 1.5 to 3.5 s for linked transactions with that disk, and up to 3.8 s for unlinked ones.
+Nothing was timed on a quiet machine.
 A rejoin that truncates synced records takes Kafka's slower way, which rewrites a checkpoint.
 
 ## Left
