@@ -1,23 +1,33 @@
 # Under TLS, a node that is starved of CPU can be swamped by redials
 
 IDs: suite-3
-State: open; no fix was built
+State: mended in part: a sandbox's dials are cheap. Nothing limits their number
 Found by: a model running the cases on too few cores
 
 ## How it showed
 
-At load averages of about 300, four secured cases failed: `rehearsal_has_a_failovers_access`, `export_and_apply`, `second_addresses` and `broker_without_witness`. Brokers missed heartbeats, and commands got no answer. Nothing was lost or answered wrongly.
-The last of them already had [the longer heartbeat](secured-sandbox-stays-fenced.md). In `second_addresses` the controller finished no handshake in 10 s, while each broker dialled about ten times a second.
+At load averages of about 300, five of 23 secured cases failed, four of them at `link create`. Brokers missed heartbeats, and commands got no answer. Nothing was lost or answered wrongly.
+Two of the five already had [the longer heartbeat](secured-sandbox-stays-fenced.md), so that was not the whole cure. In `second_addresses` the controller finished no handshake in 10 s, while each broker dialled about ten times a second.
 
 ## Cause
 
-By reading: each call in flight has a connection of its own, and a call that times out closes the idle ones too. So a slow answer leads to many handshakes, which Kafka does on the network threads that also carry the answers.
-A sandbox's nodes have two such threads a listener, and no optimizing compiler.
+Each call in flight has a connection of its own, and a call that times out closes the idle ones too. So a slow answer leads to many dials.
+Each dial opens the key store and the trust store anew, to pick up rotated credentials. A sandbox's nodes have no optimizing compiler, and there the stores' 10,000 rounds of key derivation cost about 120 ms of CPU a dial.
 
-## Left to try
+The first guess was the handshake. Making a key, signing and verifying take 4 ms together.
 
-Limit the dials in flight to each address, or let a dial outlast its call and keep the connection. Every call uses that code, and a limit delays the first calls after a line is mended. So it needs the whole suite and the drills behind it.
+## Fix
+
+The sandbox writes its stores with one round. Their password is random, so the rounds protected nothing. Preparing a dial then takes 8 ms. Both figures are means of five, after a warm-up, on a busy machine.
+
+## Left
+
+Real stores keep their rounds, and real brokers have the compiler; that was not measured. Untried cures: keep the opened stores until their files change, or limit the dials in flight to each address.
 
 ## Test
 
-None: it needs a starved machine, and does not show every time.
+`CertificatesTest`. What is left has none, since it needs a starved machine.
+
+## Cost
+
+None.

@@ -14,6 +14,14 @@ import java.util.Map;
 
 /** Self-signed certificates for loopback, in PKCS12 stores of one folder that share one password. */
 public record Certificates(Path dir, String password) {
+    /**
+     * Each dial opens the stores anew, and without the optimizing compiler the default 10,000 rounds cost ten times
+     * the handshake. A random password gains nothing from them.
+     */
+    private static final List<String> ROUNDS = List.of(
+            "keystore.pkcs12.keyPbeIterationCount",
+            "keystore.pkcs12.certPbeIterationCount",
+            "keystore.pkcs12.macIterationCount");
 
     /** Makes a key whose certificate names {@code CN=name}. The JDK can sign one only through its tool. */
     public void generate(String name) {
@@ -24,6 +32,7 @@ public record Certificates(Path dir, String password) {
         Path keytool = Path.of(Installation.java()).resolveSibling("keytool");
         List<String> command = new ArrayList<>(List.of(keytool.toString(), "-genkeypair", "-keyalg", "EC"));
         Launcher.SHORT_LIVED.forEach(option -> command.add("-J" + option));
+        ROUNDS.forEach(property -> command.add("-J-D" + property + "=1"));
         command.addAll(List.of("-alias", name, "-dname", "CN=" + name, "-ext", "san=ip:127.0.0.1,dns:localhost"));
         command.addAll(List.of(
                 "-validity",
@@ -42,6 +51,7 @@ public record Certificates(Path dir, String password) {
 
     /** Writes or replaces a trust store that holds the certificates of these keys. */
     public void trust(String store, String... names) {
+        ROUNDS.forEach(property -> System.setProperty(property, "1"));
         try {
             KeyStore trusted = KeyStore.getInstance("PKCS12");
             trusted.load(null, null);
