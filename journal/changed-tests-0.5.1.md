@@ -251,6 +251,35 @@ A fourth model that wrote none of them read 157b4def to aa6e561e, and ran nothin
 | K144 | Holds as a failed attempt: it breaks idle producers in plain use, and stock Kafka loses the record too. That no fix exists is not shown | Ask the former leader whether it refused an earlier batch of that producer, and refuse for good only then |
 | The throttle | Holds as a choice: nothing is lost or answered wrongly. Nothing more was built, and L8 stays broken by one burst | Allow a throttled copy one request at a time only until its first answers have been counted |
 
+## The changes for slow cores
+
+A fifth model that wrote none of them read 6d4fd60f to 49588b0a, and the sandbox's key stores. It ran nothing.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `many_deletions_at_once`, `deleted_user_then_restart` | Limits gave way to waits | **Looser**, and taken back |
+| `resets_and_power` | A kill and a new boot ID, with no random cut | The old fault took synced writes, against the case's premise. The first form assumed the sync, and was looser. It now demands it |
+| `marker_of_a_degraded_link` | A transaction timeout of 600 s, not 60 | As strict. The new syncs had made it blind to the marker's own, which it now checks first |
+| `silent_region` | It waits for `zero-loss`, not for a lag of 0, and its link never degrades | As strict on its subject. The setting is for a failure that was only argued, and the case no longer shows that a default link stays lossless up to the silence |
+| `only_lossless_unasked`, `short_writer_gives_way` | One more wait for `zero-loss` | The same assertions. They now bear a brief degrading, which S5 allows |
+| `mass_revocation` | The oversized request has 1,000 long ACLs, not 9,000 | As strict: the guard counts bytes, and its text is now checked |
+| Four cases that wipe a broker | A preferred election follows | As strict. The race is shown on stock Kafka |
+| Reading a group's offset | In a child process, which asks again | As strict: the same 30 s, and the first answer counts. A crash of the child is retried in silence |
+| Secured sandboxes | Kafka's heartbeat interval, and stores with one round | No demand or limit changes. No case would now show [what dials cost](bugs/redials-swamp-a-starved-node.md) |
+| `CatchingUpTest` | One assertion is reversed | Right: it required the bug |
+| The others | Waits for the markers after a commit's answer, added steps, moved helpers | As strict or stricter |
+
+| Promise | Now |
+|---|---|
+| S5, S10, W6 | On a degraded link each step of a transaction waits for the writer's disks, up to 5 s. Unlinked transactions can wait behind them |
+| R1, N5 | `link replace-standby` needs `--vouch-peer-dead` for the old ID at new addresses |
+| K9, N5 | `restore-topic` needs `--accept-partial` while a transaction holds its offsets, and for some whole commits after a lossy failover |
+| A1, C3 | A standby's following listener hangs up on a failed login, and gives no reason |
+| U2 | `link.id` is also read when the last link is deleted |
+| S2, N3, W1, A7, K8, K9 | Breaches were found, and [are listed](state-of-0.5.1.md#left-worst-first) |
+
+A deletion's 60 s begin anew when an earlier one ends, which has no test. A sync that fails or takes over 5 s has no expected failure.
+
 ## What 0.5.0 had narrowed or loosened
 
 | Row | What had changed | Today | Why |

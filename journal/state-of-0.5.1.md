@@ -9,35 +9,38 @@ Every set of new testers found new bugs, the last one too. So more are to be exp
 
 On a default link:
 
-1. A degraded writer's loss of power [can tear a commit of its last seconds, or show aborted records](bugs/adding-lost-with-the-power.md), in both versions. It was found last, and no fix was tried.
-   Its unclean election or restore [can tear a version 1 commit](lost-markers.md#left), as on stock Kafka (K42, K43). A rarer form [commits a dead version 2 instance's part](bugs/epoch-issued-twice.md).
+1. [A replaced standby that starts again](bugs/replaced-standby-returns.md), with the ID and addresses of its successor, acknowledges for it. A lossless failover can then lose records.
+   A degraded writer's unclean election or restore [can tear a version 1 commit](lost-markers.md#left), as on stock Kafka (K42, K43). A rarer form [commits a dead version 2 instance's part](bugs/epoch-issued-twice.md).
+   Its loss of power can tear one [only after a sync that failed or took over 5 s](bugs/adding-lost-with-the-power.md#left).
 2. A stalled librdkafka thread [can lose its first batch](bugs/overtaking-batches.md), as on stock Kafka (K144).
-3. Two writers after a restore behind a cut line, [without `link.id` or `former.witnesses`](bugs/backups-older-than-the-link.md), or [from a snapshot that looks like a restart](bugs/backup-before-a-change-of-topics.md) (K44 to K46, K157).
-4. A failover loses the commits of [a share group's namesake](bugs/bare-share-group-keeps-its-name.md). `restore-topic` loses [the place of a share group that does not cross](bugs/restore-forgets-own-groups.md).
-5. [A deletion that timed out](bugs/records-deleted-ahead-of-the-standby.md) can take effect after a change of leader and a failover.
+3. Two writers after a restore behind a cut line, [without `link.id` or `former.witnesses`](bugs/backups-older-than-the-link.md), or [from a snapshot that looks like a restart](bugs/backup-before-a-change-of-topics.md) (K44 to K46, K157), or [after a deletion that the witness missed](bugs/backup-of-a-deleted-link.md).
+4. A failover loses the commits of [a share group's namesake](bugs/bare-share-group-keeps-its-name.md). `restore-topic` loses [the place of a share group that does not cross](bugs/restore-forgets-own-groups.md), and [the offsets of a transaction that spans the deletion and a flip](bugs/kept-offsets-miss-their-results.md).
+5. [A deletion that timed out](bugs/records-deleted-ahead-of-the-standby.md) can take effect after a change of leader and a failover. [A revocation that was never confirmed](bugs/unconfirmed-revocation-returns.md) can undo a later grant.
 6. Stalls: [Connect beside a silent region](bugs/connect-beside-a-silent-region.md), [writes beside a crash and a lost standby](bugs/offline-partition-stops-the-link.md), and [librdkafka with SASL](bugs/librdkafka-stays-after-an-isolation.md#left).
 7. K105, K106, K111 and K179 are mended only as far as a narrow line on one machine shows.
 
-After a lossy failover: K18, the rest of K11 and K23, K28, K30 and K41.
+After a lossy failover: K18, the rest of K11 and K23, K28, K30, K41, and [half of an undone commit in a restored topic](bugs/kept-copy-has-an-undone-commit.md).
 
-A fix may still exist, and was not built, for the first of these, K30, K41, K53, K102, K144, Connect's stalls, the overdrawn throttle, and a backup of an earlier link.
+A fix may still exist, and was not built, for the replaced standby, the restored topics, the revocation, K30, K41, K53, K102, K144, Connect's stalls, the overdrawn throttle, and a backup of an earlier link.
 
 ## Never traced
 
 - K93, K98, K99 and K176 did not repeat. Seeds 8010 and 5201 have not run again.
 - One stall of 22.8 s after a writer's node was killed, and one of 137 s in a share group after a lossless failover, at a load of 260.
 - In a tester's upgrade under load, seven members lost their partitions at lossless flips, in mid-upgrade and at the writer's restore. A direct reader of the restored cluster read records again.
-- `rewound_groups` once named another link's groups. A standby's direct listener once described a share group's offsets from its own last turn as the writer.
+- After an old writer's loss of power, `lost` once named records below a restored topic's cut.
+- A standby's direct listener once described a share group's offsets from its own last turn as the writer.
 - One librdkafka producer stored a record twice in an unlinked topic after its whole cluster was killed. No control ran on stock Kafka.
 
 By reading only: a mark of a later epoch always counts as past a dropped marker, which could commit one part of a half-written commit if the transaction log had an unclean election too.
-`rejoin` skips its wait if its first look at the status fails. A clone lets an unmarked transactional offset override a later plain commit.
+A version 2 record that crossed just before its link degraded is not synced when it commits. Two standbys with one cluster ID may both fail over by themselves.
+`replace-standby` asks for no word if the old and new addresses overlap. An unconfirmed password on a cut-off writer may replace the live one.
 
 The other leads are with [clients](leads-of-clients-0.5.1.md), [logs](leads-of-logs-0.5.1.md), [protection](leads-of-protection.md) and [migration](bugs/leads-on-migration-and-monitoring.md).
 
 ## The last check
 
-It is **not passed**: these ran beside other work, at loads of 100 to 360, and none on the final code.
+It is **not passed**: most of these ran beside other work, at loads of 100 to 400, and none on the final code.
 
 | What | On | Result |
 |---|---|---|
@@ -49,10 +52,12 @@ It is **not passed**: these ran beside other work, at loads of 100 to 360, and n
 | A tester's own upgrade, with restores | 157b4def | 222,431 records: none lost outside a lossy failover, doubled, torn or skipped |
 | A tester's record of clients, five default links and one asynchronous, 85 faults | 157b4def | 923,000 records through 62 flips: none lost outside a lossy failover, but one with `acks=1` |
 | Connect, Streams and librdkafka on two opposite links | 157b4def | 77,000 records and 18,800 transactions through 30 flips: none torn, doubled or skipped |
+| A tester's record of clients on default links, with restores, replays and changes of topics | 6d4fd60f | 363,000 records through 16 flips: none lost outside a lossy failover. It found three bugs in `restore-topic` |
+| `main-job` 8007 from the archive, `chaos-small` 8006 on Kafka 4.3, and the demo from a fresh clone, with nothing else running | 6d4fd60f | Passed |
 | Both simulations | Every run of the suite | Passed |
 
 The 20 scripts on protection and the 20 on migration ran again on some of the last fixes, with the same results.
-The mends of what the last testers of fixes found met no tester, but for one load on [the dropped abort](bugs/dropped-abort-is-committed.md).
+No tester tried the delay of failed logins, the longer wait of `restore-topic`, or a loss of power with the syncs of a degraded link. No run took secured clients of several libraries through a flip.
 Most new cases have one broker a side, and most ran once or twice. [Other readers](changed-tests-0.5.1.md) checked the tests that changed, and list the promises that read differently.
 
 ## What the fixes cost together
@@ -82,4 +87,4 @@ The later fixes were not measured together. The first table's ranges all overlap
 
 ## The whole suite
 
-`.ci/run` took 45 minutes on be81123a, 41.5 on 6fd3c228 and 39 on 157b4def. On 410091e2, beside other work, a case failed on [a race at a broker's start](bugs/emptied-broker-is-not-elected.md). [Its time](suite-time.md#past-40-minutes-again) says what was tried.
+`.ci/run` took 45 minutes on be81123a, 41.5 on 6fd3c228 and 39 on 157b4def and 6d4fd60f. [On slower cores](slow-cores.md) it took 72. [Its time](suite-time.md#past-40-minutes-again) says what was tried.
