@@ -1,7 +1,7 @@
 # A standby that heard from the writer refused its new users for good
 
-IDs: 0.5.1 wires-1
-State: fixed
+IDs: 0.5.1 wires-1, shelf2-2
+State: fixed; shelf2-2 is open
 Found by: a model testing clients and their connections
 
 ## How it showed
@@ -14,7 +14,7 @@ The standby's controller was down, and the writer was given a new user. Of 20 Ja
 
 ## Fix
 
-A following listener that leads to the other cluster hangs up on every login that fails. Twinlog's own commands still get the refusal.
+A following listener that leads to the other cluster hangs up on every login that fails.
 
 The hang-up first replaced Kafka's exception, as the earlier fix did. A second model saw that Kafka then neither delays, counts nor logs a wrong password. Now only the answer is dropped.
 
@@ -27,3 +27,6 @@ The writer could instead name its users' revision in each answer. That answer is
 ## Cost
 
 A client with a wrong password that knows only the standby's following listener sees closed connections and no reason. A direct listener gives it.
+
+That holds for `twinlog` too, which then says that no broker answers (shelf2-2, found by a model testing this fix). It was meant to get the refusal, but its logins lack the client ID by which the broker knows it.
+With `client.id=twinlog` in `--command-config` it does. The find came after the last change of the product; `by-hand/wrong_password_at_a_standby.py` is expected to fail.
