@@ -203,11 +203,15 @@ class MirroringIT {
 
     @Test
     void onlyTheWriterExpiresRecordsAndWhatItDeletesUncopiedIsReported() {
-        TopicPartition partition = east.create("expiring", Map.of("retention.ms", "8000"), 101, 102, 103);
+        TopicPartition partition = east.create("expiring", Map.of(), 101, 102, 103);
         eventually().until(() -> west.describe(partition).isr().size() == 3);
         east.write(partition, numbered("copied", 5));
         awaitSameBytes(partition, 101);
         west.twinlog("link", "pause");
+        // Set any earlier, it could expire the copied records before the pause.
+        east.configure("expiring", "retention.ms", "8000");
+        eventually()
+                .until(() -> west.setting("expiring", "retention.ms").value().equals("8000"));
         east.write(partition, numbered("missed", 5));
 
         eventually().until(() -> east.offset(partition, OffsetSpec.earliest()) == 10);
