@@ -1,7 +1,7 @@
 # After a lossy failover, `restore-topic` brought back half of an undone commit unasked
 
-IDs: audit-3
-State: fixed until the next flip
+IDs: audit-3, shelf2-1
+State: fixed until the next flip or `link delete`; open after those
 Found by: a model checking clients' records against the promises
 
 ## How it showed
@@ -16,11 +16,12 @@ A lagging standby had set a topic aside, with commits beyond its recovery point.
 
 While the cluster writes the generation that a lossy failover began, every commit beyond the copy's marks needs `--accept-partial`, and is listed.
 
-**Left, by reading:** a copy that is restored only after a further flip is judged as before.
+**Left:** the link's cuts are the only sign of the failover. A model testing the fix deleted the link, and then got the debits unasked. By reading, a further flip does the same.
+Storing that sign with the kept copy should mend both. It was not tried, for want of time.
 
 ## Test
 
-`by-hand/restored_offsets_after_a_loss.py`.
+`by-hand/restored_offsets_after_a_loss.py`. With `UNLINK=1` it is the expected failure.
 
 ## Cost
 

@@ -1,7 +1,9 @@
 """One of the standby's brokers is away, so pipelines' results stay behind while their offsets cross. Their input is
 deleted, and a lossy failover follows. `restore-topic` must not put them past the results that were lost, nor
-bring back unasked what their undone transactions wrote to another deleted topic."""
+bring back unasked what their undone transactions wrote to another deleted topic. With UNLINK=1 the link is deleted
+before that restore, which is the known issue."""
 
+import os
 import time
 
 from confluent_kafka import Consumer, Producer, TopicPartition
@@ -12,6 +14,8 @@ from lib import QUIET, admin, attempt, committed, create_topic, expect, main, na
 from logs import state
 from restores import ONE_EACH
 from synchronous import await_zero_loss
+
+UNLINK = os.environ.get("UNLINK")
 
 
 class Pipeline:
@@ -69,9 +73,11 @@ def check():
             results, offset = len(read(p.west, each.name)), committed(p.west, each.name, "in")
             need(results == 100, f"inconclusive: {each.name} has {results} results")
             expect(offset == 100, f"{each.name} resumes at {offset}, and has 100 results")
+        if UNLINK:
+            p.command("link delete", p.west, "--vouch-peer-dead")
         done = attempt("link", "restore-topic", "--bootstrap-server", p.west, "--topic", "debits")
         expect("offsets 2 to 3" in done.stderr, f"half of an undone commit is not named: {done.stdout} {done.stderr}")
         return "each pipeline resumes where its results end"
 
 
-main(check)
+main(check, known="^half of an undone commit is not named: Restored" if UNLINK else None)
