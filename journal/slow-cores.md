@@ -32,4 +32,4 @@ These depend on speed, and failed or came near to it at load averages of about 3
 - `reports_around_a_rejoin` needs a broker to start within 60 s, and that took up to 44.
 - `WholeTransactionsIT` once missed 200 commits in 60 s, at a steady 2.3 a second.
 - `SynchronousDrillIT` once ran out of its 900 s while it checked.
-- A command greets a single address once, for 4 s.
+- A command greets a single address once, for 4 s. One case failed so, and `hidden_from_the_login` once on an error that was not kept.

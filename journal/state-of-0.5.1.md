@@ -35,6 +35,7 @@ A fix may still exist, and was not built, for the replaced standby, the restored
 By reading only: a mark of a later epoch always counts as past a dropped marker, which could commit one part of a half-written commit if the transaction log had an unclean election too.
 A version 2 record that crossed just before its link degraded is not synced when it commits. Two standbys with one cluster ID may both fail over by themselves.
 `replace-standby` asks for no word if the old and new addresses overlap. An unconfirmed password on a cut-off writer may replace the live one.
+A restore within a second of the deletion, or on a lagging standby, does not wait for an open transaction. After a promotion, one whose offsets are not final needs every leader of the offsets log.
 
 The other leads are with [clients](leads-of-clients-0.5.1.md), [logs](leads-of-logs-0.5.1.md), [protection](leads-of-protection.md) and [migration](bugs/leads-on-migration-and-monitoring.md).
 
