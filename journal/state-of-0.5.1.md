@@ -13,7 +13,7 @@ On a default link:
    A degraded writer's unclean election or restore [can tear a version 1 commit](lost-markers.md#left), as on stock Kafka (K42, K43). A rarer form [commits a dead version 2 instance's part](bugs/epoch-issued-twice.md).
    Its loss of power can tear one [only after a sync that failed or took over 5 s](bugs/adding-lost-with-the-power.md#left).
 2. A stalled librdkafka thread [can lose its first batch](bugs/overtaking-batches.md), as on stock Kafka (K144).
-3. Two writers after a restore behind a cut line, [without `link.id` or `former.witnesses`](bugs/backups-older-than-the-link.md), or [from a snapshot that looks like a restart](bugs/backup-before-a-change-of-topics.md) (K44 to K46, K157), or [after a deletion that the witness missed](bugs/backup-of-a-deleted-link.md).
+3. Two writers after a restore behind a cut line, [without `link.id` or `former.witnesses`](bugs/backups-older-than-the-link.md), or [from a snapshot that looks like a restart](bugs/backup-before-a-change-of-topics.md) (K44 to K46, K157), or [from before the link's deletion](bugs/backup-of-a-deleted-link.md).
 4. A failover loses the commits of [a share group's namesake](bugs/bare-share-group-keeps-its-name.md). `restore-topic` loses [the place of a share group that does not cross](bugs/restore-forgets-own-groups.md), and [the offsets of a transaction that spans the deletion and a flip](bugs/kept-offsets-miss-their-results.md).
 5. [A deletion that timed out](bugs/records-deleted-ahead-of-the-standby.md) can take effect after a change of leader and a failover. [A revocation that was never confirmed](bugs/unconfirmed-revocation-returns.md) can undo a later grant.
 6. Stalls: [Connect beside a silent region](bugs/connect-beside-a-silent-region.md), [writes beside a crash and a lost standby](bugs/offline-partition-stops-the-link.md), and [librdkafka with SASL](bugs/librdkafka-stays-after-an-isolation.md#left).
@@ -21,7 +21,7 @@ On a default link:
 
 After a lossy failover: K18, the rest of K11 and K23, K28, K30, K41, and [half of an undone commit in a restored topic](bugs/kept-copy-has-an-undone-commit.md).
 
-A fix may still exist, and was not built, for the replaced standby, the restored topics, the revocation, K30, K41, K53, K102, K144, Connect's stalls, the overdrawn throttle, and a backup of an earlier link.
+A fix may still exist, and was not built, for the replaced standby, the deleted link's backup, the restored topics, the revocation, K30, K41, K53, K102, K144, Connect's stalls, the overdrawn throttle, and a backup of an earlier link.
 
 ## Never traced
 

@@ -1,7 +1,7 @@
 # A backup of a link that was deleted since takes writes
 
 IDs: steward-1
-State: fixed, unless the witness misses the deletion
+State: open; a fix was built and taken out
 Found by: a model testing restores and link changes
 
 ## How it showed
@@ -12,9 +12,11 @@ A writer was backed up after a failover. Its link was deleted and made again, an
 
 Nobody told the witness of a deletion, so it went on granting leases for the old link, which nobody seals any more. The stamp stands still while there is no standby, and `link.id` acts only on a cluster with no link at all.
 
-## Fix
+## The attempt
 
-A writer that has deleted its link tells the witness of a last seat (`Seat#afterDeletion`), and the witness forgets the earlier ones, as it does after `link replace-standby`. To any cluster that still has the link, that is a restart of the witness, which is always safe. The driver tries for ten minutes.
+A writer that had deleted its link told the witness of a last seat, and the witness forgot the earlier ones. The finder's script then passed.
+
+The guess that forgetting is always safe was wrong. The witness forgot its seal too. After a failover and a deletion on the new writer, the old writer never learnt that it was deposed, and went on calling itself the writer. `GuardsIT` failed on that.
 
 | Other form | Why not |
 |---|---|
@@ -22,16 +24,11 @@ A writer that has deleted its link tells the witness of a last seat (`Seat#after
 | The deletion waits for the witness | It is the way out when both other sites are lost |
 | The standby tells too | Its side goes first, and the writer needs leases until its own has gone |
 
+## Left to try
+
+Have the witness seal the deleted link's last generation, so that both the backup and an old writer hear that they are deposed. A witness that is away at the deletion would still miss it.
+Until then, a restart of the witness makes it forget the link.
+
 ## Test
 
-`AlikeHistoriesTest#aBackupGetsNoLeaseForALinkThatWasDeletedSince`, and `by-hand/backup_of_a_deleted_link.py`.
-
-## Left
-
-The witness still grants if it stays out of reach without a restart for those ten minutes, or until that driver stops. That is the expected failure in `AlikeHistoriesTest`. Nor is it told if a standby deletes the link alone, on the word that its writer is gone for good.
-By reading, it also forgets nothing at a second deletion of the same link, as on a backup, since it knows the last seat by then. No test shows these two.
-Restarting the witness ends all three. To keep trying across restarts, the cluster would have to store the witnesses of its deleted links, which was not built.
-
-## Cost
-
-One call for each deletion, and one more entry in the witness's memory. A standby that was falsely vouched dead at the deletion finds a witness that has forgotten the link.
+Expected failures: `AlikeHistoriesTest#knownIssueTheWitnessGrantsToABackupOfADeletedLink`, and `by-hand/backup_of_a_deleted_link.py`.

@@ -81,11 +81,6 @@ public interface LeaseCalls {
         public static Seat of(Link link) {
             return new Seat(link.spec().id(), link.state().agreement().witnessRevision());
         }
-
-        /** Later than any that the link has had, so a witness that hears of it forgets those. */
-        public static Seat afterDeletion(UUID link) {
-            return new Seat(link, Integer.MAX_VALUE);
-        }
     }
 
     /**

@@ -206,10 +206,6 @@ final class Logbook {
         Event event = event(site, link, "link-deleted", summary);
         return site.remove(link).thenApply(removed -> {
             archive.record(event);
-            // A writer outlasts its standby's side, and needs leases until then.
-            if (link.state().inOffice()) {
-                WitnessContact.dismiss(site, link);
-            }
             return removed;
         });
     }

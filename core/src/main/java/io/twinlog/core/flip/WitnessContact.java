@@ -19,9 +19,6 @@ final class WitnessContact {
     /** Covers the storing of one state. */
     private static final Duration A_MOMENT = Duration.ofMillis(250);
 
-    private static final Duration DISMISSAL_PAUSE = Duration.ofSeconds(5);
-    private static final int DISMISSAL_TRIES = 120;
-
     final Line line;
 
     private final Site site;
@@ -44,27 +41,6 @@ final class WitnessContact {
         line = new Line(site.loop::nanos);
         witnessRoute = new WitnessRoute(site);
         boots = new WitnessBoots(site.loop::nanos);
-    }
-
-    /** Nobody seals a deleted link any more, so its witness must grant nothing to a backup that still has it. */
-    static void dismiss(Site site, Link deleted) {
-        dismiss(site, deleted, DISMISSAL_TRIES);
-    }
-
-    private static void dismiss(Site site, Link deleted, int tries) {
-        UUID id = deleted.spec().id();
-        var call = new TellWitness(
-                LeaseCalls.Seat.afterDeletion(id), site.cluster.clusterId(), Ticket.LOWEST, false, null);
-        // This broker may have yet to see the deletion, or the other cluster may have given the link back.
-        CompletableFuture<Boolean> told = site.link(id).isPresent()
-                ? CompletableFuture.completedFuture(false)
-                : site.call(new Address.Witness(deleted.spec().witness()), call, Site.QUICK)
-                        .handle((standing, silence) -> silence == null);
-        told.thenAccept(heard -> {
-            if (!heard && tries > 1) {
-                site.loop.schedule(DISMISSAL_PAUSE, () -> dismiss(site, deleted, tries - 1));
-            }
-        });
     }
 
     /** Its last answer; null if it is silent. */

@@ -6,8 +6,6 @@ import io.twinlog.core.call.Operator;
 import io.twinlog.core.report.FlipReport.Kind;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A restored writer, or witness, that looks to all whom it reaches like one that was only away. Each known issue asserts
@@ -87,35 +85,21 @@ class AlikeHistoriesTest extends Stories {
         assertThat(List.of(world.east, world.west)).allMatch(this::takesRecords);
     }
 
-    @ParameterizedTest
-    @ValueSource(longs = {0, 20_000})
-    void aBackupGetsNoLeaseForALinkThatWasDeletedSince(long witnessAwayMillis) {
-        deleteAndRestoreALoneWriter(witnessAwayMillis);
-
-        assertThat(world.west.brokers).noneMatch(SimBroker::acceptsWrites);
-    }
-
     /** See journal/bugs/backup-of-a-deleted-link.md. */
     @Test
-    void knownIssueAWitnessThatMissedALinksDeletionGrantsToItsBackup() {
-        deleteAndRestoreALoneWriter(FOR_GOOD);
-
-        assertThat(takesRecords(world.west)).isTrue();
-    }
-
-    private void deleteAndRestoreALoneWriter(long witnessAwayMillis) {
+    void knownIssueTheWitnessGrantsToABackupOfADeletedLink() {
         world.faults.kill(world.east);
         timeUntilOpen(Kind.FAILOVER);
         world.clock.runFor(10_000);
         Image backup = world.west.image;
-        world.network.cut("west", World.FIRST_WITNESS, witnessAwayMillis);
         ask(world.west, new Operator.DeleteLink(null, true));
         assertThat(world.west.link()).isNull();
         world.clock.runFor(30_000);
 
         world.forgetting.restore(world.west, backup);
-        world.network.cut("west", World.FIRST_WITNESS, 0);
         world.clock.runFor(20_000);
+
+        assertThat(takesRecords(world.west)).isTrue();
     }
 
     private void loseWitness() {
