@@ -278,7 +278,8 @@ A fifth model that wrote none of them read 6d4fd60f to 49588b0a, and the sandbox
 | U2 | `link.id` is also read when the last link is deleted |
 | S2, N3, W1, A7, K8, K9 | Breaches were found, and [are listed](state-of-0.5.1.md#left-worst-first) |
 
-`MirroringIT` then got its short retention only after the pause. Another model read that, and found the same demands.
+`MirroringIT` then got its short retention only after the pause. A sixth model read that, and found it as strict.
+`share_group_has_the_name` now bears [one refusal, which is an open bug](bugs/deleted-share-group-is-refused.md). That reader found its other demands unchanged, but it is **looser**: a deletion that always took effect and was refused would pass.
 A deletion's 60 s begin anew when an earlier one ends, which has no test. A sync that fails or takes over 5 s has no expected failure.
 
 ## What 0.5.0 had narrowed or loosened

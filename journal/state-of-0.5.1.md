@@ -21,7 +21,7 @@ On a default link:
 
 After a lossy failover: K18, the rest of K11 and K23, K28, K30, K41, and [half of an undone commit in a restored topic](bugs/kept-copy-has-an-undone-commit.md).
 
-A fix may still exist, and was not built, for the replaced standby, the deleted link's backup, the restored topics, the revocation, K30, K41, K53, K102, K144, Connect's stalls, the overdrawn throttle, and a backup of an earlier link.
+A fix may still exist, and was not built, for the replaced standby, the deleted link's backup, the restored topics, the revocation, [a share group's deletion](bugs/deleted-share-group-is-refused.md), K30, K41, K53, K102, K144, Connect's stalls, the overdrawn throttle, and a backup of an earlier link.
 
 ## Never traced
 

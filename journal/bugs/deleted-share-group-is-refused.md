@@ -1,7 +1,7 @@
 # A share group's deletion on the standby takes effect, and is refused
 
 IDs: suite-4
-State: open; no fix was built
+State: open; no fix was tried, for want of time
 Found by: a model reading a failure of `groups/share_group_has_the_name.py` on slow cores
 
 ## How it showed
@@ -19,4 +19,4 @@ Leave a share group alone for a while once its state is being deleted. Or answer
 
 ## Test
 
-That case expects the refusal, as a race, and still demands all that follows from the deletion. `SLOW_DELETION=1` widens the race.
+That case with `SLOW_DELETION=1`, which widens the race, is the expected failure. In the suite the case only notes a refusal, and still demands all that follows from the deletion.

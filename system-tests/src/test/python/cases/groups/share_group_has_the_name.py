@@ -65,7 +65,7 @@ def check():
         p.command("switchover", p.west)
         need(has_commit(p.west, "linked"), "a commit is lost to a share group of linked topics")
         need(has_commit(p.west, "queue"), "a commit is lost to a share group that was deleted")
-        expect(confirmed, "a deletion that took effect was refused")
+        (need if LINGER else expect)(confirmed, "a deletion that took effect was refused")
         member.process.kill()
         patiently(lambda: west.delete_consumer_groups(["linked"])["linked"].result(30))
         share(p, p.west, p.west, "linked", "jobs")
