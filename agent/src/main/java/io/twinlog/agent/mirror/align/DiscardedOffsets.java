@@ -39,6 +39,10 @@ public final class DiscardedOffsets {
 
     /** Fails unless every coordinator has done it, since nothing shows the cut once the log has grown again. */
     public void beforeTruncation() {
+        lower(link);
+    }
+
+    private void lower(Link under) {
         var coordinators = GroupCoordinators.all(broker.view());
         if (ends.isEmpty() || coordinators.isEmpty()) {
             return;
@@ -47,7 +51,7 @@ public final class DiscardedOffsets {
                 .map(each -> broker.network()
                         .call(
                                 new Address.Broker(each.getValue().leader),
-                                new LowerOffsets(link.at(), each.getKey(), new Positions(ends)),
+                                new LowerOffsets(under.at(), each.getKey(), new Positions(ends)),
                                 TIMEOUT)
                         .exceptionally(failure -> {
                             throw new NoAnswer("the groups in " + Topic.GROUP_METADATA_TOPIC_NAME + "-" + each.getKey()
@@ -59,10 +63,20 @@ public final class DiscardedOffsets {
 
     /** For a reader that has got past the cut again meanwhile. */
     public void afterTruncation() {
+        lowerAgain(link);
+    }
+
+    /** Coordinators refuse an outdated version, and a new link's changes just as its logs are truncated. */
+    private void lowerAgain(Link under) {
         try {
-            beforeTruncation();
+            lower(under);
         } catch (NoAnswer e) {
-            LOG.warn("After a log's truncation, {}", e.getMessage());
+            Link now = broker.view().link(link.name());
+            if (now != null && now.phase().mirrors() && !now.at().equals(under.at())) {
+                lowerAgain(now);
+            } else {
+                LOG.warn("After a log's truncation, {}", e.getMessage());
+            }
         }
     }
 }
