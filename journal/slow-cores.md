@@ -24,7 +24,7 @@ So the cores were slower, and the schedule was not at fault. Even a unit test th
 About 300 of the 340 cases then ran once, seven at a time on 15 such cores, two thirds of them before these fixes. Four of the eight failed again, and six others.
 One of those six was [a restore that gave up](bugs/restore-gives-up-half-way.md). The other five were [secured sandboxes](bugs/redials-swamp-a-starved-node.md).
 
-A whole run on such cores then failed twice more: on [a fix that was taken out again](bugs/backup-of-a-deleted-link.md), and on [a race in a share group's deletion](bugs/deleted-share-group-is-refused.md).
+A whole run on such cores then failed on [a fix that was taken out again](bugs/backup-of-a-deleted-link.md), on [a share group that skipped](bugs/offsets-past-discarded-records.md), and on [a race in a share group's deletion](bugs/deleted-share-group-is-refused.md).
 
 ## What is left
 
