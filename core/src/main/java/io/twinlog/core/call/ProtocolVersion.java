@@ -26,7 +26,10 @@ public record ProtocolVersion(int version, @Nullable String release) {
     /** Release 0.5.1. */
     public static final int SIXTH = 6;
 
-    public static final int LATEST = SIXTH;
+    /** Release 0.6.0. */
+    public static final int SEVENTH = 7;
+
+    public static final int LATEST = SEVENTH;
 
     public ProtocolVersion(int version) {
         this(version, null);
