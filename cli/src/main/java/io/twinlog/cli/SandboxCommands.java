@@ -1,9 +1,11 @@
 package io.twinlog.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.twinlog.core.Refusal;
 import io.twinlog.lab.sandbox.Node;
 import io.twinlog.lab.sandbox.Sandbox;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import picocli.CommandLine.Command;
@@ -84,6 +86,29 @@ final class SandboxCommands {
     @Command(description = "Wake a paused target.")
     void resume(@Mixin Target target) {
         target.apply(Sandbox::resume, "resumed");
+    }
+
+    @Command(
+            description = "Freeze the target for half of every 200 ms, as a busy host does. Returns when that is over.")
+    void stutter(@Mixin Target target, @Option(names = "--for", required = true, paramLabel = "TIME") Duration length) {
+        target.apply((sandbox, name) -> sandbox.stutter(name, length), "stuttered");
+    }
+
+    @Command(description = "Hold back what one busy connection carries from the target to another site or node.")
+    void stall(
+            @Mixin Target target,
+            @Option(names = "--to", required = true, paramLabel = "TARGET") String to,
+            @Option(names = "--for", required = true, paramLabel = "TIME") Duration length,
+            @Option(names = "--which", paramLabel = "N", description = "Which one, from 0 for the oldest.") int which) {
+        int busy = Sandbox.open(target.folder.dir).stall(target.name, to, length, which);
+        if (busy == 0) {
+            throw new Refusal(
+                    "No connection carried anything from %s to %s in the last second; name their sites, or send records first."
+                            .formatted(target.name, to));
+        }
+        target.output.result(
+                Map.of("target", target.name, "done", "stalled", "connections", busy),
+                () -> "%s: stalled one of %d connections to %s.".formatted(target.name, busy, to));
     }
 
     @Command(description = "Silently drop the target's traffic with the other sites. Local clients still reach it.")

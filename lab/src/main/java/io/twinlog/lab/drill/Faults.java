@@ -24,6 +24,8 @@ final class Faults {
     private static final int SHORTEST_MS = 1_000;
     private static final int LONGEST_MS = 12_000;
     private static final long FLAP_MS = 700;
+    private static final long SHORTEST_STALL_MS = 300;
+    private static final long LONGEST_STALL_MS = 2_000;
     private static final long SLOW_BYTES_A_SECOND = 300_000;
     private static final int LONGEST_JUMP_S = 40;
 
@@ -134,6 +136,16 @@ final class Faults {
                         "flap the line between " + name + " and " + other + " for " + ms + " ms",
                         () -> flap(name, other, ms));
             case JUMP_CLOCK -> jumpClock(random.nextBoolean() ? broker : name, ms);
+            case STUTTER_BROKER ->
+                new Plan(
+                        "stutter " + broker + " for " + ms + " ms",
+                        () -> sandbox.stutter(broker, Duration.ofMillis(ms)));
+            case STALL_CONNECTIONS -> {
+                SplittableRandom stalls = random.split();
+                yield new Plan(
+                        "stall one connection at a time between " + name + " and " + other + " for " + ms + " ms",
+                        () -> stallInTurn(name, other, ms, stalls));
+            }
         };
     }
 
@@ -203,6 +215,16 @@ final class Faults {
             sleep(FLAP_MS);
             sandbox.heal(site);
             sleep(FLAP_MS);
+        }
+    }
+
+    private void stallInTurn(String site, String other, long ms, SplittableRandom stalls) {
+        for (long spent = 0; spent < ms; ) {
+            Duration length = Duration.ofMillis(stalls.nextLong(SHORTEST_STALL_MS, LONGEST_STALL_MS));
+            boolean outward = stalls.nextBoolean();
+            sandbox.stall(outward ? site : other, outward ? other : site, length, stalls.nextInt());
+            sleep(length.toMillis());
+            spent += length.toMillis();
         }
     }
 

@@ -303,6 +303,34 @@ public final class Sandbox implements AutoCloseable {
         JavaProcess.signal("CONT", processes.of(target));
     }
 
+    /** Freezes the target for half of every 200 ms, as a busy host does, until the result is closed. */
+    public Stutter stutter(String target) {
+        return new Stutter(processes.of(target));
+    }
+
+    /** The same for a time, and returns after it. */
+    public void stutter(String target, Duration length) {
+        Stutter stutter = stutter(target);
+        try (stutter) {
+            Await.within(length, () -> false);
+        }
+    }
+
+    /**
+     * Holds back one direction of one connection between two sites for a time, and returns at once. Either end may be
+     * a node, which means a connection that the other site made to it.
+     *
+     * @param which counts round those that carried bytes that way in the last second, from the oldest
+     * @return how many of those there are; with none, nothing is stalled
+     */
+    public int stall(String from, String to, Duration length, int which) {
+        Stream.of(from, to).forEach(processes::of);
+        if (from.contains("/") && to.contains("/")) {
+            throw new Refusal("Only one end of a stalled connection can be a node; name the other's site.");
+        }
+        return processes.relay().stall(from, to, length, which);
+    }
+
     /** Silently drops the target's traffic with the other sites. Local clients still reach it. */
     public void isolate(String target) {
         if (target.contains("/")) {

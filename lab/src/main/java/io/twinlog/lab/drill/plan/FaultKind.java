@@ -23,7 +23,9 @@ public enum FaultKind {
     SLOW_LINE,
     FLAP_LINE,
     JUMP_CLOCK,
-    POWER_LOSS_BROKER;
+    POWER_LOSS_BROKER,
+    STUTTER_BROKER,
+    STALL_CONNECTIONS;
 
     /** Kafka itself survives these only while every other replica is in sync. */
     public boolean losesData() {

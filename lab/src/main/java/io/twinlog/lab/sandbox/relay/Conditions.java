@@ -1,5 +1,6 @@
 package io.twinlog.lab.sandbox.relay;
 
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -13,8 +14,32 @@ final class Conditions {
     private final Map<String, Long> isolatedNodes = new ConcurrentHashMap<>();
     private final AtomicLong version = new AtomicLong();
 
+    /** The oldest first. */
+    private final Set<Connection> connections = new LinkedHashSet<>();
+
     Line line(String from, String to) {
         return lines.computeIfAbsent(List.of(from, to), ends -> new Line());
+    }
+
+    synchronized void opened(Connection connection) {
+        connections.add(connection);
+    }
+
+    synchronized void closed(Connection connection) {
+        connections.remove(connection);
+    }
+
+    /** Stalls one of the connections that are busy in this direction, and returns how many there are. */
+    synchronized int stall(String from, String to, long lengthNanos, int which) {
+        long nowNanos = System.nanoTime();
+        List<Pipe> busy = connections.stream()
+                .flatMap(connection -> connection.pipe(from, to).stream())
+                .filter(pipe -> pipe.busy(nowNanos))
+                .toList();
+        if (!busy.isEmpty()) {
+            busy.get(Math.floorMod(which, busy.size())).stallUntil(nowNanos + lengthNanos);
+        }
+        return busy.size();
     }
 
     void isolateSite(String site) {

@@ -8,6 +8,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.Selector;
 import java.nio.channels.SocketChannel;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +33,15 @@ final class Connection {
         this.requests = new Pipe(conditions.line(route.from(), route.to()));
         this.replies = new Pipe(conditions.line(route.to(), route.from()));
         this.callerKey = register(caller, selector);
+        conditions.opened(this);
+    }
+
+    /** The direction that leads from one site or node to another, if this connection has one. */
+    Optional<Pipe> pipe(String from, String to) {
+        if (from.equals(route.from()) && route.leadsTo(to)) {
+            return Optional.of(requests);
+        }
+        return to.equals(route.from()) && route.leadsTo(from) ? Optional.of(replies) : Optional.empty();
     }
 
     void onReady(SelectionKey key, ByteBuffer scratch, long nowNanos) {
@@ -82,6 +92,7 @@ final class Connection {
     }
 
     void close() {
+        conditions.closed(this);
         requests.discard();
         replies.discard();
         try {

@@ -17,6 +17,8 @@ final class Pipe {
     private static final long ALL_WINDOWS_BYTES = 512L << 20;
     private static final AtomicLong ALL_QUEUED_BYTES = new AtomicLong();
 
+    private static final long BUSY_NANOS = 1_000_000_000;
+
     /** A chunk without bytes is the end of the stream. */
     private record Chunk(@Nullable ByteBuffer bytes, long dueNanos) {}
 
@@ -27,6 +29,8 @@ final class Pipe {
     private boolean sourceEnded;
     private boolean sinkFull;
     private boolean finished;
+    private volatile long lastReadNanos = System.nanoTime() - BUSY_NANOS;
+    private volatile long stalledUntilNanos = System.nanoTime();
 
     Pipe(Line line) {
         this.line = line;
@@ -43,6 +47,7 @@ final class Pipe {
         if (count < 0) {
             end(nowNanos);
         } else if (count > 0) {
+            lastReadNanos = nowNanos;
             nextTurnNanos = line.book(count, nowNanos);
             ByteBuffer copy = ByteBuffer.allocate(count).put(scratch.flip()).flip();
             queue.add(new Chunk(copy, nextTurnNanos + line.delayNanos));
@@ -61,7 +66,7 @@ final class Pipe {
     /** Writes what is due. Returns false if the receiver has gone. */
     boolean deliver(SocketChannel sink, long nowNanos) {
         sinkFull = false;
-        while (!sinkFull && !queue.isEmpty() && queue.element().dueNanos() - nowNanos <= 0) {
+        while (!sinkFull && !queue.isEmpty() && nanosUntilDue(nowNanos) <= 0) {
             ByteBuffer bytes = queue.element().bytes();
             if (bytes == null) {
                 finished = true;
@@ -96,7 +101,21 @@ final class Pipe {
     long nanosToWait(boolean deliverable, long nowNanos) {
         long turn = nextTurnNanos - nowNanos > 0 ? nextTurnNanos - nowNanos : NEVER;
         boolean waiting = deliverable && !sinkFull && !queue.isEmpty();
-        return waiting ? Math.min(turn, queue.element().dueNanos() - nowNanos) : turn;
+        return waiting ? Math.min(turn, nanosUntilDue(nowNanos)) : turn;
+    }
+
+    private long nanosUntilDue(long nowNanos) {
+        return Math.max(queue.element().dueNanos() - nowNanos, stalledUntilNanos - nowNanos);
+    }
+
+    /** Whether it was given bytes in the last second. Any thread may ask. */
+    boolean busy(long nowNanos) {
+        return nowNanos - lastReadNanos < BUSY_NANOS;
+    }
+
+    /** Delivers nothing until then, as when TCP backs off after a loss. Any thread may order that. */
+    void stallUntil(long nanos) {
+        stalledUntilNanos = nanos;
     }
 
     boolean cut() {

@@ -80,6 +80,10 @@ public final class Relay {
             case "cut" -> conditions.line(words[1], words[2]).cut = true;
             case "delay" -> conditions.line(words[1], words[2]).delayNanos = Long.parseLong(words[3]);
             case "rate" -> conditions.line(words[1], words[2]).bytesPerSecond = Long.parseLong(words[3]);
+            case "stall" -> {
+                return String.valueOf(
+                        conditions.stall(words[1], words[2], Long.parseLong(words[3]), Integer.parseInt(words[4])));
+            }
             case "isolate-site" -> conditions.isolateSite(words[1]);
             case "isolate-node" -> {
                 if (!SocketOwners.supported()) {

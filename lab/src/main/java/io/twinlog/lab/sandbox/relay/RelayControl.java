@@ -32,6 +32,11 @@ public record RelayControl(int port) {
         order("rate", from, to, bytesPerSecond);
     }
 
+    /** Returns how many busy connections there were to choose from. */
+    public int stall(String from, String to, Duration length, int which) {
+        return Integer.parseInt(order("stall", from, to, length.toNanos(), which));
+    }
+
     public void isolateSite(String site) {
         order("isolate-site", site);
     }
@@ -49,7 +54,7 @@ public record RelayControl(int port) {
         order("heal", siteOrNode);
     }
 
-    private void order(Object... words) {
+    private String order(Object... words) {
         String line = Arrays.stream(words).map(String::valueOf).collect(joining(" ", "", "\n"));
         try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), port)) {
             socket.setSoTimeout(TIMEOUT_MS);
@@ -58,6 +63,7 @@ public record RelayControl(int port) {
             if (answer.startsWith(REFUSED)) {
                 throw new Refusal("The sandbox's relay " + answer + ".");
             }
+            return answer;
         } catch (IOException e) {
             throw new Refusal("The sandbox's relay does not answer on port "
                     + port

@@ -101,6 +101,32 @@ class RelayTest {
     }
 
     @Test
+    void aStallHoldsOneDirectionOfOneBusyConnectionAndEndsByItself() throws IOException {
+        try (Socket second = call();
+                Socket secondCallee = server.accept()) {
+            assertThat(conditions.stall("west/201", "east", 1, 0)).isZero();
+            long startNanos;
+            int busy;
+            do {
+                callee.getOutputStream().write(1);
+                assertThat(next(caller)).isEqualTo(1);
+                startNanos = System.nanoTime();
+                busy = conditions.stall("west/201", "east", 400_000_000, 0);
+            } while (busy == 0);
+            callee.getOutputStream().write(2);
+            assertThat(next(caller)).isEqualTo(2);
+            assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isGreaterThanOrEqualTo(Duration.ofMillis(400));
+
+            assertThat(conditions.stall("west", "east", Duration.ofHours(1).toNanos(), 0))
+                    .isLessThan(2);
+            caller.getOutputStream().write(3);
+            secondCallee.getOutputStream().write(4);
+            assertThat(next(callee)).isEqualTo(3);
+            assertThat(next(second)).isEqualTo(4);
+        }
+    }
+
+    @Test
     void isolationHidesThatTheOtherSideHasGone() throws IOException {
         change(() -> conditions.isolateSite("west"));
 
