@@ -38,10 +38,10 @@ class ConnectionsTest {
     void aBrokerOfAReleaseBeforeTheLastIsRefusedByName() throws Exception {
         try (FakeBroker broker = new FakeBroker();
                 KafkaConnection connection = KafkaConnection.open(broker.endpoint(), PLAIN, LIMIT)) {
-            var spoken = new SupportedFeatureKey().setName("twinlog.version").setMaxVersion((short) 3);
+            var spoken = new SupportedFeatureKey().setName("twinlog.version").setMaxVersion((short) 5);
             broker.greeting.supportedFeatures().add(spoken);
             assertThatThrownBy(() -> connection.greeted(LIMIT))
-                    .hasMessageContainingAll(broker.endpoint().toString(), "0.3.1");
+                    .hasMessageContainingAll(broker.endpoint().toString(), "0.5.1");
 
             spoken.setMaxVersion((short) 4);
             assertThat(connection.greeted(LIMIT)).isSameAs(connection);

@@ -351,9 +351,6 @@ final class Admission {
 
     /** A leader goes on asking for a write that it took before the fence, also once this cluster has handed over. */
     private static boolean isSwitchingOver(@Nullable Link link) {
-        return link != null
-                && (link.phase() == Phase.DRAINING
-                        || link.phase() == Phase.FENCED
-                        || link.phase().mirrors());
+        return link != null && (link.phase() == Phase.FENCED || link.phase().mirrors());
     }
 }

@@ -17,27 +17,27 @@ class OlderNodesTest {
     private final OlderNodes watch = new OlderNodes(() -> nanos, refusal -> reasons.add(refusal.getMessage()));
 
     @Test
-    void aNodeStopsBesideARunningBrokerOfTheThirdProtocolAndNamesIt() {
-        outlast(broker(3, false), true);
+    void aNodeStopsBesideARunningBrokerOfTheFifthProtocolAndNamesIt() {
+        outlast(broker(5, false), true);
 
-        assertThat(reasons).singleElement().asString().contains("broker 7", "0.3.1");
+        assertThat(reasons).singleElement().asString().contains("broker 7", "0.5.1");
     }
 
     @Test
     void theLastReleaseAStoppedBrokerAndAClusterWithNoLinkStopNothing() {
-        outlast(broker(4, false), true);
-        outlast(broker(3, true), true);
-        outlast(broker(3, false), false);
+        outlast(broker(6, false), true);
+        outlast(broker(5, true), true);
+        outlast(broker(5, false), false);
 
         assertThat(reasons).isEmpty();
     }
 
     @Test
     void aClusterThatWasUpgradedWhileStoppedStarts() {
-        watch.see(broker(3, false), true);
+        watch.see(broker(5, false), true);
         nanos += OlderNodes.GRACE.toNanos();
-        watch.see(broker(3, false), true);
-        outlast(broker(5, false), true);
+        watch.see(broker(5, false), true);
+        outlast(broker(7, false), true);
 
         assertThat(reasons).isEmpty();
     }

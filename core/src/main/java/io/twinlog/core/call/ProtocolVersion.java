@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * The protocol that a cluster or a witness speaks. A release keeps every call and field that the release before it uses, and uses
  * its own only with those that speak it.
  *
- * @param release of a witness, from 0.3.0 on
+ * @param release of a witness
  */
 public record ProtocolVersion(int version, @Nullable String release) {
     /** The Kafka feature whose highest level is the latest protocol that a node speaks. */
@@ -16,9 +16,6 @@ public record ProtocolVersion(int version, @Nullable String release) {
 
     /** Release 0.1.0, which does not serve {@link AskVersion}. */
     public static final int FIRST = 1;
-
-    /** Release 0.3.1, the earliest that this one runs beside. */
-    public static final int OLDEST = 4;
 
     /** Release 0.5.0. */
     public static final int FIFTH = 5;
@@ -29,6 +26,11 @@ public record ProtocolVersion(int version, @Nullable String release) {
     /** Release 0.6.0. */
     public static final int SEVENTH = 7;
 
+    /** The earliest that this release runs beside. */
+    public static final int OLDEST = SIXTH;
+
+    public static final String OLDEST_RELEASE = "0.5.1";
+
     public static final int LATEST = SEVENTH;
 
     public ProtocolVersion(int version) {
@@ -36,8 +38,8 @@ public record ProtocolVersion(int version, @Nullable String release) {
     }
 
     public static Refusal tooOld(String where) {
-        return new Refusal("A release of Twinlog before 0.3.1 runs on " + where
-                + ", and this one cannot run beside it; upgrade to 0.3.1 first.");
+        return new Refusal("A release of Twinlog before " + OLDEST_RELEASE + " runs on " + where
+                + ", and this one cannot run beside it; upgrade to " + OLDEST_RELEASE + " first.");
     }
 
     /** To a witness, or to any broker, which answers for its whole cluster. */

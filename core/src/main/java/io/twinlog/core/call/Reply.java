@@ -14,9 +14,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * The answer to a call on the wire: a body, or else an error that is a refusal or may pass.
  *
- * @param misdirected whether it is refused because another cluster got it; false before release 0.5.0
- * @param unfit whether the refusal is an {@link Unfit}; false before release 0.5.0
- * @param code a refusal's {@link ErrorCode}; null before release 0.5.0
+ * @param misdirected whether it is refused because another cluster got it
+ * @param unfit whether the refusal is an {@link Unfit}
+ * @param code a refusal's {@link ErrorCode}
  */
 public record Reply(
         byte @Nullable [] body,
@@ -72,7 +72,7 @@ public record Reply(
             if (!refused) {
                 throw new NoAnswer(text);
             }
-            throw unfit || Unfit.isOfRelease031(text)
+            throw unfit
                     ? new Unfit(text)
                     : Unsupported.orOther(Objects.requireNonNullElse(code, ErrorCode.REFUSED), text);
         }

@@ -9,9 +9,4 @@ public final class Unfit extends Refusal {
     public Unfit(String message) {
         super(message);
     }
-
-    /** That release marks this refusal only by its opening words. */
-    static boolean isOfRelease031(String refusal) {
-        return refusal.startsWith("The standby could not open with all that the writer has");
-    }
 }

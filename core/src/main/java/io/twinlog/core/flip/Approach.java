@@ -6,7 +6,6 @@ import io.twinlog.core.Refusal;
 import io.twinlog.core.beat.Backlog;
 import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Done;
-import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.Order;
 import io.twinlog.core.receipts.CatchUp;
@@ -90,8 +89,7 @@ final class Approach {
         return gainPerS > 0
                 && !lacksLittle()
                 && fitsPauseInTime(gainPerS)
-                && link.spec().throttleBytesPerSecond() == 0
-                && site.cluster.protocolWith(link) >= ProtocolVersion.FIFTH;
+                && link.spec().throttleBytesPerSecond() == 0;
     }
 
     /** Ends once the standby is close, or as close as it has come in time. */

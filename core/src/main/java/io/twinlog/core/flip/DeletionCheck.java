@@ -3,12 +3,10 @@ package io.twinlog.core.flip;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.twinlog.core.ErrorCode;
-import io.twinlog.core.Futures;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Done;
 import io.twinlog.core.call.LinkChecks;
-import io.twinlog.core.call.Unsupported;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.Protection;
 import io.twinlog.core.link.Serving;
@@ -67,9 +65,6 @@ final class DeletionCheck {
                                 + " and others. Wait until it has caught up, or repeat with --accept-loss.");
                     }
                     return Done.DONE;
-                })
-                .exceptionallyCompose(failure -> Futures.cause(failure) instanceof Unsupported
-                        ? completedFuture(Done.DONE)
-                        : CompletableFuture.failedFuture(failure));
+                });
     }
 }

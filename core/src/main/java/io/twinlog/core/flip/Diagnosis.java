@@ -117,7 +117,7 @@ final class Diagnosis {
                                 ? "Run 'twinlog rejoin' here."
                                 : "Bring it back and rejoin. If it is lost, run 'twinlog failover --vouch-peer-dead' here.");
             case REJOINING -> checkJoining();
-            case DRAINING, FENCED, PROMOTING ->
+            case FENCED, PROMOTING ->
                 blocking(
                         "flipping",
                         "A flip is under way.",

@@ -7,7 +7,6 @@ import io.twinlog.core.NoAnswer;
 import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Done;
 import io.twinlog.core.call.Steps;
-import io.twinlog.core.call.Unsupported;
 import io.twinlog.core.link.PartitionId;
 import java.util.HashSet;
 import java.util.Set;
@@ -45,9 +44,6 @@ final class DurableCuts {
         }
         CompletableFuture<Done> synced = job.call(new Address.Broker(broker), step, Site.QUICK)
                 .exceptionally(failure -> {
-                    if (Futures.cause(failure) instanceof Unsupported) {
-                        return Done.DONE;
-                    }
                     throw new NoAnswer("broker " + broker + " has not finished; stop it if its disks hang");
                 });
         if (leaders.contains(broker) || isDriver(broker)) {

@@ -4,7 +4,6 @@ import io.twinlog.core.beat.KeptUntil;
 import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Done;
 import io.twinlog.core.call.LinkChecks;
-import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.core.call.Steps;
 import io.twinlog.core.call.Store;
 import io.twinlog.core.link.Change;
@@ -12,7 +11,6 @@ import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkSpec;
 import io.twinlog.core.link.NameFilter;
 import io.twinlog.core.link.Phase;
-import io.twinlog.core.link.Protection;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -48,10 +46,7 @@ final class Joining {
                 && now.groups().isWithin(next.groups())
                 && LinkChanges.keepsWitness(link, change)
                 && !hasOtherTopics(fit.standby(), now);
-        // A driver that has just started has yet to hear the others' releases, but no earlier one ever held an answer.
-        boolean spoken = site.cluster.protocolWith(link) >= ProtocolVersion.FIFTH
-                || !link.state().protection().equals(Protection.NONE);
-        if (!spoken || !(onlyAdds || hasOtherTopics(fit.writer(), now))) {
+        if (!onlyAdds && !hasOtherTopics(fit.writer(), now)) {
             return change;
         }
         NameFilter groups = now.hasJoining() ? now.earlierGroups() : now.groups();

@@ -3,13 +3,13 @@ package io.twinlog.core.flip;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.twinlog.core.ErrorCode;
-import io.twinlog.core.Futures;
 import io.twinlog.core.NoAnswer;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Done;
 import io.twinlog.core.call.LinkChecks;
 import io.twinlog.core.call.Operator;
+import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.core.call.Steps;
 import io.twinlog.core.link.Change;
 import io.twinlog.core.link.EpochBands;
@@ -142,13 +142,17 @@ final class LinkCreation {
     /** The clusters learn each other's only once they share a link. */
     private CompletableFuture<Operator.LinkInfo> checkReleases(Operator.LinkInfo created) {
         Link link = created.link();
-        return PolicyChanges.upgraded(site, link, link.spec().failover()).handle((all, older) -> {
-            if (older != null) {
-                throw new Refusal(
-                        "Link '" + link.name() + "' exists, but is not protected yet. " + Futures.message(older));
-            }
-            return created;
-        });
+        return site.await(
+                        () -> !link.spec().synchronous() || site.cluster.protocolWith(link) >= ProtocolVersion.OLDEST,
+                        Site.LONG.dividedBy(3))
+                .thenApply(heard -> {
+                    if (!heard) {
+                        throw new Refusal("Link '" + link.name()
+                                + "' exists, but the other cluster or the witness is silent, or runs a release before "
+                                + ProtocolVersion.OLDEST_RELEASE + "; 'twinlog status' shows which.");
+                    }
+                    return created;
+                });
     }
 
     /** The same command again is not an error, since its first answer may have been lost, or its standby. */

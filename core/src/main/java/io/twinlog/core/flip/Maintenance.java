@@ -6,7 +6,6 @@ import io.twinlog.core.Futures;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.call.Done;
 import io.twinlog.core.call.Operator;
-import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.core.link.Arming;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkState;
@@ -40,11 +39,6 @@ final class Maintenance {
 
     private CompletableFuture<Link> disarm(Operator.DisarmLink call, String orderedBy) {
         Link link = writing(call.link());
-        int spoken = site.cluster.protocolWith(link);
-        if (spoken > 0 && spoken < ProtocolVersion.FIFTH) {
-            throw new Refusal(
-                    "Disarming needs release 0.5.0 or later on both clusters and the witness; 'twinlog status' shows which is older.");
-        }
         Contacts contacts = pilots.contacts(link);
         return contacts.askIfAlone(link).thenCompose(alone -> {
             if (alone) {

@@ -5,7 +5,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.twinlog.core.Futures;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.call.Done;
-import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.core.link.Change;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.Order;
@@ -100,15 +99,12 @@ final class Pilot {
         return job != null && job.link.equals(link) ? new TakeBack(job, this).isDue() : completedFuture(false);
     }
 
-    /** Begins it at the first call in a state of the standby. Empty beside an older release. */
-    Optional<EarlyProof> proof(Link standby) {
-        if (site.cluster.protocolWith(standby) < ProtocolVersion.FIFTH) {
-            return Optional.empty();
-        }
+    /** Begins it at the first call in a state of the standby. */
+    EarlyProof proof(Link standby) {
         if (proof == null || !proof.standby.equals(standby)) {
             proof = EarlyProof.begin(site, standby);
         }
-        return Optional.of(proof);
+        return proof;
     }
 
     /** A call that is repeated while its work goes on shares that answer. */
@@ -164,7 +160,7 @@ final class Pilot {
         CompletableFuture<?> work =
                 switch (next.link.phase()) {
                     case WRITING -> new Upkeep(next, archive, returns).run();
-                    case DRAINING, FENCED -> new Handover(next, Objects.requireNonNull(order), pauses).run();
+                    case FENCED -> new Handover(next, Objects.requireNonNull(order), pauses).run();
                     case REJOINING -> new Rejoin(next, archive).run(this);
                     case PROMOTING -> new Promotion(next).run(Objects.requireNonNull(order));
                     case FOLLOWING ->

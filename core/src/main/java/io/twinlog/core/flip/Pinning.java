@@ -66,7 +66,7 @@ final class Pinning {
         if (boot == null
                 || !job.contacts.witness.knowsPeer(link)
                 || job.contacts.witness.isOneOfTwo()
-                || job.site.cluster.protocolWith(link) < ProtocolVersion.FIFTH) {
+                || job.site.cluster.protocolWith(link) < ProtocolVersion.OLDEST) {
             return Optional.empty();
         }
         // A standby is ahead only of a writer that was restored.

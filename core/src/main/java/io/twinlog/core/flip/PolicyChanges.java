@@ -2,11 +2,9 @@ package io.twinlog.core.flip;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.twinlog.core.Refusal;
 import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Done;
 import io.twinlog.core.call.Operator;
-import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.core.call.SetFailoverPolicy;
 import io.twinlog.core.link.FailoverPolicy;
 import io.twinlog.core.link.Link;
@@ -94,26 +92,9 @@ final class PolicyChanges {
             return completedFuture(link);
         }
         String summary = "The failover policy was set to " + describe(next) + " by " + orderedBy + ".";
-        // The others may be down by now, and a driver that has restarted has not heard their releases.
-        return (before.needsFifthProtocol() ? completedFuture(Done.DONE) : upgraded(site, link, next))
-                .thenCompose(all -> site.commit(
-                        Transitions.tune(link, link.spec().with(next), orderedBy),
-                        Logbook.note(site, link, "link-altered", summary)));
-    }
-
-    /** A new link has yet to hear from everyone. */
-    static CompletableFuture<Done> upgraded(Site site, Link link, FailoverPolicy policy) {
-        return site.await(
-                        () -> !policy.needsFifthProtocol() || site.cluster.protocolWith(link) >= ProtocolVersion.FIFTH,
-                        Site.LONG.dividedBy(3))
-                .thenApply(all -> {
-                    if (!all) {
-                        throw new Refusal(
-                                "These settings need release 0.5.0 or later on both clusters and the witness; "
-                                        + "'twinlog status' shows which is older or silent.");
-                    }
-                    return Done.DONE;
-                });
+        return site.commit(
+                Transitions.tune(link, link.spec().with(next), orderedBy),
+                Logbook.note(site, link, "link-altered", summary));
     }
 
     /** It is the standby that fails over, so the command must not confirm what a failover reads while the standby lacks it. */

@@ -1,7 +1,6 @@
 package io.twinlog.core.flip;
 
 import static io.twinlog.core.link.Phase.DEPOSED;
-import static io.twinlog.core.link.Phase.DRAINING;
 import static io.twinlog.core.link.Phase.FENCED;
 import static io.twinlog.core.link.Phase.FOLLOWING;
 import static io.twinlog.core.link.Phase.REJOINING;
@@ -38,7 +37,7 @@ final class Reactions {
                     && peer.state().agreement().revision() > own.agreement().revision();
             return own.ticket().atLeast(highest) && !forgotSettings
                     ? Optional.empty()
-                    : Optional.of(new Draft(link, WRITING, DRAINING, FENCED)
+                    : Optional.of(new Draft(link, WRITING, FENCED)
                             .phase(DEPOSED)
                             .order(null)
                             .change(null)

@@ -26,7 +26,6 @@ import java.util.concurrent.CompletableFuture;
 
 /** A switchover's last defence. While the writer can still reopen, the standby tries its cuts as a dry run. */
 final class Rehearsal {
-    /** Release 0.3.1 marks this refusal on the wire only by these words, so they never change. */
 
     /** For a leader that is changing. */
     private static final Duration PATIENCE = Duration.ofSeconds(2);

@@ -1,10 +1,8 @@
 package io.twinlog.core.flip;
 
-import io.twinlog.core.Futures;
 import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Done;
 import io.twinlog.core.call.Steps;
-import io.twinlog.core.call.Unsupported;
 import io.twinlog.core.groups.ReleaseOffsets;
 import io.twinlog.core.link.Change;
 import io.twinlog.core.link.Link;
@@ -20,8 +18,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.IntFunction;
 
 /**
  * Ends the copies of the topics that leave a link, with the cut of a failover. No marker will reach them any more, so
@@ -96,19 +92,11 @@ final class Release {
                 new Uncompared(link.generation(), earlier.stream().distinct().toList()));
     }
 
-    /** Every coordinator must do it now, since the cuts go with the link. A broker of an earlier release cannot. */
+    /** Every coordinator must do it now, since the cuts go with the link. */
     private CompletableFuture<Done> releaseOffsets() {
         ReleaseOffsets step = new ReleaseOffsets(link.at(), new Positions(Map.copyOf(found.cuts)));
-        AtomicBoolean unsupported = new AtomicBoolean();
-        IntFunction<CompletableFuture<Steps.Coordinated>> ask = id -> job.site
-                .call(new Address.Broker(id), step, Site.LONG)
-                .whenComplete((answer, failure) -> unsupported.compareAndSet(
-                        false, failure != null && Futures.cause(failure) instanceof Unsupported));
-        return Rounds.coordinators(job.site, ask, names -> {})
-                .get()
-                .exceptionallyCompose(failure -> unsupported.get()
-                        ? CompletableFuture.completedFuture(Done.DONE)
-                        : CompletableFuture.failedFuture(failure));
+        return Rounds.coordinators(job.site, id -> job.site.call(new Address.Broker(id), step, Site.LONG), names -> {})
+                .get();
     }
 
     private CompletableFuture<Done> cutRest() {

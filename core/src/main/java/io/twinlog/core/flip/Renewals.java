@@ -29,11 +29,8 @@ record Renewals(long quietMs, long leftMs) {
         if (witness == null) {
             return new Renewals(quietMs, LeaseRules.left(own));
         }
-        // Release 0.1.0 says 0 for ever, and a later witness only if it has just granted.
-        boolean told = witness.leftMs() != null || witness.quietMs() > 0;
         return new Renewals(
-                told ? Math.min(quietMs, witness.quietMs()) : quietMs,
-                Math.max(LeaseRules.left(own), LeaseRules.left(witness)));
+                Math.min(quietMs, witness.quietMs()), Math.max(LeaseRules.left(own), LeaseRules.left(witness)));
     }
 
     /**

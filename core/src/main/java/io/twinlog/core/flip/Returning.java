@@ -6,7 +6,6 @@ import io.twinlog.core.NoAnswer;
 import io.twinlog.core.beat.KeptUntil;
 import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Done;
-import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.core.lease.LeaseRules;
 import io.twinlog.core.link.Arming;
 import io.twinlog.core.link.Link;
@@ -67,9 +66,6 @@ final class Returning {
                         && standby.phase() == Phase.FOLLOWING
                         && standby.state().ticket().equals(link.state().ticket()),
                 "it is not following");
-        require(
-                job.site.cluster.protocolWith(link) >= ProtocolVersion.FIFTH,
-                "it or the witness has an earlier release");
         return job.call(Address.peer(link.spec()), new KeptUntil.AskKeptUntil(link.name()), Site.QUICK)
                 .thenCompose(kept -> {
                     long nearMs = link.spec().throttleBytesPerSecond() > 0 ? THROTTLED_NEAR_MS : NEAR_MS;

@@ -43,7 +43,7 @@ final class Words {
         String state =
                 switch (link.phase()) {
                     case WRITING -> "is being changed; wait until 'twinlog status' shows that this has ended";
-                    case DRAINING, FENCED, PROMOTING -> "is in the middle of a flip; wait until it has ended";
+                    case FENCED, PROMOTING -> "is in the middle of a flip; wait until it has ended";
                     case DEPOSED -> "has a later writer than this cluster; run 'twinlog rejoin' here first";
                     case REJOINING, FOLLOWING -> "has this cluster as its standby; run the command on the writer";
                 };

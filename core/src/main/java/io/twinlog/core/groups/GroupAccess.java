@@ -23,7 +23,7 @@ public enum GroupAccess {
     public static GroupAccess of(Link link, boolean promoted, @Nullable GroupMark mark) {
         boolean settled = !promoted || (mark != null && mark.writes(link.generation()));
         return switch (link.phase()) {
-            case WRITING, DRAINING -> settled ? OPEN : CLOSED;
+            case WRITING -> settled ? OPEN : CLOSED;
             case FENCED -> settled ? FROZEN : CLOSED;
             case DEPOSED -> settled ? DEPOSED : CLOSED;
             case REJOINING, FOLLOWING -> mark == null || mark.follows(link) ? COPIES : CLOSED;

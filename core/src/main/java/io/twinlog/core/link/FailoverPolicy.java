@@ -48,9 +48,4 @@ public record FailoverPolicy(
     public boolean waitsForEver() {
         return mode == LinkMode.SYNC && !degrades();
     }
-
-    /** Whether a release before 0.5.0, which drops the fields that it does not know, would change these settings. */
-    public boolean needsFifthProtocol() {
-        return mode != LinkMode.ASYNC || degradeAfterMs != SHORTEST_DEGRADE_AFTER_MS;
-    }
 }

@@ -1,12 +1,14 @@
 package io.twinlog.core.link;
 
+import com.fasterxml.jackson.annotation.JsonAlias;
+
 /** Where one cluster stands in a link. */
 public enum Phase {
     /** Takes writes while its brokers hold a lease. */
     WRITING,
-    /** A switchover has begun, and writes go on. Only earlier releases store it, on their way to FENCED. */
-    DRAINING,
-    /** Refuses writes for a switchover, and may still reopen. */
+
+    /** Refuses writes for a switchover, and may still reopen. Releases before 0.3.0 stored a step before it. */
+    @JsonAlias("DRAINING")
     FENCED,
     /** An old writer that has heard of a later generation, and waits for the operator's rejoin. */
     DEPOSED,
@@ -18,11 +20,11 @@ public enum Phase {
     PROMOTING;
 
     public boolean writerSide() {
-        return this == WRITING || this == DRAINING || this == FENCED || this == DEPOSED;
+        return this == WRITING || this == FENCED || this == DEPOSED;
     }
 
     public boolean takesWrites() {
-        return this == WRITING || this == DRAINING;
+        return this == WRITING;
     }
 
     public boolean mirrors() {

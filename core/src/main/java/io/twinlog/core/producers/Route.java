@@ -40,7 +40,7 @@ public enum Route {
             return PEER;
         }
         return switch (phase) {
-            case WRITING, DRAINING -> lease == Lease.LOST ? AWAY : WAITING;
+            case WRITING -> lease == Lease.LOST ? AWAY : WAITING;
             case FENCED -> PAUSED;
             case DEPOSED -> AWAY;
             case REJOINING, FOLLOWING -> WAITING;

@@ -14,12 +14,6 @@ class UnfitTest {
         assertThat(received(new Refusal("no"))).isExactlyInstanceOf(Refusal.class);
     }
 
-    @Test
-    void release031IsUnderstood() {
-        assertThat(received(new Refusal("The standby could not open with all that the writer has (orders-0)")))
-                .isInstanceOf(Unfit.class);
-    }
-
     private static Throwable received(Refusal sent) {
         Reply reply = Packet.read(Packet.write(Reply.failed(sent)), Reply.class);
         return catchThrowable(() -> reply.open(new Operator.ListLinks()));

@@ -111,11 +111,10 @@ class TransitionsTest {
 
     @Test
     void aSwitchoverThatAnEarlierReleaseLeftDrainingGoesOn() {
-        Link stored = Json.read(Json.write(link(Phase.DRAINING, 5, 0, Arming.ARMED)), Link.class);
+        Link fenced = link(Phase.FENCED, 5, 0, Arming.ARMED);
 
-        assertThat(Transitions.fence(stored, ORDER).to())
-                .isEqualTo(Transitions.fence(link(Phase.WRITING, 5, 0, Arming.ARMED), ORDER)
-                        .to());
+        assertThat(Json.read(Json.write(fenced).replace("FENCED", "DRAINING"), Link.class))
+                .isEqualTo(fenced);
     }
 
     @Test

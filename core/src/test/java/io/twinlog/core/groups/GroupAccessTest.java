@@ -40,7 +40,7 @@ class GroupAccessTest {
 
     @Test
     void aCoordinatorThatMissedItsSettlementServesNothing() {
-        for (Phase phase : List.of(Phase.WRITING, Phase.DRAINING, Phase.FENCED, Phase.DEPOSED)) {
+        for (Phase phase : List.of(Phase.WRITING, Phase.FENCED, Phase.DEPOSED)) {
             assertThat(access(phase, 5, true, FOLLOWS_4)).isEqualTo(GroupAccess.CLOSED);
             assertThat(access(phase, 6, true, WROTE_4)).isEqualTo(GroupAccess.CLOSED);
             assertThat(access(phase, 5, true, null)).isEqualTo(GroupAccess.CLOSED);

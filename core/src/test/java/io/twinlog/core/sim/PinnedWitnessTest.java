@@ -156,9 +156,9 @@ class PinnedWitnessTest extends Stories {
         assertThat(ask(world.west, FAILOVER)).asString().contains("--vouch-peer-dead");
     }
 
-    /** As in an upgrade, which the caller ends. */
+    /** As beside a witness that is too old, until the caller upgrades it. */
     private void armWithoutAPin() {
-        world.protocol = ProtocolVersion.FIFTH - 1;
+        world.protocol = ProtocolVersion.OLDEST - 1;
         world.network.enter(
                 world.east,
                 new Operator.AlterLink(null, null, null, null, null, null, World.SECOND_WITNESS, null, null, null),

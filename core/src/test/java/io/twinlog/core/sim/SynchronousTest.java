@@ -3,7 +3,6 @@ package io.twinlog.core.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.core.call.Operator;
-import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.core.call.SetFailoverPolicy;
 import io.twinlog.core.link.FailoverPolicy;
 import io.twinlog.core.link.FailoverPolicy.Mode;
@@ -462,14 +461,5 @@ class SynchronousTest extends SynchronousStories {
         world.clock.runFor(500);
         assertThat(world.east.brokers).allMatch(SimBroker::mayPass);
         assertThat(view(world.west).doubt()).contains("paused");
-    }
-
-    @Test
-    void theModeNeedsTheFifthProtocol() {
-        world.protocol = ProtocolVersion.OLDEST;
-
-        assertThat(refusal(world.east, new SetFailoverPolicy(null, null, null, null, LinkMode.SYNC, null)))
-                .contains("0.5.0");
-        assertThat(view(world.east).protection()).isEqualTo("asynchronous");
     }
 }
