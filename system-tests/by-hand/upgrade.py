@@ -4,7 +4,7 @@ On the way it switches over and fails over with both releases in both clusters, 
 release stored is opened afterwards. The link is then made synchronous, and flips twice more without a loss.
 It needs that release's folder, so the suite does not run it:
 
-    PREVIOUS=/path/to/0.5.0 system-tests/src/test/python/cases/run system-tests/by-hand/upgrade.py
+    PREVIOUS=/path/to/0.5.1 system-tests/src/test/python/cases/run system-tests/by-hand/upgrade.py
 
 PLAN names one of PLANS. A node's release is what the sandbox's agent jar, a symbolic link here, points to when it starts.
 """
@@ -38,7 +38,7 @@ UNPROVEN = re.compile("a rejoin notes from release 0.5.0|on an earlier release a
 # Each plan starts with east writing, and leaves a node of each cluster for the last roll.
 PLANS = {
     "mixed": "open a, up west 291 201 202, back west 201, switch, commit a, up east 191 101, fail, up west 201",
-    # The same on a default link, from 0.5.0 on.
+    # The same on a default link.
     "synchronous": "protect, open a, up west 291 201 202, back west 201, switch, commit a, up east 191 101, fail, up west 201",
     # The standby is upgraded first, as the manual says, and the flips are between the releases.
     "whole": "open a, up west 291 201, back west 291, up west 291 202 203, switch, switch, commit a, fail",

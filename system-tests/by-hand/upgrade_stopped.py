@@ -1,8 +1,8 @@
-"""A pair on a release before 0.3.1 is refused by name, and opens whole once all of it is started on this release.
+"""A pair on a release before 0.5.1 is refused by name, and opens whole once all of it is started on this release.
 
 It needs that release's folder, so the suite does not run it:
 
-    PREVIOUS=/path/to/0.3.0 system-tests/src/test/python/cases/run system-tests/by-hand/upgrade_stopped.py
+    PREVIOUS=/path/to/0.5.0 system-tests/src/test/python/cases/run system-tests/by-hand/upgrade_stopped.py
 """
 
 import os
@@ -12,7 +12,7 @@ from pathlib import Path
 import lib
 from lib import RELEASE, attempt, main, named, need, pair, read, until, write
 
-REFUSAL = "before 0.3.1"
+REFUSAL = "before 0.5.1"
 
 
 def install(p, name):

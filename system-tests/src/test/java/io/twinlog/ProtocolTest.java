@@ -26,7 +26,7 @@ import org.junit.jupiter.api.Test;
  * members: {@code [T} is a list of T, {@code *T} a map to T, and {@code answer} what a call is answered with.
  */
 class ProtocolTest {
-    private static final Path LAST_RELEASE = Path.of("src/test/resources/protocol-4.txt");
+    private static final Path LAST_RELEASE = Path.of("src/test/resources/protocol-6.txt");
 
     private final Map<String, List<String>> released = new HashMap<>();
     private final Set<String> lost = new TreeSet<>();

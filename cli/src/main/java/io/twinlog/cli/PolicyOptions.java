@@ -125,13 +125,7 @@ final class PolicyOptions {
             return new LinkInfo(
                     new Link(link.spec().with(change.appliedTo(link.spec().failover())), link.state()), info.topics());
         }
-        LinkInfo changed = cluster.order(change);
-        // An earlier release skips the fields that it does not know.
-        if (mode == LinkMode.SYNC && !changed.link().spec().synchronous()) {
-            throw new Refusal(
-                    "This cluster runs a release before 0.5.0, whose links are all asynchronous; upgrade every node.");
-        }
-        return changed;
+        return cluster.order(change);
     }
 
     static String commandForSync(Addresses cluster, String link) {

@@ -43,7 +43,7 @@ class ConnectionsTest {
             assertThatThrownBy(() -> connection.greeted(LIMIT))
                     .hasMessageContainingAll(broker.endpoint().toString(), "0.5.1");
 
-            spoken.setMaxVersion((short) 4);
+            spoken.setMaxVersion((short) 6);
             assertThat(connection.greeted(LIMIT)).isSameAs(connection);
         }
     }

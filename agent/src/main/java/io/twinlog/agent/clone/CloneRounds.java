@@ -18,7 +18,6 @@ import io.twinlog.core.NoAnswer;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Operator;
-import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.core.call.Rehearsals.StartRehearsal;
 import io.twinlog.core.flip.ForeseeOutcomes;
 import io.twinlog.core.link.Link;
@@ -82,7 +81,7 @@ final class CloneRounds {
         List<TopicImage> topics = view.topics(link).stream()
                 .filter(topic -> !link.spec().isJoining(topic.name()))
                 .toList();
-        boolean keepsAll = status.zeroLoss() && rehearsesLosslessFailover(view);
+        boolean keepsAll = status.zeroLoss() && rehearsesLosslessFailover();
         Map<Integer, ClonedOffsets> offsets = askAll(new CloneOffsets(id, point(view), keepsAll));
         Map<Integer, Integer> coordinators = holders(
                 offsets,
@@ -140,10 +139,7 @@ final class CloneRounds {
     }
 
     /** A silent writer gives no point for its last commits, but its copies then stand still. */
-    private boolean rehearsesLosslessFailover(LinkView view) {
-        if (view.protocol() < ProtocolVersion.SIXTH) {
-            return false;
-        }
+    private boolean rehearsesLosslessFailover() {
         LinkStatus now =
                 broker.network().await(Address.DRIVER, new Operator.Status(link.name()), RehearsalOrders.STEP_LIMIT);
         return now.zeroLoss() && now.peerRole() == null;

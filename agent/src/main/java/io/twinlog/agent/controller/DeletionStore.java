@@ -1,9 +1,7 @@
 package io.twinlog.agent.controller;
 
-import io.twinlog.agent.broker.AgentFeature;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.core.NoAnswer;
-import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.StateCodec;
 import io.twinlog.core.store.Json;
@@ -34,7 +32,6 @@ final class DeletionStore {
         try {
             return log.quorum()
                     .topicName(topic)
-                    .filter(name -> log.quorum().featureLevel(AgentFeature.NAME) >= ProtocolVersion.SIXTH)
                     .flatMap(name -> log.links().stream()
                             .filter(link -> link.spec().coversTopic(name))
                             .findFirst())

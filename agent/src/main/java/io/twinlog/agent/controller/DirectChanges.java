@@ -3,7 +3,6 @@ package io.twinlog.agent.controller;
 import io.twinlog.agent.broker.AgentFeature;
 import io.twinlog.core.Futures;
 import io.twinlog.core.call.Done;
-import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.core.link.Link;
 import java.util.Collections;
 import java.util.EnumSet;
@@ -60,8 +59,7 @@ final class DirectChanges {
 
     void see(MetadataImage image) {
         reads.see(image);
-        linked = image.features().finalizedVersions().getOrDefault(AgentFeature.NAME, (short) 0)
-                >= ProtocolVersion.SIXTH;
+        linked = image.features().finalizedVersions().getOrDefault(AgentFeature.NAME, (short) 0) > 0;
     }
 
     void arrived(Request request) {

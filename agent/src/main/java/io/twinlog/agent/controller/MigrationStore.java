@@ -115,10 +115,10 @@ public final class MigrationStore {
 
     private void checkNodes() {
         List<String> older = AgentFeature.nodesBelow(
-                ProtocolVersion.FIFTH, log.quorum().brokers(), log.quorum().controllers());
+                ProtocolVersion.OLDEST, log.quorum().brokers(), log.quorum().controllers());
         if (!older.isEmpty()) {
-            throw new Refusal(
-                    "A migration needs Twinlog 0.5.0 or later on every node; install it on " + Names.some(older) + ".");
+            throw new Refusal("A migration needs Twinlog " + ProtocolVersion.OLDEST_RELEASE
+                    + " or later on every node; install it on " + Names.some(older) + ".");
         }
     }
 

@@ -1,8 +1,6 @@
 package io.twinlog.agent.controller;
 
-import io.twinlog.agent.broker.AgentFeature;
 import io.twinlog.core.Futures;
-import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkSpec;
 import io.twinlog.core.link.Phase;
@@ -138,12 +136,8 @@ final class PermissionGuard {
         return stamped;
     }
 
-    /** A driver of an earlier release does not say whether the writer answers. */
     private void checkDeletions(
             String principal, List<ApiMessageAndVersion> records, Function<Permission, List<Link>> covering) {
-        if (log.quorum().featureLevel(AgentFeature.NAME) < ProtocolVersion.FIFTH) {
-            return;
-        }
         List<StandbyDeletions.Deletion> found = new ArrayList<>();
         for (ApiMessageAndVersion record : records) {
             Permission change = changeIn(record);

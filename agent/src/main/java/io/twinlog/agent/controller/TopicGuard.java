@@ -198,7 +198,6 @@ public final class TopicGuard {
         return Optional.of(new ApiError(Errors.POLICY_VIOLATION, reason));
     }
 
-    /** Brokers of release 0.3.1 know that refusal by these words. */
     static String notWriter(Link link) {
         return " here: link " + link.name() + " covers it and this cluster is not the writer; do it on the writer.";
     }

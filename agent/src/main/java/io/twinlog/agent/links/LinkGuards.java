@@ -12,7 +12,6 @@ import io.twinlog.core.Spelling;
 import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Done;
 import io.twinlog.core.call.LinkChecks;
-import io.twinlog.core.call.Unsupported;
 import io.twinlog.core.link.ClosedListeners;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkSpec;
@@ -25,7 +24,6 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.RetriableException;
@@ -68,12 +66,8 @@ public final class LinkGuards implements Component {
 
     /** Blocks. Has the other cluster check its listeners, since only this one can show which of them it dials. */
     public void checkListenersOfPeer(LinkSpec spec) {
-        try {
-            if (!spec.followingListeners().isEmpty()) {
-                broker.network().await(Address.peer(spec), new LinkChecks.CheckListeners(spec), TIMEOUT);
-            }
-        } catch (Unsupported earlierRelease) {
-            checkListeners(spec, "");
+        if (!spec.followingListeners().isEmpty()) {
+            broker.network().await(Address.peer(spec), new LinkChecks.CheckListeners(spec), TIMEOUT);
         }
     }
 
@@ -110,11 +104,7 @@ public final class LinkGuards implements Component {
         }
         var call = new LinkChecks.FindLockedOut(spec);
         return Futures.await(Futures.all(broker.liveBrokers().stream()
-                        .map(id -> broker.network()
-                                .call(new Address.Broker(id), call, TIMEOUT)
-                                .exceptionallyCompose(failure -> Futures.cause(failure) instanceof Unsupported
-                                        ? CompletableFuture.completedFuture(new LinkChecks.Use(List.of()))
-                                        : CompletableFuture.failedFuture(failure)))
+                        .map(id -> broker.network().call(new Address.Broker(id), call, TIMEOUT))
                         .toList()))
                 .stream()
                 .flatMap(use -> use.reasons().stream())
@@ -165,14 +155,9 @@ public final class LinkGuards implements Component {
     private List<String> matchGroups(MatchGroups call) {
         List<String> groups = new ArrayList<>();
         for (int id : broker.liveBrokers()) {
-            try {
-                groups.addAll(broker.network()
-                        .await(new Address.Broker(id), call, TIMEOUT)
-                        .groups());
-            } catch (Unsupported earlierRelease) {
-                throw new Refusal("Broker " + id + " cannot tell whether link "
-                        + call.owner().name() + " has groups of this pattern; finish the upgrade first.");
-            }
+            groups.addAll(broker.network()
+                    .await(new Address.Broker(id), call, TIMEOUT)
+                    .groups());
         }
         return groups;
     }

@@ -5,7 +5,6 @@ import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.controller.CopiedGroups;
 import io.twinlog.agent.controller.MigrationStore;
 import io.twinlog.agent.sync.Intake;
-import io.twinlog.core.call.Unsupported;
 import io.twinlog.core.migration.Migration;
 import io.twinlog.core.sync.Names;
 import java.util.HashMap;
@@ -16,7 +15,6 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.slf4j.LoggerFactory;
 
 /**
  * On the driver: the groups that it has copied. Only those lose their offsets when the source has none, since this cluster's own groups may
@@ -69,12 +67,7 @@ final class CopiedOffsets {
     }
 
     private void store(Migration migration, Set<Long> digests) {
-        try {
-            intake.change(new MigrationStore.NoteGroups(migration.at(), digests));
-        } catch (Unsupported e) {
-            LoggerFactory.getLogger(CopiedOffsets.class)
-                    .debug("The controller's release does not store the copied groups");
-        }
+        intake.change(new MigrationStore.NoteGroups(migration.at(), digests));
     }
 
     /** For any thread. */

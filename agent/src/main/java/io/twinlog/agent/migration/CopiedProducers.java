@@ -6,7 +6,6 @@ import io.twinlog.agent.log.SyncedLogs;
 import io.twinlog.core.Call;
 import io.twinlog.core.Futures;
 import io.twinlog.core.call.Address;
-import io.twinlog.core.call.Unsupported;
 import io.twinlog.core.migration.Migration;
 import java.time.Duration;
 import java.util.Set;
@@ -25,20 +24,16 @@ record CopiedProducers(Set<Long> ids) {
         broker.calls().serve(ListCopiedProducers.class, Access.NODE, (call, caller) -> here(broker, call));
     }
 
-    /** Blocks. Null if they are too many to list, or a broker's release cannot. */
+    /** Blocks. Null if they are too many to list. */
     static @Nullable Set<Long> everywhere(Broker broker, Migration migration) {
         var call = new ListCopiedProducers(migration.topics().keySet());
-        try {
-            Set<Long> ids = Futures.await(Futures.all(broker.liveBrokers().stream()
-                            .map(id -> broker.network().call(new Address.Broker(id), call, TIMEOUT))
-                            .toList()))
-                    .stream()
-                    .flatMap(some -> some.ids().stream())
-                    .collect(Collectors.toSet());
-            return ids.size() < MOST_IDS ? ids : null;
-        } catch (Unsupported e) {
-            return null;
-        }
+        Set<Long> ids = Futures.await(Futures.all(broker.liveBrokers().stream()
+                        .map(id -> broker.network().call(new Address.Broker(id), call, TIMEOUT))
+                        .toList()))
+                .stream()
+                .flatMap(some -> some.ids().stream())
+                .collect(Collectors.toSet());
+        return ids.size() < MOST_IDS ? ids : null;
     }
 
     private static CopiedProducers here(Broker broker, ListCopiedProducers call) {

@@ -12,7 +12,6 @@ import io.twinlog.agent.controller.PermissionNotes;
 import io.twinlog.core.Call;
 import io.twinlog.core.NoAnswer;
 import io.twinlog.core.call.Address;
-import io.twinlog.core.call.Unsupported;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.permissions.MergePlan;
 import io.twinlog.core.permissions.Ownership;
@@ -170,16 +169,12 @@ public final class Permissions implements Component {
         MetadataImage image = view.image();
         LocalAccess access = new LocalAccess(broker);
         boolean closed = access.enforced() && !access.allowsEveryone();
-        try {
-            OwnTopicsDenial.change(
-                            !view.links().isEmpty(),
-                            closed,
-                            image.topics().topicsByName().keySet(),
-                            image.acls().acls())
-                    .ifPresent(due -> change(new OwnTopicsDenial.GuardOwnTopics(closed)));
-        } catch (Unsupported e) {
-            LOG.debug("The controller's release leaves Twinlog's topics to the agent");
-        }
+        OwnTopicsDenial.change(
+                        !view.links().isEmpty(),
+                        closed,
+                        image.topics().topicsByName().keySet(),
+                        image.acls().acls())
+                .ifPresent(due -> change(new OwnTopicsDenial.GuardOwnTopics(closed)));
     }
 
     /** Again after each change, since the notes of narrowed ACLs last as long as those do. */
@@ -241,9 +236,6 @@ public final class Permissions implements Component {
         }
         PeerPermissions peer = peer(link.spec().peerClusterId());
         report.problems().addAll(peer.problems());
-        if (peer.keepsNoStamps()) {
-            return;
-        }
         Inventory.Snapshot local = inventory.current();
         AccessScope scope = new AccessScope(link.spec(), local.view().links(), offers.untouchable(local));
         List<String> pending = local.permissions().values().stream()

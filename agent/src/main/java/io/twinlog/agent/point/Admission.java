@@ -180,15 +180,13 @@ final class Admission {
                 && next.topicPartitions().stream()
                         .anyMatch(log -> Coordinator.isOffsets(log)
                                 && !present.topicPartitions().contains(log));
-        if (unadmitted && OffsetAdmission.alwaysAsks(view)) {
+        if (unadmitted) {
             return Errors.COORDINATOR_LOAD_IN_PROGRESS;
         }
         if (!mayPass(begins ? null : ownerOf(view, present), Owners.of(view, next.topicPartitions(), mark))) {
             return adds ? Errors.CONCURRENT_TRANSACTIONS : Errors.COORDINATOR_LOAD_IN_PROGRESS;
         }
-        if (unadmitted) {
-            beginnings.remove(present.transactionalId());
-        } else if (begins) {
+        if (begins) {
             beginnings.put(present.transactionalId(), new Beginning(present, specs(view)));
         }
         return Errors.NONE;

@@ -76,7 +76,7 @@ final class CommitAdmission {
             return false;
         }
         List<CompletableFuture<OffsetOwners>> asked = partitions.stream()
-                .filter(partition -> Coordinator.isOffsets(partition) && view.protocol() >= RecoveryPoints.PROTOCOL)
+                .filter(Coordinator::isOffsets)
                 .map(log -> broker.network()
                         .call(
                                 new Address.Broker(view.leaderOf(Shadow.OFFSETS.sourceTopic(), log.partition())),

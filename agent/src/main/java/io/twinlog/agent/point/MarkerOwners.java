@@ -8,7 +8,6 @@ import io.twinlog.agent.call.Access;
 import io.twinlog.agent.fence.OffsetLinks;
 import io.twinlog.core.Call;
 import io.twinlog.core.call.Address;
-import io.twinlog.core.call.ProtocolVersion;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -53,7 +52,7 @@ final class MarkerOwners {
     boolean asksFirst(Request request) {
         Matcher sender = SENDER.matcher(Clients.id(request.context()));
         LinkView view = broker.view();
-        if (!TransactionOwners.areStored(view) || view.protocol() < ProtocolVersion.SIXTH || !sender.matches()) {
+        if (!TransactionOwners.areStored(view) || !sender.matches()) {
             return false;
         }
         List<Marker> unknown = request.body(WriteTxnMarkersRequest.class).markers().stream()

@@ -3,9 +3,7 @@ package io.twinlog.agent.point;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.broker.OffsetSource;
-import io.twinlog.agent.broker.TransactionOwners;
 import io.twinlog.core.call.Address;
-import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.Shadow;
 import io.twinlog.core.producers.Outcomes.Epoch;
@@ -85,12 +83,6 @@ final class OffsetAdmission {
                         },
                         broker.threads().workers());
         return true;
-    }
-
-    /** A broker before 0.5.1 does not ask for a linked group if the link has all topics. */
-    static boolean alwaysAsks(LinkView view) {
-        return view.protocol() >= ProtocolVersion.SIXTH
-                || view.links().stream().noneMatch(TransactionOwners::hasAllTopics);
     }
 
     /** Kafka refuses a request that may not, so it must leave no trace at the coordinator. */

@@ -367,11 +367,6 @@ final class StandbyPoints {
         }
 
         @Override
-        public boolean isUpToDate() {
-            return broker.view().protocol() >= RecoveryPoints.PROTOCOL;
-        }
-
-        @Override
         public String newName() {
             return Long.toUnsignedString(NAMES.nextLong(), Character.MAX_RADIX);
         }

@@ -105,11 +105,6 @@ final class WriterPoints {
         }
 
         @Override
-        public boolean isUpToDate() {
-            return broker.view().protocol() >= RecoveryPoints.PROTOCOL;
-        }
-
-        @Override
         public CompletableFuture<Layout> confirmedLayout() {
             return network()
                     .call(Address.CONTROLLER, new Store.ReadLinks(), CONFIRM_LIMIT)

@@ -6,10 +6,8 @@ import io.twinlog.agent.broker.GroupCoordinators;
 import io.twinlog.agent.call.Access;
 import io.twinlog.agent.fence.TransactionRequest;
 import io.twinlog.core.Call;
-import io.twinlog.core.Futures;
 import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Done;
-import io.twinlog.core.call.Unsupported;
 import io.twinlog.core.link.Link;
 import java.time.Duration;
 import java.util.List;
@@ -52,11 +50,7 @@ final class ConnectTasks {
 
     private static final Duration BEAT = Duration.ofSeconds(1);
 
-    /**
-     * To each broker.
-     *
-     * @param forMs 0 before release 0.5.1
-     */
+    /** To each broker. */
     record HideCoordinator(String group, long forMs) implements Call<Done> {}
 
     /** To any broker of the other cluster, which names this one's coordinators too. */
@@ -114,7 +108,7 @@ final class ConnectTasks {
             // A client chooses its own IDs, and so could name any group.
             GroupCoordinators.ask(broker, group, new GroupCoordinators.ConfirmWorkers(group), GRACE)
                     .whenComplete((workers, failure) -> {
-                        if (failure == null || Futures.cause(failure) instanceof Unsupported) {
+                        if (failure == null) {
                             LOG.info(
                                     "Having the workers of {} restart their tasks, since {} has failed",
                                     group,
@@ -155,9 +149,7 @@ final class ConnectTasks {
     private Done hide(HideCoordinator call) {
         UUID order = UUID.randomUUID();
         hidden.put(call.group(), order);
-        after(
-                call.forMs() == 0 ? HIDDEN.get(0) : Duration.ofMillis(call.forMs()),
-                () -> hidden.remove(call.group(), order));
+        after(Duration.ofMillis(call.forMs()), () -> hidden.remove(call.group(), order));
         return Done.DONE;
     }
 

@@ -8,7 +8,6 @@ import io.twinlog.core.Futures;
 import io.twinlog.core.NoAnswer;
 import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Steps;
-import io.twinlog.core.call.Unsupported;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.report.DoubtfulCommit;
 import io.twinlog.core.report.Event;
@@ -74,14 +73,9 @@ final class DoubtfulCommits {
     }
 
     private Steps.LostCommits find(Link link) {
-        List<DoubtfulCommit> doubtful;
-        try {
-            ListDoubtfulCommits call = new ListDoubtfulCommits(link.name(), link.generation());
-            doubtful = Futures.await(broker.network().call(Address.peer(link.spec()), call, TIMEOUT))
-                    .all();
-        } catch (Unsupported e) {
-            doubtful = List.of();
-        }
+        ListDoubtfulCommits call = new ListDoubtfulCommits(link.name(), link.generation());
+        List<DoubtfulCommit> doubtful = Futures.await(broker.network().call(Address.peer(link.spec()), call, TIMEOUT))
+                .all();
         return new Steps.LostCommits(doubtful.stream()
                 .filter(this::wasLost)
                 .map(DoubtfulCommit::transactionalId)

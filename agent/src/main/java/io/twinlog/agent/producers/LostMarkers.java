@@ -13,7 +13,6 @@ import io.twinlog.agent.log.Losses;
 import io.twinlog.agent.mirror.writer.LostTails;
 import io.twinlog.core.Futures;
 import io.twinlog.core.NoAnswer;
-import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.core.link.Cuts;
 import io.twinlog.core.link.EpochBands;
 import io.twinlog.core.link.Link;
@@ -205,9 +204,7 @@ public final class LostMarkers {
         boolean swept = partition.topic().equals(Shadow.OFFSETS.sourceTopic())
                 ? !view.links().isEmpty()
                 : view.linkOfTopic(partition.topic()) != null;
-        return !swept || view.protocol() < ProtocolVersion.SIXTH
-                ? -1
-                : broker.service(Doubts.class).lossEpoch(partition);
+        return swept ? broker.service(Doubts.class).lossEpoch(partition) : -1;
     }
 
     /** What a lossless failover found open, and does not commit, is left to {@link HangingTransactions}. */
@@ -290,7 +287,7 @@ public final class LostMarkers {
     }
 
     private static List<TopicImage> writtenTopics(LinkView view) {
-        if (view.links().isEmpty() || view.protocol() < ProtocolVersion.SIXTH) {
+        if (view.links().isEmpty()) {
             return List.of();
         }
         return Stream.concat(

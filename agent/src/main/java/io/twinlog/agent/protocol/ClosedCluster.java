@@ -8,7 +8,6 @@ import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.call.Access;
 import io.twinlog.core.Call;
 import io.twinlog.core.call.Address;
-import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.Serving;
 import io.twinlog.core.report.Problem;
@@ -79,13 +78,12 @@ public final class ClosedCluster implements Component {
         return broker.network().call(Address.CONTROLLER, call, TIMEOUT);
     }
 
-    /** Only a warning during an upgrade, whose steps may wait for a check that passes. */
     private void report(Link link, Health.Report report) {
         if (!Agent.settings().guardsBackups(serving.ignored())) {
             report.problems()
                     .add(new Problem(
                             "link-id-unset",
-                            broker.protocolWith(link) >= ProtocolVersion.SIXTH,
+                            true,
                             "A broker of cluster " + broker.clusterId()
                                     + " has no link.id of a present link, so a backup from before the link would take writes.",
                             "Put link.id=" + link.spec().id()

@@ -4,7 +4,6 @@ import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Health;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.broker.Unconfirmed;
-import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.core.flip.OldMetadata;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.report.Problem;
@@ -43,12 +42,12 @@ final class UnconfirmedLinks implements Unconfirmed {
         broker.health().register(this::report);
     }
 
-    /** Before Kafka applies the view's leaders. A driver of an earlier release would confirm nobody. */
+    /** Before Kafka applies the view's leaders. */
     void see(LinkView view) {
         if (startedNanos == null && broker.isCurrent(view)) {
             startedNanos = nanos.getAsLong();
             view.links().forEach(link -> old.disksAreCurrent(link, false));
-            old.startedWith(view.protocol() >= ProtocolVersion.FIFTH ? view.links() : List.of());
+            old.startedWith(view.links());
         }
     }
 

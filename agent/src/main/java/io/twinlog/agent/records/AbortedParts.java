@@ -7,7 +7,6 @@ import io.twinlog.agent.log.Internals;
 import io.twinlog.agent.log.Logs;
 import io.twinlog.core.NoAnswer;
 import io.twinlog.core.Refusal;
-import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.core.link.Cuts;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.PartitionId;
@@ -74,11 +73,8 @@ public final class AbortedParts {
                 .orElse(0L);
     }
 
-    /** An earlier release would take such a range for an old writer's. */
     private static Optional<Cuts> cuts(LinkView view, Link link) {
-        return view.protocol() >= ProtocolVersion.SIXTH && link.state().inOffice()
-                ? view.cuts(link).filter(cuts -> !cuts.carriesOpen())
-                : Optional.empty();
+        return link.state().inOffice() ? view.cuts(link).filter(cuts -> !cuts.carriesOpen()) : Optional.empty();
     }
 
     /** Blocks. */

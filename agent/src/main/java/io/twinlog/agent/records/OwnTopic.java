@@ -108,9 +108,9 @@ final class OwnTopic {
                 .containsKey(TopicConfig.FLUSH_MESSAGES_INTERVAL_CONFIG);
     }
 
-    /** Blocks until the entry is replicated, and returns its offset. Release 0.1.0 reads only a batch's first piece. */
+    /** Blocks until the entry is replicated, and returns its offset. */
     long append(int partition, LogCalls.Entry entry) {
-        if (entry.bytes() > MOST_SHARED_BYTES || broker.view().protocol() < 2) {
+        if (entry.bytes() > MOST_SHARED_BYTES) {
             return append(partition, List.of(entry));
         }
         return shared.get(partition).append(entry);

@@ -7,8 +7,6 @@ import io.twinlog.agent.log.DroppedMarkers;
 import io.twinlog.core.Call;
 import io.twinlog.core.NoAnswer;
 import io.twinlog.core.call.Address;
-import io.twinlog.core.call.ProtocolVersion;
-import io.twinlog.core.call.Unsupported;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Position;
@@ -112,7 +110,7 @@ final class Verdicts {
                 true,
                 aborted(view, link).orElse(null),
                 Outcomes.Stored.of(broker, link).outcomes(),
-                view.protocol() >= ProtocolVersion.SIXTH);
+                true);
     }
 
     private Optional<Set<Long>> aborted(LinkView view, Link link) {
@@ -204,11 +202,7 @@ final class Verdicts {
     }
 
     private Opened askCuts(Link link, int generation) {
-        try {
-            return broker.network().await(Address.peer(link.spec()), new AskCuts(link.name(), generation), TIMEOUT);
-        } catch (Unsupported earlierRelease) {
-            return Opened.NONE;
-        }
+        return broker.network().await(Address.peer(link.spec()), new AskCuts(link.name(), generation), TIMEOUT);
     }
 
     /** Blocks, until it has once heard this log's cut. */
@@ -230,10 +224,6 @@ final class Verdicts {
     }
 
     private Verdict ask(Link link, int generation) {
-        try {
-            return broker.network().await(Address.peer(link.spec()), new AskVerdict(link.name(), generation), TIMEOUT);
-        } catch (Unsupported earlierRelease) {
-            return Verdict.LOSSY;
-        }
+        return broker.network().await(Address.peer(link.spec()), new AskVerdict(link.name(), generation), TIMEOUT);
     }
 }

@@ -160,8 +160,8 @@ final class RequestWays {
                     .hold("TopicChanges")
                     .gate("ChangeGate"),
             Way.of(ApiKeys.DELETE_TOPICS)
-                    .before("ClusterRequests", "TopicChanges", "Deletions")
-                    .hold("TopicChanges", "Deletions")
+                    .before("ClusterRequests", "TopicChanges")
+                    .hold("TopicChanges")
                     .gate("ChangeGate"),
             Way.of(ApiKeys.CREATE_ACLS, ApiKeys.DELETE_ACLS)
                     .before("ClusterRequests")

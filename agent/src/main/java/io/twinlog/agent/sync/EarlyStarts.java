@@ -8,7 +8,6 @@ import io.twinlog.agent.log.Leader;
 import io.twinlog.agent.log.Logs;
 import io.twinlog.agent.sync.Confirmations.Outcome;
 import io.twinlog.core.Futures;
-import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.PartitionId;
 import java.time.Duration;
@@ -185,8 +184,7 @@ final class EarlyStarts {
     private boolean goesFirst(Link link) {
         return link.phase().takesWrites()
                 && confirmations.areNeeded(link)
-                && broker.service(Leases.class).holds(link)
-                && broker.protocolWith(link) >= ProtocolVersion.SIXTH;
+                && broker.service(Leases.class).holds(link);
     }
 
     private boolean mayDelete(Request request, String topic) {

@@ -10,7 +10,6 @@ import io.twinlog.agent.fence.Acknowledgements;
 import io.twinlog.agent.producers.SharedIds;
 import io.twinlog.core.Call;
 import io.twinlog.core.Refusal;
-import io.twinlog.core.call.Unsupported;
 import io.twinlog.core.sync.Names;
 import io.twinlog.core.sync.OldProducerIds;
 import io.twinlog.core.sync.ProducerIdRanges;
@@ -95,13 +94,7 @@ final class SharedProducers {
         if (log == null || (among != null && among.isEmpty())) {
             return;
         }
-        List<SharedIds.Fenced> answers;
-        try {
-            answers = metadata.askEveryBroker(new SharedIds.FenceSharedIds(among));
-        } catch (Unsupported e) {
-            // A link is made as before while a broker runs an earlier release.
-            return;
-        }
+        List<SharedIds.Fenced> answers = metadata.askEveryBroker(new SharedIds.FenceSharedIds(among));
         List<String> unfinished =
                 answers.stream().flatMap(answer -> answer.unfinished().stream()).toList();
         if (!unfinished.isEmpty()) {

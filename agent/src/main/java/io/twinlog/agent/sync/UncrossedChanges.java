@@ -3,7 +3,6 @@ package io.twinlog.agent.sync;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.broker.Outline;
 import io.twinlog.agent.sync.Confirmations.Outcome;
-import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkSpec;
 import java.util.List;
@@ -41,10 +40,10 @@ final class UncrossedChanges {
         this.confirmations = confirmations;
     }
 
-    /** At the broker's start, when it has no earlier metadata. A driver of release 0.5.0 stores no outline. */
+    /** At the broker's start, when it has no earlier metadata. */
     void recall() {
         LinkView first = applied;
-        for (Link link : first.protocol() >= ProtocolVersion.SIXTH ? first.links() : List.<Link>of()) {
+        for (Link link : first.links()) {
             if (isWatched(link)) {
                 CrossedOutlines.recall(first.image(), link).ifPresent(crossed -> confirm(link, crossed, first.image()));
             }

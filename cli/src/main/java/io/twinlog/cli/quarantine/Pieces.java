@@ -7,7 +7,6 @@ import io.twinlog.core.Refusal;
 import io.twinlog.core.call.Quarantined;
 import io.twinlog.core.call.Quarantined.ReadQuarantine;
 import io.twinlog.core.call.Quarantined.Saved;
-import io.twinlog.core.call.Unsupported;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
@@ -24,11 +23,7 @@ final class Pieces {
 
     Pieces(Remote cluster) {
         this.cluster = cluster;
-        try {
-            leaders.putAll(cluster.ask(new Quarantined.LocatePieces()).leaders());
-        } catch (Unsupported earlierRelease) {
-            leaders.clear();
-        }
+        leaders.putAll(cluster.ask(new Quarantined.LocatePieces()).leaders());
     }
 
     byte[] fetch(Saved saved, long offset) {

@@ -17,9 +17,6 @@ public record ProtocolVersion(int version, @Nullable String release) {
     /** Release 0.1.0, which does not serve {@link AskVersion}. */
     public static final int FIRST = 1;
 
-    /** Release 0.5.0. */
-    public static final int FIFTH = 5;
-
     /** Release 0.5.1. */
     public static final int SIXTH = 6;
 

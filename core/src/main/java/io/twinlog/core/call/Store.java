@@ -18,7 +18,7 @@ public interface Store {
     /**
      * Linearizable: a deposed controller does not answer.
      *
-     * @param explained false before release 0.3.0, when any read could be for any lease
+     * @param explained always true; a controller of release 0.5.1 reads it
      * @param ask the other cluster's request that this read is to decide, if any
      * @param alone the caller's knowledge that its cluster may grant its own leases, if it has any
      */

@@ -14,10 +14,7 @@ import java.util.UUID;
  * after the writer asked, so no lease is younger than the last read that allowed one. For one thread.
  */
 public final class GrantReads {
-    private final Map<UUID, LastGrant> possible = new HashMap<>();
-
-    /** Without the reads of earlier releases, which do not say what they are for. */
-    private final Map<UUID, LastGrant> certain = new HashMap<>();
+    private final Map<UUID, LastGrant> grants = new HashMap<>();
 
     private int controllerEpoch = -1;
     private long activeNanos;
@@ -32,8 +29,7 @@ public final class GrantReads {
         if (tookOver) {
             controllerEpoch = epoch;
             activeNanos = nowNanos;
-            possible.clear();
-            certain.clear();
+            grants.clear();
         }
         return tookOver;
     }
@@ -41,8 +37,7 @@ public final class GrantReads {
     /** @param calls all that share this read */
     public void read(List<Link> links, List<Store.ReadLinks> calls, long nowNanos) {
         List<UUID> present = links.stream().map(link -> link.spec().id()).toList();
-        possible.keySet().retainAll(present);
-        certain.keySet().retainAll(present);
+        grants.keySet().retainAll(present);
         for (Link link : links) {
             calls.forEach(call -> note(link, call, nowNanos));
         }
@@ -51,21 +46,17 @@ public final class GrantReads {
     private void note(Link link, Store.ReadLinks call, long nowNanos) {
         UUID id = link.spec().id();
         AskStandby ask = call.ask();
-        if (!call.explained() && link.phase().mirrors()) {
-            last(possible, id).granted(nowNanos, 0);
-        } else if (ask != null && ask.link().equals(id) && LeaseRules.standbyGrants(link.state(), ask)) {
-            last(possible, id).granted(nowNanos, ask.leaseMs());
-            last(certain, id).granted(nowNanos, ask.leaseMs());
+        if (ask != null && ask.link().equals(id) && LeaseRules.standbyGrants(link.state(), ask)) {
+            last(id).granted(nowNanos, ask.leaseMs());
         }
     }
 
     public LeaseCalls.Quiet quiet(UUID link, long nowNanos) {
-        LastGrant any = last(possible, link);
-        return new LeaseCalls.Quiet(
-                any.quietMs(nowNanos), any.leftMs(nowNanos), last(certain, link).quietMs(nowNanos));
+        LastGrant any = last(link);
+        return new LeaseCalls.Quiet(any.quietMs(nowNanos), any.leftMs(nowNanos), any.quietMs(nowNanos));
     }
 
-    private LastGrant last(Map<UUID, LastGrant> grants, UUID link) {
+    private LastGrant last(UUID link) {
         return grants.computeIfAbsent(link, unknown -> new LastGrant(activeNanos));
     }
 }

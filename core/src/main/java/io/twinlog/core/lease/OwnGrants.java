@@ -39,10 +39,10 @@ public final class OwnGrants {
             UUID id = link.spec().id();
             Ticket ticket = link.state().ticket();
             LeaseCalls.Alone current = new LeaseCalls.Alone(id, ticket);
-            // The brokers of an earlier release go by the stored state alone, and hand the right on as they upgrade.
+
             if (LeaseRules.ownGrants(link.state(), ticket)
                     && (ticket.equals(tickets.get(id))
-                            || calls.stream().anyMatch(call -> !call.explained() || current.equals(call.alone())))) {
+                            || calls.stream().anyMatch(call -> current.equals(call.alone())))) {
                 tickets.put(id, ticket);
                 alone.add(id);
             }

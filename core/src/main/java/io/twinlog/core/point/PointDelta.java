@@ -17,8 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param gone partitions that were asked about, and no longer exist on the writer
  * @param heldMs how long the coordinators held commits for it
  * @param stagesMs how long each step of the round took
- * @param epochs the leader epochs of the marked partitions, where a mark has an older one; null if some broker of the
- *     writer is too old for the standby to find points by itself
+ * @param epochs the leader epochs of the marked partitions, where a mark has an older one; null if no round was taken
  */
 public record PointDelta(
         Marks required,

@@ -135,7 +135,7 @@ final class PointFinder {
 
     private CompletableFuture<Void> pass(Link link) {
         StoredPoint point = standby.stored();
-        if (point.generation() != link.generation() || link.spec().paused() || !standby.isUpToDate()) {
+        if (point.generation() != link.generation() || link.spec().paused()) {
             return CompletableFuture.completedFuture(null);
         }
         clearances.update(point);

@@ -79,8 +79,6 @@ public final class PointFollower {
 
     private PointKeeper keeper;
     private boolean hasBase;
-    /** Whether the writer's rounds say what the finder needs. */
-    private boolean writerClears = true;
 
     private long refreshedAtNanos;
     private long sweptAtNanos;
@@ -240,9 +238,8 @@ public final class PointFollower {
         }
         long now = standby.loop().nanos();
         freshness();
-        boolean finding = writerClears && standby.isUpToDate();
         boolean refresh = hasBase && now - refreshedAtNanos >= REFRESH.toNanos();
-        Cause need = !finding ? Cause.OLD_NODE : finder.clearances().isEmpty() ? Cause.START : schedule.need();
+        Cause need = finder.clearances().isEmpty() ? Cause.START : schedule.need();
         if (link.spec().paused() || schedule.isResting() || need == null) {
             lastError = need == null ? null : lastError;
             standby.loop().schedule(LOOK_AGAIN, this::ask);
@@ -250,7 +247,7 @@ public final class PointFollower {
         }
         cause = need;
         rebase(link);
-        TakePoint call = request(link, finding, refresh);
+        TakePoint call = request(link, refresh);
         standby.network()
                 .call(
                         Address.peer(link.spec()),
@@ -273,10 +270,10 @@ public final class PointFollower {
                         standby.loop());
     }
 
-    private TakePoint request(Link link, boolean finding, boolean refresh) {
+    private TakePoint request(Link link, boolean refresh) {
         Set<PartitionId> also = refresh ? stale() : new HashSet<>();
-        boolean sweep = !finding && standby.loop().nanos() - sweptAtNanos >= SWEEP.toNanos();
-        if (finding && firstPoint.isDone()) {
+        boolean sweep = false;
+        if (firstPoint.isDone()) {
             Set<PartitionId> unread = refresh ? finder.unreadable() : finder.barred();
             // A new coordinator voids every clearance. Only partitions that are named can be found to be gone.
             sweep = refresh
@@ -316,7 +313,6 @@ public final class PointFollower {
         standby.loop().schedule(INTERVAL.minusNanos(standby.loop().nanos() - askedAtNanos), this::ask);
         if (!delta.provesNothing()) {
             stagesMs = Objects.requireNonNullElse(delta.stagesMs(), Map.of());
-            writerClears = delta.epochs() != null;
         }
         hasBase = true;
         finder.clearances().add(delta);

@@ -65,9 +65,6 @@ public final class Round {
 
         Layout layout();
 
-        /** Whether every coordinator holds each commit of offsets, whichever link it is of. */
-        boolean isUpToDate();
-
         /** A layout that reflects all that the controller had decided when this was called. */
         CompletableFuture<Layout> confirmedLayout();
     }
@@ -273,12 +270,7 @@ public final class Round {
                 .flatMap(partition -> Stream.of(partition, new PartitionId(partition.topic(), 0)))
                 .filter(partition -> now.leader(partition) == null)
                 .collect(Collectors.toSet());
-        return found.delta(
-                now,
-                gone,
-                TimeUnit.NANOSECONDS.toMillis(heldNanos),
-                stages.millis(),
-                writer.isUpToDate() ? epochs() : null);
+        return found.delta(now, gone, TimeUnit.NANOSECONDS.toMillis(heldNanos), stages.millis(), epochs());
     }
 
     /** As they were before any coordinator was asked. */

@@ -25,7 +25,7 @@ final class RoundSchedule {
 
     enum Cause {
         START,
-        OLD_NODE,
+
         BARRED,
         KNOT,
         STANDSTILL,

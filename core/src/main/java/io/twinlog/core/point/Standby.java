@@ -19,9 +19,6 @@ public interface Standby {
 
     StoredPoint stored();
 
-    /** Whether every broker can read a {@link Stretch}. */
-    boolean isUpToDate();
-
     /** A name that no other piece of a point has. */
     String newName();
 }

@@ -185,11 +185,6 @@ final class SimStandby {
         }
 
         @Override
-        public boolean isUpToDate() {
-            return true;
-        }
-
-        @Override
         public String newName() {
             return clock.uuid().toString();
         }

@@ -60,9 +60,6 @@ final class SimWriter {
     /** How often a transaction reads or writes another application's partitions. */
     double mingling;
 
-    /** If not, every point is a round's. */
-    boolean upToDate = true;
-
     /** Whether some producers commit offsets without a leader epoch. */
     boolean omitsEpochs;
 
@@ -189,11 +186,6 @@ final class SimWriter {
             @Override
             public Layout layout() {
                 return known;
-            }
-
-            @Override
-            public boolean isUpToDate() {
-                return upToDate;
             }
 
             @Override

@@ -39,8 +39,7 @@ final class Simulation {
         STORMY(500),
         /** The standby finds most points by itself. */
         CHANGEABLE(4000),
-        /** The writer is of the release that only took rounds. */
-        OLD_WRITER(500),
+
         /** As changeable, but the input also loses records unheard of, and offsets may come without an epoch. */
         LOSSY_INPUT(4000);
 
@@ -54,7 +53,6 @@ final class Simulation {
     /** Runs with faults, then without; returns the first promise that was broken. */
     static Optional<String> trial(long seed, Weakening weakening, Weather weather) {
         Simulation simulation = new Simulation(seed, weakening);
-        simulation.writer.upToDate = weather != Weather.OLD_WRITER;
         SimClock clock = simulation.clock;
         boolean unclean = weakening == Weakening.COVER_BY_OFFSET
                 || weakening == Weakening.ELECTIONS_CROSSED

@@ -93,10 +93,6 @@ public final class Coordinator {
         return broker.service(StandbyShareMembers.class).areIn(shard, group);
     }
 
-    public int protocol() {
-        return broker.view().protocol();
-    }
-
     public TopicsImage topics() {
         return broker.view().image().topics();
     }

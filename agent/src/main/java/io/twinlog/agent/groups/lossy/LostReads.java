@@ -14,7 +14,6 @@ import io.twinlog.core.NoAnswer;
 import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Done;
 import io.twinlog.core.call.Quarantined;
-import io.twinlog.core.call.Unsupported;
 import io.twinlog.core.groups.Commit;
 import io.twinlog.core.groups.GroupMark;
 import io.twinlog.core.groups.ShareOffsets;
@@ -118,14 +117,10 @@ public final class LostReads {
 
     /** Blocks. Null unless a failover began the link's generation. */
     public static @Nullable Cuts failoversCuts(Broker broker, Link link) {
-        try {
-            Cuts cuts = broker.network()
-                    .await(Address.peer(link.spec()), new ReadCuts(link.name()), TIMEOUT)
-                    .cuts();
-            return cuts != null && cuts.lossy() && cuts.generation() == link.generation() ? cuts : null;
-        } catch (Unsupported earlierRelease) {
-            return null;
-        }
+        Cuts cuts = broker.network()
+                .await(Address.peer(link.spec()), new ReadCuts(link.name()), TIMEOUT)
+                .cuts();
+        return cuts != null && cuts.lossy() && cuts.generation() == link.generation() ? cuts : null;
     }
 
     public static void note(Broker broker, Link link, Coordinator coordinator, int index) {

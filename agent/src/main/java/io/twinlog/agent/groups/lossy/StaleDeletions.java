@@ -91,7 +91,7 @@ public final class StaleDeletions implements Component {
 
     /**
      * @param followed the deletions by Streams that its group has reached
-     * @param doubts from a coordinator of release 0.5.0 or earlier; such a leader needs it and {@code reached} as lists
+     * @param doubts always empty; a leader of release 0.5.1 needs it as a list
      */
     record Judged(List<String> unread, List<Deletion> followed, List<Doubt> doubts, List<Deletion> reached) {}
 
@@ -315,7 +315,6 @@ public final class StaleDeletions implements Component {
         for (Judged answer : answers) {
             reasons.addAll(answer.unread());
             unfounded.removeAll(answer.followed());
-            answer.doubts().forEach(doubt -> reasons.add(doubt.reason()));
         }
         unfounded.forEach(
                 deletion -> reasons.add("no group has read " + deletion.topic() + "-" + deletion.partition()));

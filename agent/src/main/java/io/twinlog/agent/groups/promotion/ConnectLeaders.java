@@ -14,7 +14,6 @@ import io.twinlog.core.Futures;
 import io.twinlog.core.NoAnswer;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.call.Done;
-import io.twinlog.core.call.Unsupported;
 import java.lang.reflect.Method;
 import java.time.Duration;
 import java.util.Collections;
@@ -103,7 +102,7 @@ public final class ConnectLeaders implements Component {
     private void ask(String group, int attemptsLeft) {
         CompletableFuture<Done> answer = GroupCoordinators.ask(broker, group, new RebalanceWorkers(group), TIMEOUT);
         answer.whenComplete((done, failure) -> {
-            if (failure == null || attemptsLeft == 0 || Futures.cause(failure) instanceof Unsupported) {
+            if (failure == null || attemptsLeft == 0) {
                 underWay.remove(group);
             } else {
                 CompletableFuture.delayedExecutor(

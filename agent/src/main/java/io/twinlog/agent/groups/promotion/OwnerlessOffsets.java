@@ -8,7 +8,6 @@ import io.twinlog.agent.log.Losses;
 import io.twinlog.agent.producers.HangingTransactions;
 import io.twinlog.core.Futures;
 import io.twinlog.core.NoAnswer;
-import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.core.groups.GroupAccess;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.report.AbortedTransaction;
@@ -76,7 +75,7 @@ public final class OwnerlessOffsets {
                 .toList());
         crossed.forEach(one -> ending.kept(one.partition(), one.producerId(), (short) one.producerEpoch()));
         List<AbortedTransaction> old = crossed.stream().filter(before::contains).toList();
-        if (old.isEmpty() || coordinator.protocol() < ProtocolVersion.SIXTH) {
+        if (old.isEmpty()) {
             return;
         }
         broker.service(HangingTransactions.class).hangingOffsets(link, old).forEach((one, committed) -> {

@@ -16,7 +16,6 @@ import io.twinlog.agent.groups.standby.ShadowReader;
 import io.twinlog.core.Futures;
 import io.twinlog.core.NoAnswer;
 import io.twinlog.core.call.Done;
-import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.core.groups.Commit;
 import io.twinlog.core.groups.GroupAccess;
 import io.twinlog.core.groups.GroupMark;
@@ -134,7 +133,7 @@ public final class Settlement {
                     "An offsets shadow of link {} is incomplete, so its groups keep the offsets last copied",
                     link.name());
         }
-        if (reader.hasLostPower() && coordinator.protocol() >= ProtocolVersion.FIFTH) {
+        if (reader.hasLostPower()) {
             rewound.addAll(coordinator.run(unlessOpen(
                     Set.of(), (shard, records) -> UnprovenOffsets.hold(shard, reader::provenOffset, records))));
         }

@@ -9,7 +9,6 @@ import io.twinlog.agent.groups.coordinator.Shard;
 import io.twinlog.core.Call;
 import io.twinlog.core.NoAnswer;
 import io.twinlog.core.call.Done;
-import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.core.groups.Commit;
 import io.twinlog.core.groups.ShareOffsets;
 import io.twinlog.core.groups.ShareState;
@@ -108,8 +107,7 @@ final class ShareAcknowledgements {
                 || link == null
                 || taken.isEmpty()
                 || !link.spec().synchronous()
-                || !link.phase().takesWrites()
-                || view.protocol() < ProtocolVersion.SIXTH) {
+                || !link.phase().takesWrites()) {
             return CompletableFuture.completedFuture(response);
         }
         var call = new NoteAcknowledged(link.generation(), group, Set.copyOf(taken.keySet()));

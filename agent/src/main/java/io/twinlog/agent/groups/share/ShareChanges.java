@@ -8,7 +8,6 @@ import io.twinlog.agent.groups.coordinator.Shard;
 import io.twinlog.core.Futures;
 import io.twinlog.core.NoAnswer;
 import io.twinlog.core.call.Done;
-import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.core.groups.Commit;
 import io.twinlog.core.groups.GroupAccess;
 import io.twinlog.core.groups.Note;
@@ -167,8 +166,7 @@ final class ShareChanges {
             }
             if (request.header().apiKey() == ApiKeys.DELETE_GROUPS
                     && link != null
-                    && link.state().inOffice()
-                    && view.protocol() >= ProtocolVersion.FIFTH) {
+                    && link.state().inOffice()) {
                 Optional.ofNullable(coordinators.of(link, group))
                         .ifPresent(own ->
                                 ready.add(own.submitIfNeeded((shard, records) -> announce(shard, group, records))));

@@ -10,7 +10,6 @@ import io.twinlog.agent.call.Access;
 import io.twinlog.core.Call;
 import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Done;
-import io.twinlog.core.call.Unsupported;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.PartitionId;
 import java.lang.reflect.Field;
@@ -109,14 +108,10 @@ final class ShareLeaders {
         forgetIf(key -> partitions.contains(id(key)));
     }
 
-    /** Blocks, and fails if a broker is silent. One of an earlier release notices a reset at its next write. */
+    /** Blocks, and fails if a broker is silent. */
     void forgetEverywhere(String group, Set<PartitionId> partitions) {
         for (int id : broker.liveBrokers()) {
-            try {
-                broker.network().await(new Address.Broker(id), new ForgetShareState(group, partitions), TIMEOUT);
-            } catch (Unsupported earlierRelease) {
-                continue;
-            }
+            broker.network().await(new Address.Broker(id), new ForgetShareState(group, partitions), TIMEOUT);
         }
     }
 

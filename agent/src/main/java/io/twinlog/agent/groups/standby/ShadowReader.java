@@ -11,7 +11,6 @@ import io.twinlog.agent.mirror.replicas.Refills;
 import io.twinlog.agent.records.LogTail;
 import io.twinlog.agent.records.ShadowEnds;
 import io.twinlog.core.NoAnswer;
-import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.core.groups.Commit;
 import io.twinlog.core.groups.GroupLedger;
 import io.twinlog.core.groups.GroupMark;
@@ -192,8 +191,7 @@ public final class ShadowReader {
     /** Whether the shadow is known to have nothing more, so that one which is short of the point will stay so. */
     public boolean hasReadAll(Link link) {
         try {
-            return broker.view().protocol() >= ProtocolVersion.FIFTH
-                    && nextOffset >= ShadowEnds.find(broker, link, Shadow.OFFSETS, inPoint.index());
+            return nextOffset >= ShadowEnds.find(broker, link, Shadow.OFFSETS, inPoint.index());
         } catch (NoAnswer e) {
             return false;
         }

@@ -12,7 +12,6 @@ import io.twinlog.agent.log.Logs;
 import io.twinlog.core.Call;
 import io.twinlog.core.NoAnswer;
 import io.twinlog.core.call.Done;
-import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.core.link.EpochBands;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.PartitionId;
@@ -97,13 +96,10 @@ public final class DoubtedLogs implements Doubts {
             return;
         }
         PartitionId id = WrittenLogs.id(view, name).orElseThrow();
-        // Kafka's flag and this broker's file can mislead, so they count only beside a controller that notes none.
-        boolean allowed = view.protocol() < ProtocolVersion.SIXTH
-                ? UncleanSettings.allows(broker, view, name.topic())
-                : suspect
-                        && UncleanSettings.isAllowedInMetadata(view, name.topic())
-                                .orElse(false);
-        for (Link link : isSpoken(view) ? WrittenLogs.linksOf(view, name.topic()) : List.<Link>of()) {
+        // Kafka's flag and this broker's file can mislead. The controller notes what its own files allow.
+        boolean allowed = suspect
+                && UncleanSettings.isAllowedInMetadata(view, name.topic()).orElse(false);
+        for (Link link : WrittenLogs.linksOf(view, name.topic())) {
             if (suspect) {
                 uncleanEpochs.put(id, state.leaderEpoch);
             }
@@ -122,7 +118,7 @@ public final class DoubtedLogs implements Doubts {
     public boolean endsBelowCut(UnifiedLog log) {
         LinkView view = broker.view();
         Link link = view.linkOfTopic(log.topicPartition().topic());
-        if (link == null || !link.state().inOffice() || !isSpoken(view)) {
+        if (link == null || !link.state().inOffice()) {
             return false;
         }
         Position cut = view.cuts(link)
@@ -151,32 +147,17 @@ public final class DoubtedLogs implements Doubts {
         }
     }
 
-    private static boolean isSpoken(LinkView view) {
-        return view.protocol() >= ProtocolVersion.FIFTH;
-    }
-
     /** A writer that has been alone since its failover, or since the link was made, has nobody to wait for. */
     private static boolean mayHaveBeenCopied(LinkView view, Link link) {
         return Restores.stamp(view, link) > 0 || link.state().arming().bindsWriter();
     }
 
-    /**
-     * What the standby is told with a log's description; null while a node of this cluster would not close a short one.
-     *
-     * @param compares false for a standby of release 0.3.1, which follows any writer
-     */
-    synchronized @Nullable Claim claim(Link link, Leader leader, boolean compares) {
+    /** What the standby is told with a log's description. */
+    synchronized Claim claim(Link link, Leader leader) {
         LinkView view = broker.view();
-        if (!isSpoken(view)) {
-            return null;
-        }
         PartitionId id = sharedId(leader);
 
         Standing last = standings.of(link, id);
-        if (last != null && last.closes() && !compares) {
-            standings.add(link, Standing.after(last, id, leader.localEpoch(), Kind.CHOSEN, last.lostBelow()));
-            last = standings.of(link, id);
-        }
         if (last != null && last.kind() == Kind.CHOSEN) {
             standings.add(link, sinceChoice(last, leader));
             last = standings.of(link, id);

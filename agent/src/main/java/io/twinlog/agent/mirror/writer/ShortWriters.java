@@ -14,14 +14,12 @@ import io.twinlog.core.link.Phase;
 import io.twinlog.core.link.Shadow;
 import io.twinlog.core.mirror.Standing;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** Tells a standby which logs its writer, which still renews its lease, has closed. */
 public final class ShortWriters {
@@ -33,8 +31,8 @@ public final class ShortWriters {
     /** To any broker of the writer. */
     record AskShortfall(UUID link, int generation) implements Call<Shortfall> {}
 
-    /** @param closedCoordinators short or doubted; null before release 0.5.1 */
-    record Shortfall(boolean exists, @Nullable Set<PartitionId> closedCoordinators) {}
+    /** @param closedCoordinators short or doubted */
+    record Shortfall(boolean exists, Set<PartitionId> closedCoordinators) {}
 
     public ShortWriters(Broker broker, Standings standings) {
         this.broker = broker;
@@ -57,7 +55,7 @@ public final class ShortWriters {
     }
 
     public CompletableFuture<Set<PartitionId>> closedCoordinators(Link link) {
-        return send(link).thenApply(answer -> Objects.requireNonNullElse(answer.closedCoordinators(), Set.of()));
+        return send(link).thenApply(Shortfall::closedCoordinators);
     }
 
     private CompletableFuture<Shortfall> send(Link link) {
@@ -68,7 +66,7 @@ public final class ShortWriters {
                         Attachments.TIMEOUT);
     }
 
-    /** Blocks. Only a synchronous link's failover can be lossless, and all of its nodes know this call. */
+    /** Blocks. Only a synchronous link's failover can be lossless. */
     public void ask(Link link) {
         boolean exists = false;
         try {

@@ -54,7 +54,7 @@ public final class SourceLogs {
      * To a broker of the writer.
      *
      * @param followed null while a node runs a release that does not follow an accepted restore
-     * @param compares whether the asker reports its comparisons, see {@code LastReplica}; release 0.3.1 does not
+     * @param compares always true; a writer of release 0.5.1 reads it
      */
     public record DescribeSources(
             String link,
@@ -218,7 +218,7 @@ public final class SourceLogs {
                                 && awaitsCopy(wanted.end(), cleanedBelow.applyAsLong(leader.log()))) {
                             awaitCopy.accept(link, leader);
                         }
-                        var claim = doubts.claim(link, leader, call.compares());
+                        var claim = doubts.claim(link, leader);
                         logs.set(index, describe(leader, wanted, comparable, cleanedBelow, cut, claim));
                     }));
         }

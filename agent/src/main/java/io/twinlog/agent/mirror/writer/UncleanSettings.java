@@ -54,7 +54,7 @@ public final class UncleanSettings {
         }
     }
 
-    static boolean allows(Broker broker, LinkView view, String topic) {
+    private static boolean allows(Broker broker, LinkView view, String topic) {
         return isAllowedInMetadata(view, topic).orElse(broker.server().config().uncleanLeaderElectionEnable());
     }
 

@@ -6,7 +6,6 @@ import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.broker.TestBroker;
 import io.twinlog.agent.fence.FencedWriter;
-import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.core.link.NameFilter;
 import io.twinlog.core.link.PartitionId;
 import java.nio.file.Path;
@@ -14,44 +13,39 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import kafka.server.KafkaConfig;
-import org.apache.kafka.common.metadata.FeatureLevelRecord;
 import org.apache.kafka.common.metadata.PartitionRecord;
 import org.apache.kafka.common.metadata.TopicRecord;
 import org.apache.kafka.image.MetadataDelta;
 import org.apache.kafka.image.MetadataProvenance;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 @SuppressWarnings("NullAway")
 class DoubtedLogsTest {
-    /** A controller of release 0.5.0 notes no election that its files allow. */
-    @ParameterizedTest
-    @ValueSource(ints = {ProtocolVersion.FIFTH, ProtocolVersion.SIXTH})
-    void aBrokersOwnFileAllowsAnElectionOnlyUntilTheUpgradeEnds(int protocol, @TempDir Path folder) throws Exception {
+    @Test
+    void aBrokersOwnFileAllowsNoElection(@TempDir Path folder) throws Exception {
         TestBroker node = new FencedWriter(folder, NameFilter.ALL, Map.of()).node;
         try {
             Broker broker = node.broker;
             Map<String, Object> file = new HashMap<>(broker.server().config().originals());
             file.put("unclean.leader.election.enable", "true");
             TestBroker.set(broker.server(), "config", new KafkaConfig(file));
-            lead(broker, protocol);
+            lead(broker);
             Standings standings = new Standings(broker);
             standings.read();
 
             new DoubtedLogs(broker, standings, null, null).electing(TestBroker.PARTITION, true);
 
             assertThat(standings.closes(broker.links().get(0), new PartitionId(LinkView.id(TestBroker.TOPIC_ID), 0)))
-                    .isEqualTo(protocol == ProtocolVersion.SIXTH);
+                    .isTrue();
         } finally {
             node.stop();
         }
     }
 
-    private static void lead(Broker broker, int protocol) {
+    private static void lead(Broker broker) {
         MetadataDelta delta =
                 new MetadataDelta.Builder().setImage(broker.view().image()).build();
-        delta.replay(new FeatureLevelRecord().setName(ProtocolVersion.FEATURE).setFeatureLevel((short) protocol));
         delta.replay(new TopicRecord().setName(TestBroker.PARTITION.topic()).setTopicId(TestBroker.TOPIC_ID));
         delta.replay(new PartitionRecord()
                 .setTopicId(TestBroker.TOPIC_ID)
