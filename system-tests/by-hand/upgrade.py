@@ -11,10 +11,8 @@ PLAN names one of PLANS. A node's release is what the sandbox's agent jar, a sym
 
 import base64
 import collections
-import glob
 import json
 import os
-import re
 import subprocess
 import threading
 import time
@@ -28,12 +26,8 @@ from nodes import configure, nodes
 from secured import Keys
 
 OLD, NEW = os.path.abspath(os.environ["PREVIOUS"]), RELEASE
-FROM_0_5 = not glob.glob(f"{OLD}/lib/twinlog-cli-0.[0-4].*")
 TOPICS = {"plain": 3, "ta": 3, "tb": 3, "long": 2, "pipe-classic": 2, "pipe-consumer": 2, "doomed": 1}
 OTHER = {"east": "west", "west": "east"}
-
-# Brokers before 0.5.0 do not testify at a rejoin, so `lost` has no proof.
-UNPROVEN = re.compile("a rejoin notes from release 0.5.0|on an earlier release at its rejoin")
 
 # Each plan starts with east writing, and leaves a node of each cluster for the last roll.
 PLANS = {
@@ -149,7 +143,6 @@ class Upgrade:
         report = self.command("failover", self.writer)
         self.expect(bool(report.get("lossless")) == is_lossless, f"the verdict is {report.get('lossless')}")
         self.failovers.append({"old": old, "generation": report["generation"]})
-        self.failovers[-1]["upgraded"] = all(r == NEW for node, r in self.release.items() if node.startswith(old))
         self.p.act("heal", old)
         time.sleep(8)
         self.start_region(old)
@@ -159,14 +152,6 @@ class Upgrade:
 
     def await_zero_loss(self):
         until(lambda: all(self.command("status", name)["protection"] == "zero-loss" for name in OTHER), "zero loss")
-
-    def too_early(self):
-        if FROM_0_5:
-            return
-        done = self.attempt("link alter", self.writer, "--mode", "sync")
-        say("made synchronous too early:", done.stderr.strip())
-        self.expect(done.returncode == 1, "the link became synchronous beside the previous release")
-        self.ready()
 
     def protect(self):
         if self.protected_from is not None:
@@ -267,10 +252,8 @@ class Upgrade:
         self.start_load()
         idle = ConsumerGroupTopicPartitions("idle", [TopicPartition("plain", 0, 7)])
         east.alter_consumer_group_offsets([idle])["idle"].result(30)
-        # From 0.5.0 on, a standby refuses these while its writer answers.
-        revoker = "east" if FROM_0_5 else "west"
-        keys.delete_user(revoker, "bob")
-        keys.revoke(revoker, "bob")
+        keys.delete_user("east", "bob")
+        keys.revoke("east", "bob")
         self.ready()
         self.fail()
         self.switch()
@@ -334,8 +317,7 @@ class Upgrade:
             reasons, values = self.lost(failover["generation"])
             listed |= values
             self.expect(
-                [bool(UNPROVEN.search(reason)) for reason in reasons]
-                == ([] if FROM_0_5 or failover["upgraded"] else [True]),
+                not reasons,
                 f"lost gives {reasons} for generation {failover['generation']}",
             )
             self.none(failover["lost"][1] - values - plain - ta, "listed as lost at first, but no longer")
@@ -389,13 +371,11 @@ def check():
             getattr(u, step.split()[0])(*step.split()[1:])
         if NEW in u.release.values():
             u.expect("upgrade-unfinished" in u.problems(OTHER[u.writer])[1], "check does not warn of the upgrade")
-            u.too_early()
 
         say("the remaining nodes, and the witness")
         u.open("z")
         for node in [node for node, release in u.release.items() if release == OLD]:
             u.up(*node.split("/"))
-        u.too_early()
         p.act("stop", "witness")
         u.point("lib", NEW)
         p.act("start", "witness")

@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -30,6 +31,7 @@ class ProtocolTest {
 
     private final Map<String, List<String>> released = new HashMap<>();
     private final Set<String> lost = new TreeSet<>();
+    private final Set<List<Object>> compared = new HashSet<>();
 
     @Test
     void everyCallOfTheLastReleaseKeepsItsShape() throws IOException {
@@ -63,7 +65,9 @@ class ProtocolTest {
             }
         }
         if (is instanceof Class<?> type && released.containsKey(was)) {
-            released.get(was).forEach(member -> compareMember(path, member, type));
+            if (compared.add(List.of(was, type))) {
+                released.get(was).forEach(member -> compareMember(path, member, type));
+            }
         } else if (!(is instanceof Class<?> type && type.getSimpleName().equals(was))) {
             lost.add(path + " was " + was + " and is " + is);
         }
