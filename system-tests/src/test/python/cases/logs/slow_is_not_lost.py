@@ -1,14 +1,16 @@
 """A line that is too narrow slows the producers, and costs no protection: not for one batch that outlasts `--degrade-after`,
-nor for a burst. Once the link has been degraded, it returns although the producer offers several times the line's rate."""
+nor for a burst. Once the link has been degraded, it returns although the producer offers several times the line's rate.
+Nor does any one connection that stalls, in either direction, cost the protection."""
 
+import json
 import os
 import time
 from pathlib import Path
 
 from confluent_kafka import Producer
 
-from lib import QUIET, main, need, pair, say
-from nodes import nodes
+from lib import QUIET, main, need, pair, say, twinlog, until
+from nodes import Writer, nodes
 from synchronous import make_synchronous
 
 MB, RECORD = 1_000_000, 10_000
@@ -43,6 +45,27 @@ def stored(p, cluster="east"):
     return sum(file.stat().st_size for file in Path(nodes(p, cluster)[0]["log_dir"]).glob("t-0/*.log"))
 
 
+def outlives_stalls(p):
+    writer, known = Writer(p.east, "small"), len(stages(p))
+
+    def stall(source, sink, which):
+        how = ("--to", sink, "--for", "5s", f"--which={which}")
+        busy = json.loads(twinlog("sandbox", "stall", "--dir", p.folder, source, *how))["connections"]
+        # One at a time: by then a connection for receipts has been replaced.
+        since = time.monotonic() + 1.5
+        until(lambda: writer.acks and writer.acks[-1] > since, "writes")
+        return busy
+
+    until(lambda: writer.acks, "writes")
+    for ends in (("east/101", "west"), ("west", "east/101")):
+        # From the youngest, since a replacement moves those after it.
+        for which in reversed(range(stall(*ends, -1) - 1)):
+            stall(*ends, which)
+    writer.stop()
+    need(len(stages(p)) == known, f"one stalled connection degraded the link: {stages(p)[known:]}")
+    need("A spare replaces" in Path(nodes(p, "west")[0]["dir"], "node.log").read_text(), "no records were stalled")
+
+
 def stays_protected(p, flood, rate, total, size):
     p.act("slow", "east", "--to", "west", "--rate", rate)
     known, end = len(stages(p)), time.monotonic() + 120
@@ -74,7 +97,9 @@ def returns(p, flood):
 
 def check():
     with pair("--combined", "--mode", "sync") as p:
-        p.topics(t=1)
+        p.topics(t=1, small=1)
+        make_synchronous(p, "2s")
+        outlives_stalls(p)
         make_synchronous(p, "5s")
         flood = Flood(p)
         stays_protected(p, flood, "2MB", 40 * MB, RECORD)

@@ -92,10 +92,15 @@ class Writer(threading.Thread):
             topic,
             [],
         )
+        self.stopped = False
         self.start()
 
+    def stop(self):
+        self.stopped = True
+        self.join()
+
     def run(self):
-        while True:
+        while not self.stopped:
             self.producer.produce(
                 self.topic, b"x", on_delivery=lambda error, _: error or self.acks.append(time.monotonic())
             )

@@ -105,7 +105,7 @@ class ReceiptsIT {
         Uuid topic = east.describeAll().get("t").topicId();
         var id = new PartitionId(new UUID(topic.getMostSignificantBits(), topic.getLeastSignificantBits()), 0);
         SendReceipts call = SendReceipts.of(link, generation, Map.of(id, receipt), List.of())
-                .from(cluster);
+                .from(cluster, new SendReceipts.Heartbeat(201, 0));
         try (Connections connections = new Connections(Dialer.of(Map::of))) {
             return Carrier.send(
                     connections,

@@ -13,7 +13,7 @@ public final class Progress {
     /** A live broker repeats its receipts far more often. */
     private static final long FORGET_NANOS = TimeUnit.MINUTES.toNanos(1);
 
-    private final Map<String, Sender> byConnection = new ConcurrentHashMap<>();
+    private final Map<String, Sender> byName = new ConcurrentHashMap<>();
     private volatile long movedNanos;
 
     /** A broker of the standby. */
@@ -41,11 +41,12 @@ public final class Progress {
         movedNanos = nowNanos;
     }
 
-    public Sender heard(String connection, String address, long nowNanos) {
-        if (!byConnection.containsKey(connection)) {
-            byConnection.values().removeIf(old -> nowNanos - old.heardNanos > FORGET_NANOS);
+    /** @param name the same for all of one broker's connections */
+    public Sender heard(String name, String address, long nowNanos) {
+        if (!byName.containsKey(name)) {
+            byName.values().removeIf(old -> nowNanos - old.heardNanos > FORGET_NANOS);
         }
-        Sender sender = byConnection.computeIfAbsent(connection, first -> new Sender(address, nowNanos));
+        Sender sender = byName.computeIfAbsent(name, first -> new Sender(address, nowNanos));
         sender.heardNanos = nowNanos;
         return sender;
     }

@@ -50,6 +50,25 @@ class LanesTest {
     }
 
     @Test
+    void aSilentConnectionIsReplacedSoonUnlessThatDoesNotHelp() {
+        LaneSilence silence = new LaneSilence(0);
+        for (int stall = 0; stall < 10; stall++) {
+            now += SECONDS.toNanos(2);
+            assertThat(silence.bearableNanos(now)).isEqualTo(MILLISECONDS.toNanos(300));
+            silence.replaced(now);
+        }
+        int inVain = 0;
+        for (; silence.bearableNanos(now) < SECONDS.toNanos(2) && inVain < 100; inVain++) {
+            now += silence.bearableNanos(now);
+            silence.replaced(now);
+        }
+        assertThat(inVain)
+                .as("on a line that gives each connection a turn in 2 s")
+                .isEqualTo(3);
+        assertThat(silence.bearableNanos(now + MINUTES.toNanos(1))).isEqualTo(MILLISECONDS.toNanos(300));
+    }
+
+    @Test
     void aPartitionThatLagsWheneverItIsBackStaysAwayEverLonger() {
         Detour detour = new Detour();
         assertThat(detour.isAway(false, now)).isFalse();

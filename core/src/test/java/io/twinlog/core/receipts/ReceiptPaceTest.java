@@ -13,19 +13,22 @@ class ReceiptPaceTest {
 
     private record Sent(long at, long served) {}
 
-    private final ReceiptPace pace = new ReceiptPace();
+    private final ReceiptPace pace = ReceiptPace.quick();
     private final Deque<Sent> unanswered = new ArrayDeque<>();
     private Sent last = new Sent(0, 0);
     private long now;
+    private long answersHeldUntil;
 
     /** The longest that any news took until the writer had acted on it. */
     private long run(long millis, long turn) {
         long longest = 0;
         for (long end = now + millis; now < end; now++) {
-            while (!unanswered.isEmpty() && unanswered.getFirst().served() + ONE_WAY <= now) {
+            while (now >= answersHeldUntil
+                    && !unanswered.isEmpty()
+                    && unanswered.getFirst().served() + ONE_WAY <= now) {
                 pace.answered(MILLISECONDS.toNanos(now - unanswered.remove().at()));
             }
-            if (unanswered.size() < pace.calls() && MILLISECONDS.toNanos(now - last.at()) >= pace.gapNanos()) {
+            if (MILLISECONDS.toNanos(now - last.at()) >= pace.gapNanos(unanswered.size())) {
                 Sent next = new Sent(now, Math.max(now + ONE_WAY, last.served()) + turn);
                 longest = Math.max(longest, next.served() - last.at());
                 unanswered.add(next);
@@ -39,6 +42,13 @@ class ReceiptPaceTest {
     void aQuickWriterHearsWithinFiveMillisecondsOfTheLinesTime() {
         run(1000, 1);
         assertThat(run(60_000, 1)).isLessThanOrEqualTo(ONE_WAY + 1 + 5);
+    }
+
+    @Test
+    void receiptsGoOnWhileTheirAnswersAreHeldUp() {
+        run(1000, 1);
+        answersHeldUntil = now + 1000;
+        assertThat(run(1000, 1)).isLessThan(500);
     }
 
     @Test

@@ -44,6 +44,7 @@ public final class Feeds {
     private final Map<Lane, Feed> feeds = new ConcurrentHashMap<>();
     private final Map<Lane, Long> usedNanos = new HashMap<>();
     private final Map<Integer, Width> widths = new HashMap<>();
+    private final Map<Endpoint, Spare> spares = new HashMap<>();
     private boolean stopped;
 
     /** @param source the writer's broker */
@@ -89,6 +90,7 @@ public final class Feeds {
         feeds.values()
                 .removeIf(feed ->
                         nowNanos - usedNanos.getOrDefault(feed.lane(), nowNanos) > UNUSED_NANOS && retire(feed));
+        closeSpares(endpoints());
         return settled;
     }
 
@@ -149,7 +151,10 @@ public final class Feeds {
     private Feed feed(Lane lane, Sources.Route route, long nowNanos) {
         usedNanos.put(lane, nowNanos);
         return feeds.computeIfAbsent(lane, absent -> {
-            Feed feed = new Feed(owner, lane, route.endpoint(), width(lane.source(), nowNanos));
+            Spare spare = spares.computeIfAbsent(
+                    route.endpoint(),
+                    to -> new Spare(to, owner::dialer, task -> owner.workers().execute(task)));
+            Feed feed = new Feed(owner, lane, route.endpoint(), width(lane.source(), nowNanos), spare);
             feed.start();
             return feed;
         });
@@ -167,6 +172,24 @@ public final class Feeds {
     synchronized void stop() {
         stopped = true;
         feeds.values().forEach(Feed::stop);
+        closeSpares(Set.of());
+    }
+
+    private void closeSpares(Set<Endpoint> kept) {
+        spares.forEach((to, spare) -> {
+            if (!kept.contains(to)) {
+                spare.close();
+            }
+        });
+        spares.keySet().retainAll(kept);
+    }
+
+    /** For how long no feed from a broker has got a byte; empty if none has a copy to serve. */
+    OptionalLong silentNanos(Endpoint source) {
+        return feeds.values().stream()
+                .filter(feed -> feed.endpoint().equals(source))
+                .flatMapToLong(feed -> feed.silentNanos().stream())
+                .min();
     }
 
     /** The brokers that are fetched from, were a moment ago, or will be. */

@@ -29,6 +29,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -95,7 +96,7 @@ public final class LinkMirror {
                 : link;
         this.aligner = aligners.apply(this);
         this.resting = resting;
-        this.receipts = new CopyReceipts(broker::clusterId, this::dialer, partial);
+        this.receipts = new CopyReceipts(broker, this, partial);
         this.renewals = new ShadowRenewals(broker, broker.network(), this::wake);
         this.turn = new TurnRound(broker, feeds, this::wake);
     }
@@ -362,6 +363,10 @@ public final class LinkMirror {
 
     Dialer dialer() {
         return broker.network().peerConnections().dialer();
+    }
+
+    Executor workers() {
+        return broker.threads().workers();
     }
 
     Throttle throttle() {
