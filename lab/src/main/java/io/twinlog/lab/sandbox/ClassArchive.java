@@ -13,6 +13,7 @@ import java.nio.channels.FileLock;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
@@ -23,7 +24,8 @@ import java.util.stream.Stream;
  * sandbox records the classes and archives them in the user's cache, and all later ones share that. Twinlog's own jars
  * are left out, so that it outlives a rebuild. See journal/suite-time.md.
  *
- * @param lists where processes record the classes that they load, for as long as it exists
+ * @param lists where processes record the classes that they load, for as long as it exists. One that is not beside
+ *     the jars is shared with other sandboxes, and stays
  */
 record ClassArchive(Path jars, Path lists, Path cache) {
     private static final String ARCHIVE = "classes.jsa";
@@ -42,48 +44,69 @@ record ClassArchive(Path jars, Path lists, Path cache) {
 
     /** The JVM's arguments for running from these jars, the class path among them. */
     List<String> jvmArguments() {
+        List<String> arguments = new ArrayList<>();
+        if (Files.isDirectory(lists)) {
+            arguments.add("-XX:DumpLoadedClassList=" + lists.resolve(UUID.randomUUID() + ".txt"));
+        }
         Path place = place();
-        String own = jars + "/*";
         if (Files.exists(place.resolve(ARCHIVE))) {
             String classPath = Stream.concat(
                             Stream.of(place.resolve("jars/*")),
-                            list(jars).stream().filter(ClassArchive::isOurs))
+                            Disk.list(jars).stream().filter(ClassArchive::isOurs))
                     .map(Path::toString)
                     .collect(joining(File.pathSeparator));
-            // The JVM does without an archive that does not fit, but would say so on standard output.
-            return List.of("-XX:SharedArchiveFile=" + place.resolve(ARCHIVE), "-Xlog:cds*=off", "-cp", classPath);
+            arguments.addAll(using(place.resolve(ARCHIVE), classPath));
+        } else {
+            arguments.addAll(List.of("-cp", jars + "/*"));
         }
-        return Files.isDirectory(lists)
-                ? List.of("-XX:DumpLoadedClassList=" + lists.resolve(UUID.randomUUID() + ".txt"), "-cp", own)
-                : List.of("-cp", own);
+        return arguments;
+    }
+
+    static List<String> using(Path archive, String classPath) {
+        // The JVM does without an archive that does not fit, but would say so on standard output.
+        return List.of("-XX:SharedArchiveFile=" + archive, "-Xlog:cds*=off", "-cp", classPath);
+    }
+
+    /** The command that archives the listed classes, but for the archive's name. */
+    static List<String> dump(Path classes, String classPath) {
+        return new ArrayList<>(List.of(
+                Installation.java(), "-Xshare:dump", "-Xmx1g", "-XX:SharedClassListFile=" + classes, "-cp", classPath));
     }
 
     void startRecording() {
-        Disk.io(() -> Files.createDirectories(lists));
+        if (!Files.exists(place().resolve(ARCHIVE))) {
+            Disk.io(() -> Files.createDirectories(lists));
+        }
     }
 
     /** Begins to archive what was recorded, unless another process has done so or is doing so. */
     void finishRecording() {
         synchronized (ClassArchive.class) {
             try {
-                List<String> classes = recorded();
-                if (!classes.isEmpty()) {
-                    archive(classes, Files.createDirectories(place()));
+                if (Files.isDirectory(lists) && !Files.exists(place().resolve(ARCHIVE))) {
+                    archive(Files.createDirectories(place()));
                 }
             } catch (IOException | UncheckedIOException noCache) {
                 // Starts then stay as slow as this one.
             }
         }
-        Disk.deleteTree(lists);
+        if (lists.startsWith(jars.getParent())) {
+            Disk.deleteTree(lists);
+        }
     }
 
-    private void archive(List<String> classes, Path place) throws IOException {
+    private void archive(Path place) throws IOException {
         Path log = place.resolve("dump.log");
         try (FileChannel file = FileChannel.open(place.resolve("lock"), CREATE, WRITE);
                 FileLock lock = file.tryLock()) {
             if (lock == null
                     || Files.exists(place.resolve(ARCHIVE))
                     || log.toFile().lastModified() > System.currentTimeMillis() - RETRY.toMillis()) {
+                return;
+            }
+            List<String> classes =
+                    recorded().filter(line -> !line.contains("io/twinlog/")).toList();
+            if (classes.isEmpty()) {
                 return;
             }
             Path shared = place.resolve("jars");
@@ -93,17 +116,9 @@ record ClassArchive(Path jars, Path lists, Path cache) {
                 Files.copy(jar, shared.resolve(jar.getFileName()));
             }
             // It takes longer than a sandbox's start, and may outlive this process.
-            new ProcessBuilder(
-                            "sh",
-                            "-c",
-                            "\"$@\" -XX:SharedArchiveFile=draft && mv -f draft " + ARCHIVE,
-                            "sh",
-                            Installation.java(),
-                            "-Xshare:dump",
-                            "-Xmx1g",
-                            "-XX:SharedClassListFile=" + Files.write(place.resolve("classes.txt"), classes),
-                            "-cp",
-                            shared + "/*")
+            List<String> command = dump(Files.write(place.resolve("classes.txt"), classes), shared + "/*");
+            command.addAll(0, List.of("sh", "-c", "\"$@\" -XX:SharedArchiveFile=draft && mv -f draft " + ARCHIVE, "sh"));
+            new ProcessBuilder(command)
                     .directory(place.toFile())
                     .redirectErrorStream(true)
                     .redirectOutput(log.toFile())
@@ -112,17 +127,17 @@ record ClassArchive(Path jars, Path lists, Path cache) {
     }
 
     /** The lists' own numbers would clash once merged, and a running process may have written half a line. */
-    private List<String> recorded() {
-        return list(lists).stream()
+    Stream<String> recorded() {
+        return Disk.list(lists).stream()
                 .map(file -> Disk.io(() -> Files.readString(file)))
                 .flatMap(text -> text.substring(0, text.lastIndexOf('\n') + 1).lines())
-                .filter(line -> !line.contains("io/twinlog/") && !line.contains(" source: "))
+                .filter(line -> !line.contains(" source: "))
                 .map(line -> line.replaceFirst(" id: \\d+$", ""))
-                .distinct()
-                .toList();
+                .distinct();
     }
 
-    private Path place() {
+    /** The folder in the cache for all that depends only on the other projects' jars and the JVM. */
+    Path place() {
         String key = foreignJars().stream()
                 .map(jar -> jar.getFileName() + " " + jar.toFile().length())
                 .collect(joining(" ", Installation.java() + Runtime.version(), ""));
@@ -130,16 +145,10 @@ record ClassArchive(Path jars, Path lists, Path cache) {
     }
 
     private List<Path> foreignJars() {
-        return list(jars).stream().filter(jar -> !isOurs(jar)).toList();
+        return Disk.list(jars).stream().filter(jar -> !isOurs(jar)).toList();
     }
 
-    private static boolean isOurs(Path jar) {
+    static boolean isOurs(Path jar) {
         return Objects.toString(jar.getFileName()).startsWith("twinlog-");
-    }
-
-    private static List<Path> list(Path folder) {
-        try (Stream<Path> files = Disk.io(() -> Files.list(folder))) {
-            return files.sorted().toList();
-        }
     }
 }

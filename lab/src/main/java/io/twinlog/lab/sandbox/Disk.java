@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.Properties;
 import java.util.stream.Stream;
@@ -45,6 +46,12 @@ final class Disk {
             return text;
         });
         return write(file, text.toString().replace("\\:", ":"));
+    }
+
+    static List<Path> list(Path folder) {
+        try (Stream<Path> files = io(() -> Files.list(folder))) {
+            return files.sorted().toList();
+        }
     }
 
     static void copyTree(Path from, Path to) {

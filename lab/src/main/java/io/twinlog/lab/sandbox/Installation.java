@@ -46,17 +46,31 @@ public record Installation(Path home) {
 
     /** The JVM arguments that run the command line, up to the command's name. */
     List<String> commandLine() {
-        List<String> arguments = new ArrayList<>(commandClasses().jvmArguments());
+        List<String> arguments = new ArrayList<>(commandArguments());
         // The JVM's warnings would go to standard output.
         arguments.addAll(List.of("-Xlog:disable", "-Dtwinlog.home=" + home, "io.twinlog.cli.Twinlog"));
         return arguments;
     }
 
+    /** The JVM's arguments for running a class of the command line's jars. */
+    List<String> commandArguments() {
+        return Preparation.of(this).flatMap(prepared -> prepared.command(this)).orElseGet(commandClasses()::jvmArguments);
+    }
+
+    Path commandLibs() {
+        return home.resolve("lib");
+    }
+
     ClassArchive commandClasses() {
-        return new ClassArchive(home.resolve("lib"), home.resolve("loaded-from-lib"), ClassArchive.usersCache());
+        return classes(commandLibs());
     }
 
     ClassArchive kafkaClasses() {
-        return new ClassArchive(kafkaLibs(), home.resolve("loaded-from-kafka"), ClassArchive.usersCache());
+        return classes(kafkaLibs());
+    }
+
+    private ClassArchive classes(Path jars) {
+        Path lists = Preparation.of(this).map(Preparation::folder).orElse(home).resolve("loaded-from-" + jars.getFileName());
+        return new ClassArchive(jars, lists, ClassArchive.usersCache());
     }
 }

@@ -12,7 +12,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Supplier;
-import org.apache.kafka.common.Uuid;
+import java.util.stream.Stream;
 
 /** Writes each process's files and knows its command line. */
 final class Launcher {
@@ -119,37 +119,59 @@ final class Launcher {
         return release.home().resolve("link.properties");
     }
 
-    /** Formats a new or wiped node. Only controllers need Kafka's tool, which costs a JVM. */
+    /** Formats a new or wiped node. Only a controller needs what Kafka's tool writes, which is kept for the next. */
     void format(Node node, Cluster cluster) {
         if (Files.exists(Path.of(node.logDir(), "meta.properties"))) {
             return;
         }
         if (node.hasController()) {
-            formatController(node, cluster);
-            return;
+            Path kept = release.kafkaClasses().place().resolve("first.checkpoint");
+            boolean isUsual = hasOurKafka(node) && Formats.isUsual(kafkaSettings(node));
+            if (!isUsual || !Files.exists(kept)) {
+                formatController(node, cluster);
+                if (isUsual) {
+                    Formats.keepSnapshot(node, kept);
+                }
+                return;
+            }
+            Formats.copySnapshot(kept, node);
         }
-        for (String logDir : node.logDirs()) {
-            Disk.writeSettings(
-                    Path.of(logDir, "meta.properties"),
-                    Map.of(
-                            "version", "1",
-                            "cluster.id", cluster.clusterId(),
-                            "node.id", String.valueOf(node.id()),
-                            "directory.id", Uuid.randomUuid().toString()));
-        }
+        Formats.nameDisks(node, cluster);
     }
 
     long launchKafka(Node node) {
         List<String> arguments = new ArrayList<>(SHARING_A_MACHINE);
         arguments.add("-Xmx" + options.heap);
         arguments.add(compilers());
+        arguments.add("-Dlog4j2.configurationFile=" + logging());
+        arguments.addAll(woven(node).orElseGet(() -> asUsersRunIt(node)));
+        arguments.add(kafkaSettings(node).toString());
+        return node.process().launch(arguments, environment(node));
+    }
+
+    /** An added option may be another agent, or one that a prepared archive does not fit. */
+    private Optional<List<String>> woven(Node node) {
+        return Preparation.of(release)
+                .filter(unused -> Files.exists(agentSettings(node))
+                        && hasOurKafka(node)
+                        && addedOptions().isEmpty())
+                .flatMap(prepared -> prepared.node(release, agentSettings(node)));
+    }
+
+    private List<String> asUsersRunIt(Node node) {
+        List<String> arguments = new ArrayList<>();
         if (Files.exists(agentSettings(node))) {
             arguments.add("-javaagent:" + release.agentJar() + "=" + agentSettings(node));
         }
-        arguments.addAll(options.jvmOptions);
-        Optional.ofNullable(System.getenv("TWINLOG_SANDBOX_JVM_OPTION")).ifPresent(arguments::add);
-        arguments.addAll(kafka(node, "kafka.Kafka", kafkaSettings(node).toString()));
-        return node.process().launch(arguments, environment(node));
+        arguments.addAll(addedOptions());
+        arguments.addAll(kafkaClassPath(node));
+        arguments.add("kafka.Kafka");
+        return arguments;
+    }
+
+    private List<String> addedOptions() {
+        return Stream.concat(options.jvmOptions.stream(), Stream.ofNullable(System.getenv("TWINLOG_SANDBOX_JVM_OPTION")))
+                .toList();
     }
 
     private String compilers() {
@@ -186,7 +208,7 @@ final class Launcher {
     void launchRelay(JavaProcess relay) {
         List<String> arguments = new ArrayList<>(SHARING_A_MACHINE);
         arguments.add(compilers());
-        arguments.addAll(release.commandClasses().jvmArguments());
+        arguments.addAll(release.commandArguments());
         arguments.addAll(List.of("-Xmx1g", Relay.class.getName(), String.valueOf(relay.port())));
         relay.launch(arguments);
     }
@@ -212,8 +234,7 @@ final class Launcher {
     void launchProgram(JavaProcess program, List<String> jvmArguments, Map<String, String> settings) {
         List<String> arguments = new ArrayList<>(SHARING_A_MACHINE);
         arguments.add("-Dlog4j2.configurationFile=" + logging());
-        arguments.addAll(options.jvmOptions);
-        Optional.ofNullable(System.getenv("TWINLOG_SANDBOX_JVM_OPTION")).ifPresent(arguments::add);
+        arguments.addAll(addedOptions());
         arguments.addAll(jvmArguments);
         arguments.add(Disk.writeSettings(program.dir().resolve("settings.properties"), settings)
                 .toString());
@@ -223,7 +244,8 @@ final class Launcher {
     private void formatController(Node node, Cluster cluster) {
         List<String> command = new ArrayList<>(List.of(Installation.java()));
         command.addAll(SHORT_LIVED);
-        command.addAll(kafka(node, "kafka.tools.StorageTool", "format"));
+        command.addAll(kafkaClassPath(node));
+        command.addAll(List.of("-Dlog4j2.configurationFile=" + logging(), "kafka.tools.StorageTool", "format"));
         command.add("--cluster-id=" + cluster.clusterId());
         command.add("--config=" + kafkaSettings(node));
         Path output = Path.of(node.dir(), "format.log");
@@ -234,12 +256,14 @@ final class Launcher {
         }
     }
 
-    private List<String> kafka(Node node, String mainClass, String argument) {
-        String libs = options.kafkaLibs.get(node.cluster());
-        List<String> arguments =
-                new ArrayList<>(libs == null ? release.kafkaClasses().jvmArguments() : List.of("-cp", libs + "/*"));
-        arguments.addAll(List.of("-Dlog4j2.configurationFile=" + logging(), mainClass, argument));
-        return arguments;
+    private List<String> kafkaClassPath(Node node) {
+        return hasOurKafka(node)
+                ? release.kafkaClasses().jvmArguments()
+                : List.of("-cp", options.kafkaLibs.get(node.cluster()) + "/*");
+    }
+
+    private boolean hasOurKafka(Node node) {
+        return !options.kafkaLibs.containsKey(node.cluster());
     }
 
     private Path logging() {

@@ -29,6 +29,10 @@ record Checkout(Path root) {
         return Files.isExecutable(root.resolve(".tools/python/bin/python"));
     }
 
+    Path release() {
+        return root.resolve("dist/target/twinlog");
+    }
+
     Path storedCosts() {
         return root.resolve("system-tests/costs.csv");
     }

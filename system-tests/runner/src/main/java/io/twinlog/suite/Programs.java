@@ -10,10 +10,12 @@ import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import org.junit.platform.launcher.Launcher;
 
 /** The command line of each kind of job. */
-record Programs(Checkout checkout, Map<String, String> properties) {
+record Programs(Checkout checkout, Map<String, String> properties, @Nullable PreparedRelease prepared) {
     private static final Path SETSID = Path.of("/usr/bin/setsid");
     private static final int MOST_CORES_OF_A_CHECK = 4;
 
@@ -41,7 +43,7 @@ record Programs(Checkout checkout, Map<String, String> properties) {
                 home(OneClass.class),
                 home(Launcher.class));
         List<String> command = new ArrayList<>(List.of(
-                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                java(),
                 "-ea",
                 "-Djava.io.tmpdir=" + folder,
                 "-Dtwinlog.root=" + checkout.root(),
@@ -56,24 +58,40 @@ record Programs(Checkout checkout, Map<String, String> properties) {
         if (!job.name().startsWith("core.")) {
             command.addAll(FRUGAL);
         }
+        if (job.kind() == Kind.CLASS) {
+            preparedHome(job).ifPresent(home -> command.add("-Dtwinlog.home=" + home));
+        }
         properties.forEach((name, value) -> command.add("-D" + name + "=" + value));
         command.addAll(
                 List.of("-cp", classPath, OneClass.class.getName(), Checkout.PACKAGE + job.name(), folder.toString()));
-        return (job.kind() == Kind.UNIT ? new ProcessBuilder(command) : systemTest(command))
+        return (job.kind() == Kind.UNIT ? new ProcessBuilder(command) : systemTest(job, command))
                 .directory(job.source().toFile());
     }
 
     ProcessBuilder oneCase(Job job, Path folder, int basePort) {
-        ProcessBuilder script = systemTest(
+        ProcessBuilder script = systemTest(job,
                 List.of(checkout.cases().resolve("run").toString(), job.source().toString()));
         script.environment()
                 .putAll(Map.of("BASE_PORT", String.valueOf(basePort), "TMPDIR", folder.toString(), "KEEP", "failed"));
+        preparedHome(job).ifPresent(home -> script.environment().put("RELEASE", home.toString()));
         return script.directory(checkout.root().resolve("system-tests").toFile());
     }
 
-    private static ProcessBuilder systemTest(List<String> command) {
+    static String java() {
+        return Path.of(System.getProperty("java.home"), "bin", "java").toString();
+    }
+
+    private Optional<Path> preparedHome(Job job) {
+        return prepared == null ? Optional.empty() : prepared.homeFor(job);
+    }
+
+    private ProcessBuilder systemTest(Job job, List<String> command) {
         ProcessBuilder test = new ProcessBuilder(inOwnSession(command));
-        test.environment().put("TWINLOG_OPTS", String.join(" ", FRUGAL));
+        List<String> options = new ArrayList<>(FRUGAL);
+        if (prepared != null && preparedHome(job).isPresent()) {
+            options.addAll(prepared.commandOptions());
+        }
+        test.environment().put("TWINLOG_OPTS", String.join(" ", options));
         return test;
     }
 

@@ -35,7 +35,7 @@ final class Run {
 
     Outcome toItsEnd() {
         try {
-            deleteFolder();
+            delete(folder);
             Files.createDirectories(folder);
             Outcome outcome =
                     switch (job.kind()) {
@@ -44,7 +44,7 @@ final class Run {
                         case CASE -> runCase();
                     };
             if (!outcome.failed()) {
-                deleteFolder();
+                delete(folder);
             }
             return outcome;
         } catch (IOException | InterruptedException | RuntimeException e) {
@@ -128,7 +128,7 @@ final class Run {
     }
 
     /** As far as it can: a process that has just been killed may still have written something. */
-    private void deleteFolder() throws IOException {
+    static void delete(Path folder) throws IOException {
         if (Files.exists(folder)) {
             try (Stream<Path> files = Files.walk(folder)) {
                 files.sorted(Comparator.reverseOrder())

@@ -49,6 +49,9 @@ final class Runner {
                 running.remove(outcome.job());
                 report.add(outcome);
                 noteCost(outcome);
+                if (programs.prepared() != null) {
+                    programs.prepared().ended(outcome.job(), schedule.systemTestsWaiting());
+                }
             }
         }
     }

@@ -42,6 +42,10 @@ final class Schedule {
                 .forEach(job -> lane(job).add(job));
     }
 
+    int systemTestsWaiting() {
+        return systemTests.size();
+    }
+
     int waiting() {
         return checks.size() + systemTests.size();
     }

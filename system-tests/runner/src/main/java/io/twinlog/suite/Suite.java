@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
@@ -99,7 +100,11 @@ public final class Suite implements Callable<Integer> {
             }
         }
         Schedule schedule = new Schedule(jobs, cores, Runtime.getRuntime().availableProcessors(), memoryMib);
-        new Runner(schedule, new Programs(checkout, properties), report).runAll();
+        boolean pays = schedule.systemTestsWaiting() >= PreparedRelease.PAYS_FROM && System.getenv("RELEASE") == null;
+        try (PreparedRelease prepared = pays ? PreparedRelease.begin(checkout) : null) {
+            new Runner(schedule, new Programs(checkout, properties, prepared), report).runAll();
+            Optional.ofNullable(prepared).flatMap(PreparedRelease::failure).ifPresent(why -> report.say("%s", why));
+        }
         return report.finish();
     }
 

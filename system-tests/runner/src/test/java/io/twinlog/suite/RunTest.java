@@ -119,7 +119,7 @@ class RunTest {
     }
 
     private Outcome run(Job job, Duration limit) {
-        return new Run(job, new Programs(checkout, Map.of()), limit).toItsEnd();
+        return new Run(job, new Programs(checkout, Map.of(), null), limit).toItsEnd();
     }
 
     static class Passes {
