@@ -1,6 +1,7 @@
 package io.twinlog.lab.sandbox;
 
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 
 import io.twinlog.client.SettingsFile;
 import java.io.IOException;
@@ -38,7 +39,7 @@ final class Formats {
     static void copySnapshot(Path kept, Node controller) {
         Path snapshot = Path.of(controller.logDir(), FIRST_SNAPSHOT);
         Disk.io(() -> Files.createDirectories(snapshot.getParent()));
-        Disk.io(() -> Files.copy(kept, snapshot));
+        Disk.io(() -> Files.copy(kept, snapshot, REPLACE_EXISTING));
     }
 
     static void keepSnapshot(Node justFormatted, Path kept) {
