@@ -117,7 +117,8 @@ record ClassArchive(Path jars, Path lists, Path cache) {
             }
             // It takes longer than a sandbox's start, and may outlive this process.
             List<String> command = dump(Files.write(place.resolve("classes.txt"), classes), shared + "/*");
-            command.addAll(0, List.of("sh", "-c", "\"$@\" -XX:SharedArchiveFile=draft && mv -f draft " + ARCHIVE, "sh"));
+            command.addAll(
+                    0, List.of("sh", "-c", "\"$@\" -XX:SharedArchiveFile=draft && mv -f draft " + ARCHIVE, "sh"));
             new ProcessBuilder(command)
                     .directory(place.toFile())
                     .redirectErrorStream(true)

@@ -33,7 +33,8 @@ final class Formats {
     /** Whether the tool would write the same snapshot to the same place as for any other controller. */
     static boolean isUsual(Path kafkaSettings) {
         return SettingsFile.read(kafkaSettings).keySet().stream()
-                .noneMatch(name -> name.matches("unstable\\..*|metadata\\.log\\.dir|controller\\.quorum\\.bootstrap.*"));
+                .noneMatch(
+                        name -> name.matches("unstable\\..*|metadata\\.log\\.dir|controller\\.quorum\\.bootstrap.*"));
     }
 
     static void copySnapshot(Path kept, Node controller) {

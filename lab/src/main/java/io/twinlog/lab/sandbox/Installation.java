@@ -54,7 +54,9 @@ public record Installation(Path home) {
 
     /** The JVM's arguments for running a class of the command line's jars. */
     List<String> commandArguments() {
-        return Preparation.of(this).flatMap(prepared -> prepared.command(this)).orElseGet(commandClasses()::jvmArguments);
+        return Preparation.of(this)
+                .flatMap(prepared -> prepared.command(this))
+                .orElseGet(commandClasses()::jvmArguments);
     }
 
     Path commandLibs() {
@@ -70,7 +72,8 @@ public record Installation(Path home) {
     }
 
     private ClassArchive classes(Path jars) {
-        Path lists = Preparation.of(this).map(Preparation::folder).orElse(home).resolve("loaded-from-" + jars.getFileName());
+        Path lists =
+                Preparation.of(this).map(Preparation::folder).orElse(home).resolve("loaded-from-" + jars.getFileName());
         return new ClassArchive(jars, lists, ClassArchive.usersCache());
     }
 }

@@ -170,7 +170,8 @@ final class Launcher {
     }
 
     private List<String> addedOptions() {
-        return Stream.concat(options.jvmOptions.stream(), Stream.ofNullable(System.getenv("TWINLOG_SANDBOX_JVM_OPTION")))
+        return Stream.concat(
+                        options.jvmOptions.stream(), Stream.ofNullable(System.getenv("TWINLOG_SANDBOX_JVM_OPTION")))
                 .toList();
     }
 

@@ -25,7 +25,8 @@ final class WeaveAhead {
 
     private WeaveAhead() {}
 
-    public static void main(String[] jar) throws IOException, ReflectiveOperationException, IllegalClassFormatException {
+    public static void main(String[] jar)
+            throws IOException, ReflectiveOperationException, IllegalClassFormatException {
         ClassFileTransformer weaver = weaver();
         ClassLoader loader = ClassLoader.getSystemClassLoader();
         try (ZipOutputStream woven = new ZipOutputStream(Files.newOutputStream(Path.of(jar[0])))) {

@@ -15,7 +15,10 @@ import org.jspecify.annotations.Nullable;
 import org.junit.platform.launcher.Launcher;
 
 /** The command line of each kind of job. */
-record Programs(Checkout checkout, Map<String, String> properties, @Nullable PreparedRelease prepared) {
+record Programs(
+        Checkout checkout,
+        Map<String, String> properties,
+        @Nullable PreparedRelease prepared) {
     private static final Path SETSID = Path.of("/usr/bin/setsid");
     private static final int MOST_CORES_OF_A_CHECK = 4;
 
@@ -69,7 +72,8 @@ record Programs(Checkout checkout, Map<String, String> properties, @Nullable Pre
     }
 
     ProcessBuilder oneCase(Job job, Path folder, int basePort) {
-        ProcessBuilder script = systemTest(job,
+        ProcessBuilder script = systemTest(
+                job,
                 List.of(checkout.cases().resolve("run").toString(), job.source().toString()));
         script.environment()
                 .putAll(Map.of("BASE_PORT", String.valueOf(basePort), "TMPDIR", folder.toString(), "KEEP", "failed"));
