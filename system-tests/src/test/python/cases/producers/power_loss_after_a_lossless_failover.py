@@ -7,6 +7,7 @@ import os
 from pathlib import Path
 
 from coordinators import ONE_LOG
+from files import synced
 from lib import Java, main, need, pair, read, until, write
 from logs import configure
 from markers import BELOW_A_MARKER, batches, reboot, segment
@@ -52,8 +53,12 @@ def check():
         log.wait_for("while sending txn marker")
         limit_batches(p, 1_000_000)
         await_zero_loss(p)
+        standby = Log(p, "west")
+        p.act("kill", "east")
+        standby.wait_for("logs ahead of a failover")
         report, cuts = p.fail_over()
         need(report["lossless"] and cuts["pay", 0] == 1, f"inconclusive: {report['doubt']}, {cuts}")
+        need(synced(nodes(p, "west")[0]["log_dir"], "t") == [2], "what was synced ahead is not noted as synced")
         payer.move(p.west)
         need(payer.add("pay") == 0 and read(p.west, "pay") == ["r0"], "the commit was not finished")
         need(aborted.abort(p.west) == 0, "inconclusive: it cannot abort")

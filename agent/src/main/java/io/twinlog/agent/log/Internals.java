@@ -20,6 +20,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.server.replica.Replica;
 import org.apache.kafka.storage.internals.epoch.LeaderEpochFileCache;
 import org.apache.kafka.storage.internals.log.EpochEntry;
+import org.apache.kafka.storage.internals.log.LocalLog;
 import org.apache.kafka.storage.internals.log.LogCleaner;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
 
@@ -27,6 +28,7 @@ import org.apache.kafka.storage.internals.log.UnifiedLog;
 public final class Internals {
     private static final Field LOCK = field(Partition.class, "leaderIsrUpdateLock");
     private static final Field LOG_LOCK = field(UnifiedLog.class, "lock");
+    private static final Field LOCAL_LOG = field(UnifiedLog.class, "localLog");
     private static final Field MOVERS_LOCK = field(AbstractFetcherManager.class, "lock");
     private static final Field FOLLOWERS = field(Partition.class, "remoteReplicasMap");
     private static final Method RAISE = method(Partition.class, "maybeIncrementLeaderHW", UnifiedLog.class, long.class);
@@ -57,6 +59,10 @@ public final class Internals {
 
     public static Object lock(UnifiedLog log) {
         return run(() -> LOG_LOCK.get(log));
+    }
+
+    static LocalLog local(UnifiedLog log) {
+        return (LocalLog) run(() -> LOCAL_LOG.get(log));
     }
 
     public static Object lock(ReplicaAlterLogDirsManager movers) {

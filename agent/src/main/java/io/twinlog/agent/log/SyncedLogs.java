@@ -4,18 +4,22 @@ import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.core.Futures;
 import io.twinlog.core.NoAnswer;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.link.Shadow;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.image.TopicImage;
 import org.apache.kafka.metadata.BrokerState;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
 
 /** Puts local replicas on their disks. Kafka leaves that to the kernel, so a loss of power takes their last seconds. */
 public final class SyncedLogs {
     /** A file system commits the syncs that overlap together. */
-    private static final int AT_ONCE = 64;
+    public static final int AT_ONCE = 64;
 
     private SyncedLogs() {}
 
@@ -26,6 +30,18 @@ public final class SyncedLogs {
                 broker,
                 topics.flatMap(topic ->
                         view.partitions(topic).keySet().stream().map(index -> new TopicPartition(topic, index))));
+    }
+
+    public static Stream<UnifiedLog> ofTopics(Broker broker, LinkView view, Link link) {
+        return replicas(broker, view.topics(link).stream().map(TopicImage::name));
+    }
+
+    /** The coordinators' own logs, and their shadows. */
+    public static Stream<UnifiedLog> ofCoordinators(Broker broker, Link link) {
+        return replicas(
+                broker,
+                Stream.of(Shadow.values())
+                        .flatMap(shadow -> Stream.of(shadow.sourceTopic(), shadow.topic(link.spec()))));
     }
 
     public static Stream<UnifiedLog> named(Broker broker, Stream<TopicPartition> names) {
@@ -42,14 +58,22 @@ public final class SyncedLogs {
 
     /** Blocks. Leaves it to Kafka's next checkpoint to note that they are synced. */
     public static void flush(Broker broker, Stream<UnifiedLog> logs) {
-        List<UnifiedLog> unsynced =
-                logs.filter(log -> log.recoveryPoint() < log.logEndOffset()).toList();
-        Futures.await(Futures.all(IntStream.range(0, Math.min(AT_ONCE, unsynced.size()))
+        each(broker, logs.filter(SyncedLogs::isUnsynced).toList(), AT_ONCE, log -> log.flush(false));
+    }
+
+    /** As far as Kafka knows. */
+    static boolean isUnsynced(UnifiedLog log) {
+        return log.recoveryPoint() < log.logEndOffset();
+    }
+
+    /** Blocks until a sync of each log has ended. */
+    public static <L> void each(Broker broker, List<L> logs, int atOnce, Consumer<L> sync) {
+        Futures.await(Futures.all(IntStream.range(0, Math.min(atOnce, logs.size()))
                 .mapToObj(first -> CompletableFuture.runAsync(
                         () -> {
-                            for (int i = first; i < unsynced.size(); i += AT_ONCE) {
+                            for (int i = first; i < logs.size(); i += atOnce) {
                                 requireRunning(broker);
-                                unsynced.get(i).flush(false);
+                                sync.accept(logs.get(i));
                             }
                         },
                         broker.threads().workers()))

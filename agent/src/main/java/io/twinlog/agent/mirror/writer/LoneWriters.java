@@ -12,7 +12,6 @@ import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkState;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Position;
-import io.twinlog.core.link.Shadow;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -21,9 +20,9 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.apache.kafka.image.MetadataDelta;
-import org.apache.kafka.image.TopicImage;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -36,6 +35,7 @@ public final class LoneWriters implements Component {
     private static final Duration EVERY = Duration.ofMillis(200);
 
     private final Broker broker;
+    private final EarlySyncs early;
     /** The latest of each link. */
     private final Map<String, Round> rounds = new HashMap<>();
 
@@ -43,8 +43,10 @@ public final class LoneWriters implements Component {
 
     private record Round(UUID id, CompletableFuture<Done> synced) {}
 
-    public LoneWriters(Broker broker) {
+    /** @param silence how long this broker's mirror of a link has had no answer */
+    public LoneWriters(Broker broker, Function<Link, Duration> silence) {
         this.broker = broker;
+        early = new EarlySyncs(broker, silence);
 
         broker.calls()
                 .serveAsync(
@@ -63,6 +65,7 @@ public final class LoneWriters implements Component {
     @Override
     public void start() {
         broker.threads().repeat("missed-syncs", EVERY, this::syncMissedCuts);
+        broker.threads().repeat("early-syncs", EarlySyncs.EVERY, early::look);
     }
 
     /** Nothing waits for these syncs, since the standby had those records a moment ago. */
@@ -92,14 +95,10 @@ public final class LoneWriters implements Component {
 
     private Stream<UnifiedLog> missed(LinkView view, Link link) {
         return view.cuts(link).filter(cuts -> cuts.lossy() || cuts.keepsAll() || cuts.takenBack()).stream()
-                .flatMap(cuts -> replicas(view, link).filter(log -> {
+                .flatMap(cuts -> SyncedLogs.ofTopics(broker, view, link).filter(log -> {
                     Position cut = cuts.positions().get(LinkView.id(log));
                     return cut != null && log.recoveryPoint() < Math.min(cut.offset(), log.logEndOffset());
                 }));
-    }
-
-    private Stream<UnifiedLog> replicas(LinkView view, Link link) {
-        return SyncedLogs.replicas(broker, view.topics(link).stream().map(TopicImage::name));
     }
 
     private static boolean losesStandby(Link before, @Nullable Link after) {
@@ -114,16 +113,17 @@ public final class LoneWriters implements Component {
     }
 
     private CompletableFuture<Done> sync(LinkView view, Link link, @Nullable Set<PartitionId> only) {
-        Stream<UnifiedLog> topics = replicas(view, link).filter(log -> only == null || only.contains(LinkView.id(log)));
-        Stream<UnifiedLog> coordinators = SyncedLogs.replicas(
-                broker,
-                Stream.of(Shadow.values())
-                        .flatMap(shadow -> Stream.of(shadow.sourceTopic(), shadow.topic(link.spec()))));
+        Stream<UnifiedLog> topics =
+                SyncedLogs.ofTopics(broker, view, link).filter(log -> only == null || only.contains(LinkView.id(log)));
+        Stream<UnifiedLog> coordinators = SyncedLogs.ofCoordinators(broker, link);
         // Unlike supplyAsync, this throws nothing if no worker is free.
         return CompletableFuture.completedFuture(Done.DONE)
                 .thenApplyAsync(
                         done -> {
-                            SyncedLogs.sync(broker, Stream.concat(topics, coordinators));
+                            List<UnifiedLog> logs =
+                                    Stream.concat(topics, coordinators).toList();
+                            early.credit(logs);
+                            SyncedLogs.sync(broker, logs.stream());
                             return done;
                         },
                         broker.threads().workers())

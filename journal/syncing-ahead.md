@@ -1,0 +1,36 @@
+# A standby syncs before the failover asks
+
+## The problem
+
+A failover [opens only once every replica is on its disk](durable-cuts.md). At 2 x 48 brokers and 500 MB/s that took 4.7 of the 6.1 s before the opening: each broker had 1.8 GB of dirty pages.
+The same disks had idled for the 7 s since the writer's death.
+
+## Options
+
+| Option | Finding |
+|---|---|
+| Drop the sync, and only note the cuts | It detects a loss and prevents none |
+| Call the failover's own sync early, when the writer is silent | A spike took the step from 1,720 to 74 ms. But it is unsafe on a standby; see below |
+| Write back each log on a timer | A model took 2 GB from 1.0 to 0.4 s. But 750 logs every 2 s cost the same operations at any rate, and idle pairs pay too |
+| Sync a log whenever it stops growing | By reasoning, every burst of a quiet topic would cost five syncs, and block its appends |
+| Sync only the records, since Kafka rebuilds the last segment's indexes | Unsafe, by reading. If the log then rolls without an append, Kafka skips that segment's sync and never recovers it, so its index of aborts could be lost |
+| **Sync on silence without telling Kafka, and bound the unsynced bytes** | Chosen |
+
+Kafka's `flush` notes the end that it saw at its start as synced. A standby's log can be truncated meanwhile, by a lossy cut or an alignment. The recovery point then lies beyond the end,
+and the failover would skip the cut's markers. A raised point also makes each truncation below it rewrite the checkpoint of the whole disk, which is just what a lossy cut does to every log.
+
+## What was built
+
+`log.UnsyncedTail` syncs a log's files and remembers the end that it saw, as Kafka's own object. Kafka replaces that at every append, roll and truncation. The failover's `SyncLogs` moves the recovery point
+only where it is still the same object, under the log's lock, and syncs the rest as before. So `DurableCuts` is unchanged, and asynchronous links gain too.
+
+`mirror.writer.EarlySyncs` looks four times a second:
+
+- **On silence.** No fetch has been answered for 750 ms, or a failover is ordered. The design said 500 ms, but an idle writer holds each fetch that long. Only logs that have stood still for one look are synced, since an index's sync blocks appends.
+- **Above 256 MB unsynced,** it forces the records of the logs that have most, four at a time and without a lock, until the rest fit. An idle pair never gets there.
+
+Linux reports a failed write to one sync only. So an early sync that fails takes the disk offline, as Kafka's would. Ignoring it would let the failover's sync succeed.
+
+## Left
+
+A broker that leads no copy hears no silence, and begins at the order. One slow follower still holds up the opening.
