@@ -24,6 +24,8 @@ Acknowledging such a retry would be true, but would be an acknowledgement withou
 
 **Cost:** such a send now ends at its delivery timeout, not at once. **Left:** under `LogAppendTime`, a renumbered batch from a client whose clock is ahead can still be refused for good. So can a batch that was first tried on the other cluster and has yet to be copied.
 
+A final refusal of one batch still made the client number a stored one anew, and [store it twice](retry-doubled-after-failback.md). That fix replaced the timestamps, and ended both cases.
+
 ## Test
 
 `cases/clients/stored_write_is_refused.py`, which fails on 0.5.0. In the finder's run with real producers, none of 6,352 refused records is now in the log.

@@ -4,6 +4,7 @@ import io.twinlog.agent.broker.AgentFeature;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.core.link.StateCodec;
 import io.twinlog.core.store.Json;
+import io.twinlog.core.sync.NewProducers;
 import io.twinlog.core.sync.OldProducerIds;
 import io.twinlog.core.sync.ProducerIdRanges;
 import java.util.Map;
@@ -42,5 +43,10 @@ final class ProducerIdStore {
         old.map(ids -> Map.of(OldProducerIds.KEY, Json.write(peer == null ? ids : ids.settled(peer))))
                 .ifPresent(note -> LinkStore.write(StateCodec.changes(settings, OldProducerIds.OWNER, note), batch));
         return Map.of();
+    }
+
+    static void noteNewProducers(TwinlogQuorum quorum, Batch batch) {
+        Map<String, String> note = Map.of(NewProducers.KEY, Json.write(new NewProducers(quorum.nextProducerId())));
+        LinkStore.write(StateCodec.changes(quorum.settings(LinkView.STATE), NewProducers.OWNER, note), batch);
     }
 }

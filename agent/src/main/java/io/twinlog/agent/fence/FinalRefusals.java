@@ -27,6 +27,9 @@ import org.apache.kafka.storage.internals.log.UnifiedLog;
 /**
  * Finds the parts of a request that a cluster which does not write may refuse for good. A client takes that to mean that
  * nothing was done, so it must also hold for earlier tries, which this cluster may have taken while it was the writer.
+ *
+ * <p>After a final refusal in any partition, an idempotent producer numbers its other open batches anew. One that is stored
+ * would then pass for new after the next flip. So a producer that may have written anywhere is never refused for good.
  */
 final class FinalRefusals {
     private final Broker broker;
@@ -107,6 +110,11 @@ final class FinalRefusals {
         if (!batch.hasProducerId()) {
             return false;
         }
+        LinkView view = broker.view();
+        long nextId = view.image().producerIds().nextProducerId();
+        if (!batch.isTransactional() && !view.newProducers().include(batch.producerId(), nextId)) {
+            return true;
+        }
         // Until it has rejoined, a log that lost power may lack a batch that had crossed.
         if (link.phase() != Phase.FOLLOWING && batch.baseTimestamp() < startedMs) {
             return true;
@@ -119,11 +127,11 @@ final class FinalRefusals {
         }
     }
 
-    /** After any refusal librdkafka numbers all its open batches anew, but their records keep their times. */
+    /** A transactional producer numbers nothing anew: a refusal aborts all that it has open. */
     private static boolean mayRepeat(ProducerStateEntry producer, DefaultRecordBatch batch) {
-        return producer.batchMetadata().stream()
-                .anyMatch(stored -> producer.producerEpoch() == batch.producerEpoch()
-                        ? !Sequences.isBefore(stored.lastSeq(), batch.baseSequence())
-                        : batch.baseTimestamp() <= stored.timestamp());
+        return !batch.isTransactional()
+                || (producer.producerEpoch() == batch.producerEpoch()
+                        && producer.batchMetadata().stream()
+                                .anyMatch(stored -> !Sequences.isBefore(stored.lastSeq(), batch.baseSequence())));
     }
 }

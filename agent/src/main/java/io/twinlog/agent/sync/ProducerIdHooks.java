@@ -1,6 +1,7 @@
 package io.twinlog.agent.sync;
 
 import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.fence.Fence;
 import io.twinlog.core.sync.ProducerIdRanges;
 import java.util.EnumSet;
 import java.util.Set;
@@ -27,10 +28,10 @@ public final class ProducerIdHooks {
 
     /** Uses up a block that the broker still holds. Kafka then asks for the next, and tells the client to retry. */
     public static long issue(ProducerIdManager manager, ProducerIdsBlock block, long id) throws Exception {
-        if (!isOutdated(id)) {
+        if (!isWithheld(id)) {
             return id;
         }
-        boolean more = isOutdated(block.firstProducerId());
+        boolean more = isWithheld(block.firstProducerId());
         while (more) {
             more = block.claimNextId().isPresent();
         }
@@ -61,6 +62,15 @@ public final class ProducerIdHooks {
         } catch (Exception e) {
             return new Left<>(Errors.forException(e));
         }
+    }
+
+    /** A producer that starts on a standby is told at once that it cannot write, if its ID shows that it is new. */
+    private static boolean isWithheld(long producerId) {
+        Broker broker = Broker.running();
+        return isOutdated(producerId)
+                || (broker != null
+                        && broker.links().stream().anyMatch(Fence::isFinal)
+                        && producerId < broker.view().newProducers().firstId());
     }
 
     private static boolean isOutdated(long producerId) {

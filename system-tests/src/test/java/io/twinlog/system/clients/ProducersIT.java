@@ -246,7 +246,8 @@ class ProducersIT {
         commitByHand("lost", 5);
         bornLate = transactor("born-late");
         commit(bornLate, "lost too");
-        assertThat(east.produce(SEQUENCES, GAPPED, 2, -1).errorCode()).isEqualTo(Errors.POLICY_VIOLATION.code());
+        // It has written to the other cluster, so a final refusal could make it number a stored batch anew.
+        assertThat(east.produce(SEQUENCES, GAPPED, 2, -1).errorCode()).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER.code());
 
         // A broker that starts while the line is cut must not make its clients forget the standby.
         sandbox.stop(WEST + "/203");
