@@ -71,12 +71,7 @@ public final class TwinlogPermissions {
         return new QuorumController.ControllerWriteOperation<>() {
             @Override
             public ControllerResult<T> generateRecordsAndResult() throws Exception {
-                ControllerResult<T> planned = operation.generateRecordsAndResult();
-                List<ApiMessageAndVersion> records = review.apply(planned.records());
-                boolean noted = records.size() != planned.records().size();
-                // Kafka reads this right after the plan. Its log and its readers limit only a batch's bytes.
-                limitBatch(noted ? Math.max(kafkasBatchRecords, records.size()) : kafkasBatchRecords);
-                return noted ? ControllerResult.atomicOf(records, planned.response()) : planned;
+                return reviewedPlan(operation.generateRecordsAndResult(), review);
             }
 
             @Override
@@ -84,6 +79,20 @@ public final class TwinlogPermissions {
                 operation.processBatchEndOffset(offset);
             }
         };
+    }
+
+    /** The same for a {@link ControllerResult} that the controller's thread has just planned. */
+    public Object reviewedPlan(Object planned, UnaryOperator<List<ApiMessageAndVersion>> review) {
+        return reviewedPlan((ControllerResult<?>) planned, review);
+    }
+
+    private <T> ControllerResult<T> reviewedPlan(
+            ControllerResult<T> planned, UnaryOperator<List<ApiMessageAndVersion>> review) {
+        List<ApiMessageAndVersion> records = review.apply(planned.records());
+        boolean noted = records.size() != planned.records().size();
+        // Kafka reads this right after the plan. Its log and its readers limit only a batch's bytes.
+        limitBatch(noted ? Math.max(kafkasBatchRecords, records.size()) : kafkasBatchRecords);
+        return noted ? ControllerResult.atomicOf(records, planned.response()) : planned;
     }
 
     private void limitBatch(int records) {
