@@ -1,26 +1,46 @@
 """One broker of the writer loses power and the tail of a log, and the line is cut. A client writes to a sound partition on the
 other broker, both while the first is down and after its return. That must not degrade the link, since only the standby has
 the lost records, and the failover that keeps them must stay lossless. But a partition that went offline while the standby was
-there, in order or in a crash, stops no other when the line is cut later."""
+there, in order or in a crash, stops no other when the line is cut later. So one that goes offline in order must be on its disk
+by then."""
 
+import os
+import signal
 import time
 from pathlib import Path
 
 from confluent_kafka.admin import NewTopic
 
-from files import lose_tail
+from files import lose_tail, synced
 from lib import admin, create_topic, main, missing, named, need, pair, read, until, write
-from nodes import acknowledged, checked, nodes
+from nodes import acknowledged, checked, nodes, pids
 from synchronous import await_zero_loss, make_synchronous
+
+
+def check_power_loss_in_a_stop(p, sound, struck):
+    paid, watcher = named("s", 0, 100), admin(f"127.0.0.1:{sound['ports']['DIRECT']}")
+    write(p.east, "stopped", paid, **{"batch.num.messages": 10})
+    pid = pids(p, "east")[1]
+    os.kill(pid, signal.SIGTERM)
+    while watcher.list_topics("stopped", 10).topics["stopped"].partitions[0].leader >= 0:
+        time.sleep(0.005)
+    os.kill(pid, signal.SIGKILL)
+    need(not Path(struck["log_dir"], ".kafka_cleanshutdown").exists(), "inconclusive: the broker had finished stopping")
+    need(synced(struck["log_dir"], "stopped") == [len(paid)], "a log went offline in order before it was synced")
+    p.act("power-loss", f"east/{struck['id']}")
+    p.act("start", f"east/{struck['id']}")
+    need(read(p.east, "stopped") == paid, "a loss of power in an orderly stop took records")
+    await_zero_loss(p)
 
 
 def check():
     with pair("--mode", "sync", brokers=2) as p:
         sound, struck = nodes(p, "east")
-        for name, node in (("other", sound), ("pay", struck)):
+        for name, node in (("other", sound), ("pay", struck), ("stopped", struck)):
             create_topic(admin(p.east), NewTopic(name, 1, replica_assignment=[[node["id"]]]))
         write(p.east, "other", ["before"])
         await_zero_loss(p)
+        check_power_loss_in_a_stop(p, sound, struck)
         p.act("stop", f"east/{struck['id']}")
         p.lag()
         need(acknowledged(p.east, "other", 60), "a broker that stopped in order kept the link from degrading")

@@ -79,7 +79,7 @@ final class ShortLogs {
         return Optional.empty();
     }
 
-    /** Kafka syncs its logs at an orderly stop, and keeps that mark until the broker registers again. */
+    /** {@code OrderlyStop} syncs such a replica first. Kafka keeps the mark until the broker registers again. */
     private boolean stoppedInOrder(PartitionRegistration state) {
         return IntStream.concat(IntStream.of(state.isr), IntStream.of(state.elr))
                 .mapToObj(broker.view().image().cluster()::broker)
