@@ -2,10 +2,12 @@ package io.twinlog;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.annotation.JsonValue;
 import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import io.twinlog.core.Call;
 import java.io.IOException;
+import java.lang.reflect.Method;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
@@ -66,11 +68,24 @@ class ProtocolTest {
         }
         if (is instanceof Class<?> type && released.containsKey(was)) {
             if (compared.add(List.of(was, type))) {
-                released.get(was).forEach(member -> compareMember(path, member, type));
+                released.get(was).forEach(member -> compareMember(path, member, onTheWire(type)));
             }
         } else if (!(is instanceof Class<?> type && type.getSimpleName().equals(was))) {
             lost.add(path + " was " + was + " and is " + is);
         }
+    }
+
+    /** The methods of the agent's types name classes of the broker, which are not on this path. */
+    private static Class<?> onTheWire(Class<?> type) {
+        if (!type.getName().startsWith("io.twinlog.core.")) {
+            return type;
+        }
+
+        return Stream.of(type.getDeclaredMethods())
+                .filter(method -> method.isAnnotationPresent(JsonValue.class))
+                .<Class<?>>map(Method::getReturnType)
+                .findAny()
+                .orElse(type);
     }
 
     private void compareMember(String path, String member, Class<?> type) {

@@ -7,13 +7,11 @@ import io.twinlog.agent.broker.Openings;
 import io.twinlog.agent.mirror.Mirror;
 import io.twinlog.core.NoAnswer;
 import io.twinlog.core.call.Loop;
-import io.twinlog.core.link.Cuts;
+import io.twinlog.core.link.Ending;
 import io.twinlog.core.link.EpochBands;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.Mark;
-import io.twinlog.core.link.Order;
 import io.twinlog.core.link.PartitionId;
-import io.twinlog.core.link.Phase;
 import io.twinlog.core.link.Position;
 import io.twinlog.core.link.Shadow;
 import io.twinlog.core.point.CommitTrail.Kept;
@@ -99,10 +97,7 @@ final class ReplicaCoverage implements Coverage {
 
     @Override
     public boolean keepsAll(Link link) {
-        Order order = link.state().order();
-        return link.phase() == Phase.PROMOTING
-                ? order != null && order.abortsOpen()
-                : broker.view().cuts(link).filter(Cuts::keepsAll).isPresent();
+        return broker.view().ends(link, Ending.LOSSLESS_FAILOVER::equals);
     }
 
     @Override

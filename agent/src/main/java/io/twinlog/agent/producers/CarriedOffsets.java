@@ -4,6 +4,7 @@ import io.twinlog.agent.broker.Broker;
 import io.twinlog.core.Futures;
 import io.twinlog.core.NoAnswer;
 import io.twinlog.core.call.Address;
+import io.twinlog.core.link.Ending;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.Shadow;
 import io.twinlog.core.mirror.StaleShadows;
@@ -52,7 +53,9 @@ public final class CarriedOffsets {
     static Map<AbortedTransaction, Set<Fate>> fates(Broker broker, List<AbortedTransaction> open) {
         Map<AbortedTransaction, Set<Fate>> fates = new HashMap<>();
         for (Link link : broker.links()) {
-            if (link.state().inOffice() && broker.view().abortsOpen(link) && !hasStaleShadow(broker, link)) {
+            if (link.state().inOffice()
+                    && broker.view().ends(link, Ending::coordinatorsAbort)
+                    && !hasStaleShadow(broker, link)) {
                 judge(broker, link, open, fates);
             }
         }

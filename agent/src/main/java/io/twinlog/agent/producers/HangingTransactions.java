@@ -12,7 +12,6 @@ import io.twinlog.core.Call;
 import io.twinlog.core.Futures;
 import io.twinlog.core.NoAnswer;
 import io.twinlog.core.call.Address;
-import io.twinlog.core.link.Cuts;
 import io.twinlog.core.link.Internal;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkVersion;
@@ -160,7 +159,7 @@ public final class HangingTransactions {
     /** 0 if there is none. */
     private static long losslessCut(LinkView view, Link link, UnifiedLog log) {
         return view.cuts(link)
-                .filter(Cuts::abortsOpen)
+                .filter(cuts -> cuts.ending().coordinatorsAbort())
                 .map(cuts -> cuts.positions().get(LinkView.id(log)))
                 .map(Position::offset)
                 .orElse(0L);
@@ -201,7 +200,7 @@ public final class HangingTransactions {
 
     private Map<AbortedTransaction, Leader> stillOpen(LinkView view, Link link, Predicate<TopicPartition> in) {
         Map<AbortedTransaction, Leader> open = new HashMap<>();
-        if (view.cuts(link).filter(Cuts::abortsOpen).isPresent()) {
+        if (view.cuts(link).filter(cuts -> cuts.ending().coordinatorsAbort()).isPresent()) {
             for (Leader leader : Leader.of(broker, link)) {
                 leader.shared(
                         () -> in.test(leader.name()),

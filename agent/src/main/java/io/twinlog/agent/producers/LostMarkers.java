@@ -13,7 +13,6 @@ import io.twinlog.agent.log.Losses;
 import io.twinlog.agent.mirror.writer.LostTails;
 import io.twinlog.core.Futures;
 import io.twinlog.core.NoAnswer;
-import io.twinlog.core.link.Cuts;
 import io.twinlog.core.link.EpochBands;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.Shadow;
@@ -228,7 +227,10 @@ public final class LostMarkers {
     /** The first leader epoch since a switchover brought a topic here; -1 if none did. */
     private static int switchoverEpoch(LinkView view, TopicPartition partition) {
         Link link = view.linkOfTopic(partition.topic());
-        return link != null && view.cuts(link).filter(Cuts::carriesOpen).isPresent()
+        return link != null
+                        && view.cuts(link)
+                                .filter(cuts -> cuts.ending().carriesOpen())
+                                .isPresent()
                 ? EpochBands.firstEpoch(link.generation())
                 : -1;
     }

@@ -8,6 +8,7 @@ import io.twinlog.agent.log.ShortShadows;
 import io.twinlog.agent.producers.ShadowedIds.Logged;
 import io.twinlog.agent.records.ShadowEnds;
 import io.twinlog.core.NoAnswer;
+import io.twinlog.core.link.Cuts;
 import io.twinlog.core.link.EpochBands;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.PartitionId;
@@ -46,7 +47,7 @@ final class Settlement {
     private final Broker broker;
     private final Link link;
     private final Shard shard;
-    private final Terms terms;
+    private final Cuts terms;
     private final Function<Link, ShadowedIds> shadows;
     private final Coverage coverage;
     private final PartitionId partition;
@@ -60,7 +61,7 @@ final class Settlement {
     /** By ID, the latest record that another link's promotion has already taken into account. */
     private final Map<String, Logged> settled = new HashMap<>();
 
-    Settlement(Broker broker, Link link, Shard shard, Terms terms, Function<Link, ShadowedIds> shadows) {
+    Settlement(Broker broker, Link link, Shard shard, Cuts terms, Function<Link, ShadowedIds> shadows) {
         this.broker = broker;
         this.link = link;
         this.shard = shard;
@@ -112,7 +113,7 @@ final class Settlement {
                 .forEach(entry -> names.add(entry.name()));
         shard.replace(names, (name, ours) -> {
             Logged own = theirs.ids().get(name);
-            Entry last = own == null || !terms.keepsTransactions() ? null : atFinalPoint(own);
+            Entry last = own == null || terms.ending().leadersAbort() ? null : atFinalPoint(own);
             if (last != null && last.unfinished() != null) {
                 return crossed(ours, last, exact);
             }
@@ -127,7 +128,7 @@ final class Settlement {
             return mayReplace(ours) ? carried(succession, ours, newest) : null;
         });
         return theirs.entries()
-                .filter(entry -> terms.abortsOpen() && entry.isToAbort())
+                .filter(entry -> terms.ending().coordinatorsAbort() && entry.isToAbort())
                 .map(entry -> entry.id().producerId())
                 .collect(Collectors.toSet());
     }
@@ -165,7 +166,7 @@ final class Settlement {
         boolean promoted = !other.phase().mirrors();
         boolean counted =
                 judge(other).blind() || (other.phase().writerSide() && !Settled.isOwed(broker, other, shard.index));
-        if (!terms.lossy() && !terms.abortsOpen() && !promoted && !counted) {
+        if (!terms.lossy() && !terms.ending().coordinatorsAbort() && !promoted && !counted) {
             return;
         }
         read(other, promoted).forEach((name, logged) -> {
@@ -207,11 +208,11 @@ final class Settlement {
     }
 
     private Judge judge(Link other) {
-        return judge(other, Terms.of(broker.view(), other));
+        return judge(other, broker.view().promotion(other).orElse(null));
     }
 
     /** @param cut null for a standby */
-    private Judge judge(Link of, @Nullable Terms cut) {
+    private Judge judge(Link of, @Nullable Cuts cut) {
         UUID id = of.spec().id();
         Predicate<Sighting> commitCovered =
                 seen -> coverage.coversCommit(of, partition, seen.id().producerId(), seen.offset(), seen.leaderEpoch());
@@ -222,9 +223,14 @@ final class Settlement {
         if (cut.lossy()) {
             return new Judge(id, Stage.FAILED_OVER, blind, commitCovered, cut.abortedProducers());
         }
-        Predicate<Sighting> kept =
-                seen -> cut.keepsTransactions() || coverage.covers(of, partition, seen.offset(), seen.leaderEpoch());
-        return new Judge(id, Stage.SWITCHED_OVER, blind, kept, cut.abortedProducers());
+        Predicate<Sighting> kept = seen ->
+                !cut.ending().leadersAbort() || coverage.covers(of, partition, seen.offset(), seen.leaderEpoch());
+        return new Judge(
+                id,
+                Stage.SWITCHED_OVER,
+                blind,
+                kept,
+                cut.ending().coordinatorsAbort() ? Set.of() : cut.abortedProducers());
     }
 
     /** Whether the link's point is of the other cluster's last generation. */
@@ -239,7 +245,7 @@ final class Settlement {
     private @Nullable Entry carried(Succession succession, @Nullable Entry ours, @Nullable Logged logged) {
         if (logged != null && (ours == null || succession.prefers(logged.sighting(), wasSettled(logged), ours.id()))) {
             Entry theirs = logged.entry();
-            return terms.keepsTransactions() && theirs.unfinished() != null
+            return !terms.ending().leadersAbort() && theirs.unfinished() != null
                     ? null
                     : kept(theirs.with(succession.adopt(logged.sighting(), theirs.surelyHeard())));
         }
@@ -271,7 +277,7 @@ final class Settlement {
         if (!theirs.belongsTo(link, broker.view()) || (ours != null && !yields(ours, theirs))) {
             return null;
         }
-        if (terms.abortsOpen()) {
+        if (terms.ending().coordinatorsAbort()) {
             return theirs.interrupted();
         }
         // A shadow that has lost records may not name all its partitions.
@@ -320,7 +326,10 @@ final class Settlement {
 
     /** Another link's lossy failover has closed the ID in case it was used, and a switchover's whole shadow shows that it never was. */
     private boolean hasOnlyStarted(Succession succession, Entry ours, Logged theirs) {
-        return first && !terms.abortsOpen() && !terms.takenBack() && succession.reopens(theirs.sighting(), ours.id());
+        return first
+                && !terms.ending().coordinatorsAbort()
+                && !terms.takenBack()
+                && succession.reopens(theirs.sighting(), ours.id());
     }
 
     /** A standby of some topics lets any ID start. One that did nothing more has been succeeded if the link's writer used it later. */

@@ -74,7 +74,9 @@ public final class AbortedParts {
     }
 
     private static Optional<Cuts> cuts(LinkView view, Link link) {
-        return link.state().inOffice() ? view.cuts(link).filter(cuts -> !cuts.carriesOpen()) : Optional.empty();
+        return link.state().inOffice()
+                ? view.cuts(link).filter(cuts -> !cuts.ending().carriesOpen())
+                : Optional.empty();
     }
 
     /** Blocks. */

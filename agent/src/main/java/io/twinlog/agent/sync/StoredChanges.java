@@ -12,6 +12,7 @@ import io.twinlog.core.Call;
 import io.twinlog.core.Futures;
 import io.twinlog.core.NoAnswer;
 import io.twinlog.core.call.Address;
+import io.twinlog.core.link.Ending;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkVersion;
 import io.twinlog.core.link.PartitionId;
@@ -143,7 +144,8 @@ final class StoredChanges {
     private static boolean wasHandedOver(LinkView view, Link link, int generation) {
         return link.state().inOffice()
                 && view.cuts(link)
-                        .filter(cuts -> cuts.generation() == generation + 1 && !cuts.lossy() && !cuts.keepsAll())
+                        .filter(cuts -> cuts.generation() == generation + 1
+                                && (cuts.ending().isSwitchover() || cuts.ending() == Ending.RESUMPTION))
                         .isPresent();
     }
 

@@ -9,6 +9,7 @@ import io.twinlog.core.link.Cuts;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.Order;
 import io.twinlog.core.link.PartitionId;
+import io.twinlog.core.link.Positions;
 import io.twinlog.core.report.FlipReport;
 import io.twinlog.core.sync.Names;
 import java.util.HashSet;
@@ -45,7 +46,8 @@ final class DryRuns {
                     int generation = link.generation() + 1;
                     FlipReport report =
                             Reports.of(link, order, generation, true, lossy ? found : new Findings(), Map.of());
-                    Cuts cuts = found.toCuts(generation, lossy, order.keepsTransactions(), false, partitions);
+                    Cuts cuts = found.toCuts(
+                            new Cuts(generation, order.ending(false), Positions.NONE, partitions), partitions);
                     return done(Reports.withCuts(report, cuts, site.cluster.topics(link.name())));
                 });
     }

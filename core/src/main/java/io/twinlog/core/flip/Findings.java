@@ -134,21 +134,16 @@ final class Findings {
     }
 
     /** The cuts so far. The rest of the partitions are pending. */
-    Cuts toCuts(
-            int generation, boolean lossy, boolean keepsTransactions, boolean takenBack, Set<PartitionId> partitions) {
+    Cuts toCuts(Cuts begun, Set<PartitionId> partitions) {
         if (deletedEarly) {
             // A late cut replaces this, and so knows that its start counts.
             uncut(partitions).forEach(pending -> starts.putIfAbsent(pending, new Position(0, -1)));
         }
-        return new Cuts(
-                generation,
-                lossy,
+        return begun.at(
                 new Positions(new HashMap<>(cuts)),
                 uncut(partitions),
                 aborted.stream().map(AbortedTransaction::producerId).collect(Collectors.toSet()),
-                keepsTransactions,
-                takenBack,
-                lossy ? new Positions(new HashMap<>(starts)) : Positions.NONE);
+                begun.lossy() ? new Positions(new HashMap<>(starts)) : Positions.NONE);
     }
 
     /** What must be looked at again after the opening. */
@@ -159,12 +154,11 @@ final class Findings {
     }
 
     /** As {@link #toCuts}, where coordinators abort. The leaders name each open transaction, but some of those were decided. */
-    Cuts toEnds(int generation, Set<Long> aborting, Set<PartitionId> partitions, boolean handedOver) {
+    Cuts toEnds(Cuts begun, Set<Long> aborting, Set<PartitionId> partitions) {
         aborted.addAll(unjudged);
         unjudged.clear();
         aborted.stream().filter(open -> !outcomes.aborts(open, aborting)).forEach(unjudged::add);
         aborted.removeAll(unjudged);
-        return Cuts.atEnds(
-                generation, new Positions(new HashMap<>(cuts)), uncut(partitions), Set.copyOf(aborting), handedOver);
+        return begun.at(new Positions(new HashMap<>(cuts)), uncut(partitions), Set.copyOf(aborting), Positions.NONE);
     }
 }

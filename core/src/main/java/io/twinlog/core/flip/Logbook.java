@@ -121,7 +121,7 @@ final class Logbook {
 
     /** Comes between the cuts and the report. */
     Logbook unjudged(Cuts cuts, Set<AbortedTransaction> open, Outcomes outcomes) {
-        if (cuts.abortsOpen()) {
+        if (cuts.ending().coordinatorsAbort()) {
             attachments.put(Outcomes.KEY, Json.write(new Outcomes.Stored(cuts.generation(), open.isEmpty(), outcomes)));
             cutsFollow |= !open.isEmpty();
             attachments.put(Unjudged.KEY, open.isEmpty() ? "" : Json.write(new Unjudged(cuts.generation(), open)));

@@ -10,10 +10,10 @@ import io.twinlog.core.call.LeaseCalls;
 import io.twinlog.core.call.Steps;
 import io.twinlog.core.lease.LeaseRules;
 import io.twinlog.core.link.Cuts;
+import io.twinlog.core.link.Ending;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.Order;
 import io.twinlog.core.link.PartitionId;
-import io.twinlog.core.link.Positions;
 import io.twinlog.core.link.ShrunkCopies;
 import io.twinlog.core.producers.Outcomes;
 import io.twinlog.core.producers.Settled;
@@ -61,7 +61,7 @@ final class Promotion {
     CompletableFuture<Link> run(Order order) {
         job.timeline.reached("promoting");
         boolean failover = order.kind() == FlipReport.Kind.FAILOVER;
-        int generation = link.generation() + 1;
+        Cuts begun = Cuts.begun(link);
         CompletableFuture<Done> fenced = failover ? outlastLeases(order) : completedFuture(Done.DONE);
         CompletableFuture<Done> gaps = failover ? found.readGaps(job.site, link) : completedFuture(Done.DONE);
         if (failover) {
@@ -71,18 +71,22 @@ final class Promotion {
         CompletableFuture<Done> patience = job.sleep(PATIENCE)
                 .thenCompose(
                         least -> fenced.applyToEither(job.sleep(LIMIT.minus(PATIENCE.multipliedBy(2))), done -> done));
-        return (link.state().abortsOpen() ? settleAborting(order, patience) : cutAndSettle(order, patience, gaps))
-                .thenCompose(cuts -> durable(cuts, order, null))
+        return (begun.ending().coordinatorsAbort()
+                        ? settleAborting(begun, patience)
+                        : cutAndSettle(begun, patience, gaps))
+                .thenCompose(cuts -> durable(cuts, null))
                 .thenCompose(cuts -> {
                     job.doing(fenced.isDone() ? "opening" : awaited(order));
-                    FlipReport report = Reports.of(link, order, generation, false, found, Map.of());
+                    FlipReport report = Reports.of(link, order, cuts.generation(), false, found, Map.of());
                     return commit(Transitions.open(link), cuts, report, fenced.thenApply(safe -> job.timeline.whole()));
                 });
     }
 
     private CompletableFuture<Cuts> cutAndSettle(
-            Order order, CompletableFuture<Done> patience, CompletableFuture<Done> gaps) {
-        Optional<CompletableFuture<Cuts>> settling = settleAhead(order);
+            Cuts begun, CompletableFuture<Done> patience, CompletableFuture<Done> gaps) {
+        // A switchover that aborts nothing cuts each log at its end, so the coordinators need not wait for the leaders.
+        Optional<CompletableFuture<Cuts>> settling =
+                begun.ending() == Ending.SWITCHOVER ? Optional.of(settlePhase(begun)) : Optional.empty();
         return cutPhase(patience)
                 .thenCompose(cut -> found.starts.isEmpty()
                                 && found.uncut(Rounds.partitions(job.site, link))
@@ -90,41 +94,25 @@ final class Promotion {
                         ? completedFuture(Done.DONE)
                         : gaps)
                 .thenRun(() -> found.keepStartsThatRanAhead(job.site.cluster.topics(link.name()), Set.of()))
-                .thenApply(cut -> found.toCuts(
-                        link.generation() + 1,
-                        order.kind() == FlipReport.Kind.FAILOVER && !order.resumes(),
-                        order.keepsTransactions(),
-                        order.takesBack(),
-                        Rounds.partitions(job.site, link)))
-                .thenCompose(cuts -> settling.isEmpty()
-                        ? settlePhase(cuts, order)
-                        : settling.get().thenApply(settled -> cuts));
+                .thenApply(cut -> found.toCuts(begun, Rounds.partitions(job.site, link)))
+                .thenCompose(cuts ->
+                        settling.isEmpty() ? settlePhase(cuts) : settling.get().thenApply(settled -> cuts));
     }
 
     /** Each log is cut at its end, so the coordinators need not wait for the leaders. */
-    private CompletableFuture<Cuts> settleAborting(Order order, CompletableFuture<Done> patience) {
-        boolean handedOver = order.kind() == FlipReport.Kind.SWITCHOVER;
-        int generation = link.generation() + 1;
-        return settlePhase(Cuts.atEnds(generation, Positions.NONE, Set.of(), Set.of(), handedOver), order)
+    private CompletableFuture<Cuts> settleAborting(Cuts begun, CompletableFuture<Done> patience) {
+        return settlePhase(begun)
                 .thenCombine(cutPhase(patience), (settled, cut) -> cut)
                 .thenCompose(cut -> OutcomeSearch.attempt(job.site, link, found, transactionsSettled))
-                .thenApply(judged -> found.toEnds(generation, aborting, Rounds.partitions(job.site, link), handedOver));
+                .thenApply(judged -> found.toEnds(begun, aborting, Rounds.partitions(job.site, link)));
     }
 
     private CompletableFuture<Done> cutPhase(CompletableFuture<Done> patience) {
         return job.phase("cut", "cutting the partitions", () -> briefly(patience, this::cutRest));
     }
 
-    /** A switchover that aborts nothing cuts each log at its end, so the coordinators need not wait for the leaders. */
-    private Optional<CompletableFuture<Cuts>> settleAhead(Order order) {
-        return order.kind() == FlipReport.Kind.SWITCHOVER && order.keepsTransactions()
-                ? Optional.of(settlePhase(
-                        new Cuts(link.generation() + 1, false, Positions.NONE, Set.of(), Set.of(), true), order))
-                : Optional.empty();
-    }
-
-    private CompletableFuture<Cuts> settlePhase(Cuts cuts, Order order) {
-        return job.phase("settle", "settling groups and transactions", () -> settle(cuts, order));
+    private CompletableFuture<Cuts> settlePhase(Cuts cuts) {
+        return job.phase("settle", "settling groups and transactions", () -> settle(cuts));
     }
 
     /**
@@ -142,7 +130,7 @@ final class Promotion {
         Unjudged.of(job.site, link).ifPresent(stored -> found.aborted.addAll(stored.open()));
         return (earlier.pending().isEmpty() ? awaitCoordinators(earlier) : job.retry(() -> cutPending(earlier)))
                 .thenCompose(cuts -> settleGroups(cuts)
-                        .thenCompose(settled -> durable(cuts, order, earlier.pending()))
+                        .thenCompose(settled -> durable(cuts, earlier.pending()))
                         .thenCompose(synced -> commit(
                                 Transitions.cutLate(link),
                                 cuts,
@@ -151,10 +139,10 @@ final class Promotion {
     }
 
     /** After a switchover the old writer is the standby, and a log that may have lost its end is compared with that. */
-    private CompletableFuture<Cuts> durable(Cuts cuts, Order order, @Nullable Set<PartitionId> only) {
-        return order.kind() == FlipReport.Kind.FAILOVER
-                ? new DurableCuts(job, stragglers, leaders, only).make().thenApply(synced -> cuts)
-                : completedFuture(cuts);
+    private CompletableFuture<Cuts> durable(Cuts cuts, @Nullable Set<PartitionId> only) {
+        return cuts.ending().isSwitchover()
+                ? completedFuture(cuts)
+                : new DurableCuts(job, stragglers, leaders, only).make().thenApply(synced -> cuts);
     }
 
     /**
@@ -208,7 +196,7 @@ final class Promotion {
         transactionsSettled = !Settled.isOwed(job.site.cluster, link);
         aborting.addAll(earlier.abortedProducers());
         aborting.addAll(Settled.abortedLate(job.site.cluster, link));
-        return found.toEnds(earlier.generation(), aborting, pending, earlier.handedOver());
+        return found.toEnds(earlier, aborting, pending);
     }
 
     /** Fails unless there is progress. A pending partition whose topic was deleted needs no cut. */
@@ -219,19 +207,17 @@ final class Promotion {
         return cut(pending, pending, Site.LONG.dividedBy(3))
                 .exceptionally(some -> Done.DONE)
                 .thenCompose(cut -> OutcomeSearch.attempt(
-                        job.site, link, found, earlier.abortsOpen() && !Settled.isOwed(job.site.cluster, link)))
+                        job.site,
+                        link,
+                        found,
+                        earlier.ending().coordinatorsAbort() && !Settled.isOwed(job.site.cluster, link)))
                 .thenApply(judged -> {
                     found.keepStartsThatRanAhead(
                             job.site.cluster.topics(link.name()),
                             earlier.starts().byPartition().keySet());
-                    Cuts cuts = earlier.abortsOpen()
+                    Cuts cuts = earlier.ending().coordinatorsAbort()
                             ? lateEnds(earlier, pending)
-                            : found.toCuts(
-                                    earlier.generation(),
-                                    earlier.lossy(),
-                                    earlier.keepsTransactions(),
-                                    earlier.takenBack(),
-                                    pending);
+                            : found.toCuts(earlier, pending);
                     if (cuts.pending().equals(earlier.pending())) {
                         throw new NoAnswer(cuts.pending().size() + " partitions cannot be cut yet");
                     }
@@ -258,13 +244,13 @@ final class Promotion {
     }
 
     /** The coordinators of a cluster that resumes still have their transactions, and the shadow is out of date. */
-    private CompletableFuture<Cuts> settle(Cuts cuts, Order order) {
-        if (order.resumes()) {
+    private CompletableFuture<Cuts> settle(Cuts cuts) {
+        if (cuts.ending() == Ending.RESUMPTION) {
             transactionsSettled = true;
             return settleGroups(cuts).thenApply(settled -> cuts);
         }
         Steps.SettleTransactions transactions = new Steps.SettleTransactions(
-                link.at(), cuts.lossy(), cuts.abortedProducers(), cuts.keepsTransactions());
+                link.at(), cuts.lossy(), cuts.abortedProducers(), !cuts.ending().leadersAbort());
         IntFunction<CompletableFuture<Steps.Coordinated>> ask =
                 id -> toEach(transactions, Site.LONG).apply(id).thenApply(answer -> {
                     aborting.addAll(answer.aborting());
@@ -278,7 +264,7 @@ final class Promotion {
             return all;
         });
         return settleGroups(cuts).thenCombine(briefly(job.sleep(PATIENCE), noted), (one, other) -> {
-            transactionsWait = cuts.keepsTransactions() && !transactionsSettled;
+            transactionsWait = !cuts.ending().leadersAbort() && !transactionsSettled;
             return cuts;
         });
     }

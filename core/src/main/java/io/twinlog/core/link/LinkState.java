@@ -120,17 +120,9 @@ public record LinkState(
         return justHandedOver() && order != null && order.kind() == FlipReport.Kind.FAILOVER;
     }
 
-    /**
-     * Whether this promotion leaves it to the coordinators to abort what is open. A synchronous switchover's leaders write no
-     * marker, since only a coordinator's waits until the old writer has the decision. See journal/stale-shadows.md.
-     */
-    public boolean abortsOpen() {
-        return phase == Phase.PROMOTING
-                && order != null
-                && (order.abortsOpen()
-                        || (order.kind() == FlipReport.Kind.SWITCHOVER
-                                && !order.keepsTransactions()
-                                && !protection.degraded()));
+    /** Null unless this cluster is being promoted. */
+    public @Nullable Ending ending() {
+        return phase == Phase.PROMOTING && order != null ? order.ending(!protection.degraded()) : null;
     }
 
     public boolean promotable() {

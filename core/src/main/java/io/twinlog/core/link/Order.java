@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param vouched whether the operator's word stands in for the witness and the arming
  * @param timeoutMs how long a switchover may pause writes
  * @param phaseMs the phases that the old writer timed before it handed over
- * @param keepsTransactions whether open transactions cross as they are; otherwise the cut aborts them
+ * @param keepsTransactions whether open transactions are to cross as they are; see {@link #ending}
  * @param fencedTerm in a handover, the term that the standby had when it held the final point; 0 before release 0.3.0
  * @param takesBack whether this failover promotes a cluster that has not followed since it last wrote, so that its own
  *     coordinators may know more than its shadows
@@ -117,9 +117,12 @@ public record Order(
         return kind == FlipReport.Kind.FAILOVER && keepsTransactions;
     }
 
-    /** Whether this failover keeps every log to its end, and leaves it to the coordinators to abort what is open. */
-    public boolean abortsOpen() {
-        return lossless && !resumes();
+    /** @param held whether the link's writer waits for its standby */
+    public Ending ending(boolean held) {
+        if (kind == FlipReport.Kind.FAILOVER) {
+            return resumes() ? Ending.RESUMPTION : lossless ? Ending.LOSSLESS_FAILOVER : Ending.LOSSY_FAILOVER;
+        }
+        return keepsTransactions ? Ending.SWITCHOVER : held ? Ending.ABORTING_SWITCHOVER : Ending.CUTTING_SWITCHOVER;
     }
 
     public Order fencedAt(int term) {

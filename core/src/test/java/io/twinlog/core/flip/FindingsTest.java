@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.twinlog.core.call.LocalCluster;
 import io.twinlog.core.call.Steps;
 import io.twinlog.core.link.Cuts;
+import io.twinlog.core.link.Ending;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Position;
 import io.twinlog.core.link.Positions;
@@ -33,12 +34,13 @@ class FindingsTest {
         Findings found = new Findings();
         found.add(new Steps.Cut(START, List.of(aborted, unheard), List.of()));
 
-        assertThat(found.toEnds(2, Set.of(1L), Set.of(CLOSED), false).abortedProducers())
+        assertThat(found.toEnds(begun(Ending.LOSSLESS_FAILOVER), Set.of(1L), Set.of(CLOSED))
+                        .abortedProducers())
                 .containsExactly(1L);
         assertThat(found.aborted).containsExactly(aborted);
         assertThat(found.unjudged).containsExactly(unheard);
 
-        found.toEnds(2, Set.of(1L, 2L), Set.of(CLOSED), false);
+        found.toEnds(begun(Ending.LOSSLESS_FAILOVER), Set.of(1L, 2L), Set.of(CLOSED));
         assertThat(found.aborted).containsExactly(aborted, unheard);
     }
 
@@ -47,13 +49,17 @@ class FindingsTest {
         Findings first = new Findings();
         first.add(new Steps.Gaps(List.of(), deletedEarly));
         first.keepStartsThatRanAhead(TOPICS, Set.of());
-        Cuts opened = first.toCuts(2, true, false, false, Set.of(CLOSED));
+        Cuts opened = first.toCuts(begun(Ending.LOSSY_FAILOVER), Set.of(CLOSED));
 
         Findings late = new Findings();
         late.gaps = first.gaps;
         Positions cut = new Positions(Map.of(CLOSED, new Position(100, 1)));
         late.add(new Steps.Cut(cut, List.of(), List.of(), Map.of(), START));
         late.keepStartsThatRanAhead(TOPICS, opened.starts().byPartition().keySet());
-        return late.toCuts(2, true, false, false, opened.pending());
+        return late.toCuts(begun(Ending.LOSSY_FAILOVER), opened.pending());
+    }
+
+    private static Cuts begun(Ending ending) {
+        return new Cuts(2, ending, Positions.NONE, Set.of());
     }
 }

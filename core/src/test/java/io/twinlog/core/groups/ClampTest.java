@@ -4,6 +4,7 @@ import static io.twinlog.core.groups.GroupLedgerTest.commit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.core.link.Cuts;
+import io.twinlog.core.link.Ending;
 import io.twinlog.core.link.EpochBands;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Position;
@@ -22,8 +23,9 @@ class ClampTest {
     private static final PartitionId NEVER_ARRIVED = new PartitionId(TOPIC, 2);
     private static final int EPOCH = EpochBands.firstEpoch(3);
     private static final Position END = new Position(900, EPOCH);
-    private static final Cuts CUTS = new Cuts(5, true, new Positions(Map.of(CUT, END)), Set.of(PENDING));
-    private static final Cuts LOSSLESS = new Cuts(5, false, Positions.NONE, Set.of());
+    private static final Cuts CUTS =
+            new Cuts(5, Ending.LOSSY_FAILOVER, new Positions(Map.of(CUT, END)), Set.of(PENDING));
+    private static final Cuts LOSSLESS = new Cuts(5, Ending.SWITCHOVER, Positions.NONE, Set.of());
     private static final WriterGroup.Members NOBODY = new WriterGroup.Members(Set.of(), false);
 
     private static WriterGroup.Cut<String> cut(String topic, PartitionId partition, long offset) {
@@ -108,7 +110,10 @@ class ClampTest {
         Slot empty = new Slot("linked", 1);
         Slot written = new Slot("linked", 2);
         Cuts cuts = new Cuts(
-                5, true, new Positions(Map.of(CUT, END, PENDING, new Position(0, -1), NEVER_ARRIVED, END)), Set.of());
+                5,
+                Ending.LOSSY_FAILOVER,
+                new Positions(Map.of(CUT, END, PENDING, new Position(0, -1), NEVER_ARRIVED, END)),
+                Set.of());
 
         var kept = cut(cuts, false, new WriterGroup.Members(Set.of(empty, written), false), commit(5, EPOCH))
                 .kept();
@@ -158,7 +163,10 @@ class ClampTest {
         GroupMark failedOver = GroupMark.settled(CUTS, null, null, 1000);
 
         GroupMark switched = GroupMark.settled(
-                new Cuts(6, false, Positions.NONE, Set.of()), GroupMark.of(failedOver.toCommit(1000)), null, 2000);
+                new Cuts(6, Ending.SWITCHOVER, Positions.NONE, Set.of()),
+                GroupMark.of(failedOver.toCommit(1000)),
+                null,
+                2000);
 
         assertThat(switched).isEqualTo(new GroupMark(true, 6, new GroupMark.Failover(5, 1000)));
     }
@@ -168,7 +176,7 @@ class ClampTest {
         GroupMark theirs = new GroupMark(true, 4, new GroupMark.Failover(2, 500));
         GroupMark own = GroupMark.settled(CUTS, theirs, null, 1000);
 
-        GroupMark back = GroupMark.settled(new Cuts(7, false, Positions.NONE, Set.of()), theirs, own, 2000);
+        GroupMark back = GroupMark.settled(new Cuts(7, Ending.SWITCHOVER, Positions.NONE, Set.of()), theirs, own, 2000);
 
         assertThat(back.failover()).isEqualTo(new GroupMark.Failover(5, 1000, 2));
     }

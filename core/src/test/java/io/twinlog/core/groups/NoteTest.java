@@ -3,6 +3,7 @@ package io.twinlog.core.groups;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.core.link.Cuts;
+import io.twinlog.core.link.Ending;
 import io.twinlog.core.link.Positions;
 import java.util.List;
 import java.util.Set;
@@ -29,7 +30,10 @@ class NoteTest {
         GroupMark mark = null;
         for (int generation = 1; generation <= 4; generation++) {
             mark = GroupMark.settled(
-                    new Cuts(generation, true, Positions.NONE, Set.of()), mark, null, generation * 1000L);
+                    new Cuts(generation, Ending.LOSSY_FAILOVER, Positions.NONE, Set.of()),
+                    mark,
+                    null,
+                    generation * 1000L);
             assertThat(mark.failover())
                     .extracting(GroupMark.Failover::firstMissed)
                     .isEqualTo(1);

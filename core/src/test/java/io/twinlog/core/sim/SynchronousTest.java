@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.core.call.Operator;
 import io.twinlog.core.call.SetFailoverPolicy;
+import io.twinlog.core.link.Ending;
 import io.twinlog.core.link.FailoverPolicy;
 import io.twinlog.core.link.FailoverPolicy.Mode;
 import io.twinlog.core.link.LinkMode;
@@ -361,7 +362,9 @@ class SynchronousTest extends SynchronousStories {
 
     private void awaitLosslessTakeBack() {
         runUntil(() -> world.east.link().phase() == Phase.PROMOTING);
-        assertThat(world.east.link().state().order()).matches(Order::abortsOpen).matches(Order::takesBack);
+        assertThat(world.east.link().state().order())
+                .matches(order -> order.ending(true) == Ending.LOSSLESS_FAILOVER)
+                .matches(Order::takesBack);
         runUntil(() -> world.east.brokers.stream().allMatch(SimBroker::acceptsWrites));
     }
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.twinlog.core.call.Envelope;
 import io.twinlog.core.call.Reply;
 import io.twinlog.core.link.Cuts;
+import io.twinlog.core.link.Ending;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Position;
@@ -33,7 +34,7 @@ class FormatsTest {
                     new PartitionId(new UUID(7, i / 100), i % 100),
                     new Position(random.nextLong(Long.MAX_VALUE), random.nextInt(1 << 30) - 1));
         }
-        return new Cuts(3, true, new Positions(positions), Set.of(new PartitionId(new UUID(1, 2), 3)));
+        return new Cuts(3, Ending.LOSSY_FAILOVER, new Positions(positions), Set.of(new PartitionId(new UUID(1, 2), 3)));
     }
 
     @Property(tries = 30, seed = "1")

@@ -3,6 +3,7 @@ package io.twinlog.core.sync;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.core.link.Cuts;
+import io.twinlog.core.link.Ending;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Position;
 import io.twinlog.core.link.Positions;
@@ -34,10 +35,11 @@ class LinkSizeTest {
             }
         }
         Positions all = new Positions(far);
-        assertThat(Json.write(new Cuts(2, true, all, Set.of(), Set.of(), false, false, all))
+        assertThat(Json.write(new Cuts(2, Ending.LOSSY_FAILOVER, false, all, Set.of(), Set.of(), all))
                         .length())
                 .isLessThan(ROOM);
-        assertThat(Json.write(new Cuts(2, true, Positions.NONE, far.keySet())).length())
+        assertThat(Json.write(new Cuts(2, Ending.LOSSY_FAILOVER, Positions.NONE, far.keySet()))
+                        .length())
                 .isLessThan(ROOM);
     }
 

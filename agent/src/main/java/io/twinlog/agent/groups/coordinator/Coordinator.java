@@ -6,6 +6,7 @@ import io.twinlog.agent.groups.ends.LostStarts;
 import io.twinlog.core.Futures;
 import io.twinlog.core.NoAnswer;
 import io.twinlog.core.groups.WriterGroup;
+import io.twinlog.core.link.Ending;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkSpec;
 import io.twinlog.core.link.Shadow;
@@ -85,8 +86,8 @@ public final class Coordinator {
         broker.service(Applications.class).note(link.id(), generation, groups);
     }
 
-    public boolean abortsOpen(Link now) {
-        return broker.view().abortsOpen(now);
+    public boolean endsByAborting(Link now) {
+        return broker.view().ends(now, Ending::coordinatorsAbort);
     }
 
     public boolean hasShareMembersOnStandby(Shard shard, String group) {

@@ -46,7 +46,7 @@ public final class OwnerlessOffsets {
         seen = new HashSet<>();
         for (Coordinator coordinator : coordinators) {
             Link link = coordinator.link(broker.view());
-            if (link == null || !coordinator.abortsOpen(link)) {
+            if (link == null || !coordinator.endsByAborting(link)) {
                 continue;
             }
             try {

@@ -97,7 +97,7 @@ public final class Settlement {
         Set<String> guests = reader.guests();
         boolean described = reader.describes(cuts.generation() - 1);
         Set<String> moving = moving();
-        if (described || !cuts.keepsTransactions()) {
+        if (described || cuts.ending().leadersAbort()) {
             clear(moving, guests);
         }
         if (described) {
@@ -125,7 +125,7 @@ public final class Settlement {
             } else {
                 LOG.warn("An offsets shadow of link {} is not whole, so its groups' members will rejoin", link.name());
             }
-            if (cuts.keepsTransactions()) {
+            if (!cuts.ending().leadersAbort()) {
                 installOpenOffsets(link);
             }
         } else {
@@ -275,7 +275,7 @@ public final class Settlement {
                     .filter(offset -> shard.covers(offset.group()) && shard.covers(offset.slot()))
                     .toList());
             OpenOffsets.install(coordinator, linked, write -> unlessOpen(Done.DONE, write));
-            if (coordinator.abortsOpen(link)) {
+            if (coordinator.endsByAborting(link)) {
                 ending.installed(linked);
             }
         }

@@ -27,10 +27,9 @@ import io.twinlog.core.Futures;
 import io.twinlog.core.NoAnswer;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.call.Steps;
-import io.twinlog.core.link.Cuts;
+import io.twinlog.core.link.Ending;
 import io.twinlog.core.link.EpochBands;
 import io.twinlog.core.link.Link;
-import io.twinlog.core.link.Order;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Position;
 import io.twinlog.core.link.Positions;
@@ -287,7 +286,7 @@ public final class Cutter {
     private Optional<Suffix> finish(Link link, Leader leader, Optional<Suffix> suffix) {
         Map<Long, Integer> decided =
                 new HashMap<>(broker.service(ProducerNotes.class).commitsToComplete(link, leader.log()));
-        if (!keepsTransactions(link)) {
+        if (abortsOpen(link)) {
             unmarked(
                             link,
                             leader,
@@ -296,10 +295,10 @@ public final class Cutter {
         }
         boolean finished = leader.exclusive(() -> !isOpen(link, leader), () -> {
             suffix.ifPresent(range -> leader.truncate(range.suffixStart()));
-            if (keepsTransactions(link) || broker.view().abortsOpen(link)) {
+            if (!abortsOpen(link) || broker.view().ends(link, Ending::coordinatorsAbort)) {
                 ConfirmedStarts.take(broker.view(), link, leader);
             }
-            if (!keepsTransactions(link)) {
+            if (abortsOpen(link)) {
                 leader.endBelow(
                         Logs.lineage(leader.log()).startOfBand(link.state().localBand()), decided);
             }
@@ -314,13 +313,11 @@ public final class Cutter {
         return DroppedMarkers.toCommit(broker.view(), broker.service(Coverage.class), link, leader.log(), cut);
     }
 
-    /** The order decides until the link opens, and the stored cuts after that. A copy that leaves its link keeps none. */
-    private boolean keepsTransactions(Link link) {
-        if (link.phase().writerSide()) {
-            return broker.view().cuts(link).map(Cuts::keepsTransactions).orElse(false);
-        }
-        Order order = link.state().order();
-        return !link.state().releasing() && order != null && (order.keepsTransactions() || order.lossless());
+    /** A copy that leaves its link keeps no transaction. */
+    private boolean abortsOpen(Link link) {
+        return link.state().releasing()
+                || link.state().ending() == Ending.ABORTING_SWITCHOVER
+                || !broker.view().ends(link, ending -> !ending.leadersAbort());
     }
 
     /** Until the whole ISR has the cut, a new leader could bring the suffix back or end lower. */
@@ -373,7 +370,7 @@ public final class Cutter {
                 leader.openBelow(cut)
                         .forEach(open -> aborted.add(
                                 leader.aborted(open.producerId(), open.producerEpoch(), open.currentTxnStartOffset())));
-            } else if (cut < lineage.end() && !keepsTransactions(link)) {
+            } else if (cut < lineage.end() && abortsOpen(link)) {
                 Map<Long, Integer> producerEpochs = new HashMap<>();
                 log.activeProducers()
                         .forEach(producer -> producerEpochs.put(producer.producerId(), producer.producerEpoch()));

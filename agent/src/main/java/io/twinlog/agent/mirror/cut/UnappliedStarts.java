@@ -6,8 +6,8 @@ import io.twinlog.agent.mirror.copy.Copy;
 import io.twinlog.agent.mirror.cut.ConfirmedStarts.Confirmed;
 import io.twinlog.core.Call;
 import io.twinlog.core.call.Address;
+import io.twinlog.core.link.Ending;
 import io.twinlog.core.link.Link;
-import io.twinlog.core.link.Order;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Phase;
 import io.twinlog.core.link.Positions;
@@ -50,8 +50,7 @@ public final class UnappliedStarts {
 
     /** Blocks. A switchover's fence refuses the requests that were waiting for this cluster's word. */
     static void beforeCut(Broker broker, Link link, List<Leader> leaders) {
-        Order order = link.state().order();
-        if (link.phase() == Phase.PROMOTING && order != null && order.keepsTransactions() && !order.takesBack()) {
+        if (link.state().ending() == Ending.SWITCHOVER) {
             review(broker, link, leaders.stream());
         }
     }

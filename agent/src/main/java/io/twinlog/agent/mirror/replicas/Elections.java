@@ -162,7 +162,7 @@ public final class Elections {
         }
         Lineage lineage = Logs.lineage(log);
         long end = Math.min(cut.offset(), lineage.startOfBand(link.generation()));
-        if (!cuts.keepsTransactions()) {
+        if (cuts.ending().leadersAbort()) {
             return end;
         }
         // A switchover aborts nothing, but a replica that missed it may have missed the failover before it too.

@@ -94,7 +94,7 @@ public final class LoneWriters implements Component {
     }
 
     private Stream<UnifiedLog> missed(LinkView view, Link link) {
-        return view.cuts(link).filter(cuts -> cuts.lossy() || cuts.keepsAll() || cuts.takenBack()).stream()
+        return view.cuts(link).filter(cuts -> !cuts.ending().isSwitchover()).stream()
                 .flatMap(cuts -> SyncedLogs.ofTopics(broker, view, link).filter(log -> {
                     Position cut = cuts.positions().get(LinkView.id(log));
                     return cut != null && log.recoveryPoint() < Math.min(cut.offset(), log.logEndOffset());

@@ -8,6 +8,7 @@ import io.twinlog.agent.fence.FencedWriter;
 import io.twinlog.agent.fence.Staging;
 import io.twinlog.agent.groups.coordinator.StoredOffsets;
 import io.twinlog.core.link.Cuts;
+import io.twinlog.core.link.Ending;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkState;
 import io.twinlog.core.link.NameFilter;
@@ -65,7 +66,7 @@ class LateStartsTest {
     }
 
     private static void open(FencedWriter writer, Set<PartitionId> pending, Positions starts) {
-        Cuts cuts = new Cuts(2, true, Positions.NONE, pending, Set.of(), false, false, starts);
+        Cuts cuts = new Cuts(2, Ending.LOSSY_FAILOVER, false, Positions.NONE, pending, Set.of(), starts);
         Link link = new Link(writer.node.broker.links().get(0).spec(), new LinkState(2, Phase.WRITING, 2));
         writer.node.see(link, Map.of(Cuts.KEY, Json.write(cuts)));
         Staging.lead(writer, TOPIC, 0);

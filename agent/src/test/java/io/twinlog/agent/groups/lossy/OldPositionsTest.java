@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.twinlog.agent.broker.TestBroker;
 import io.twinlog.agent.fence.FencedWriter;
 import io.twinlog.core.link.Cuts;
+import io.twinlog.core.link.Ending;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.NameFilter;
 import io.twinlog.core.link.Positions;
@@ -24,7 +25,11 @@ class OldPositionsTest {
         assertThat(positions.justFailedOver()).isFalse();
 
         Link link = node.broker.links().get(0);
-        node.see(link, Map.of(Cuts.KEY, Json.write(new Cuts(link.generation(), true, Positions.NONE, Set.of()))));
+        node.see(
+                link,
+                Map.of(
+                        Cuts.KEY,
+                        Json.write(new Cuts(link.generation(), Ending.LOSSY_FAILOVER, Positions.NONE, Set.of()))));
 
         assertThat(positions.justFailedOver()).isTrue();
     }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.core.link.Cuts;
+import io.twinlog.core.link.Ending;
 import io.twinlog.core.link.EpochBands;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Position;
@@ -40,7 +41,7 @@ class DroppedSuffixesTest {
 
     @Test
     void aFailoversCutHoldsForEveryEarlierEpoch() {
-        Position suffix = DroppedSuffixes.cutBy(new Cuts(2, true, at(10, epoch(1)), Set.of()))
+        Position suffix = DroppedSuffixes.cutBy(new Cuts(2, Ending.LOSSY_FAILOVER, at(10, epoch(1)), Set.of()))
                 .get(ID);
 
         assertThat(DroppedSuffixes.isStillIn(log(20, epoch(1) + 7), suffix)).isTrue();
