@@ -1,5 +1,6 @@
 """A line that is too narrow slows the producers, and costs no protection: not for one batch that outlasts `--degrade-after`,
-nor for a burst. Once the link has been degraded, it returns although the producer offers several times the line's rate.
+nor for a burst. A marker that times out behind such a batch keeps its place in the log.
+Once the link has been degraded, it returns although the producer offers several times the line's rate.
 Nor does any one connection that stalls, in either direction, cost the protection."""
 
 import json
@@ -10,7 +11,9 @@ from pathlib import Path
 from confluent_kafka import Producer
 
 from lib import QUIET, main, need, pair, say, twinlog, until
+from markers import batches, segment
 from nodes import Writer, nodes
+from settling import Payer
 from synchronous import make_synchronous
 
 MB, RECORD = 1_000_000, 10_000
@@ -79,6 +82,20 @@ def stays_protected(p, flood, rate, total, size):
     need(not degraded, f"a standby that received bytes all the time degraded the link: {degraded}")
 
 
+def marker_keeps_its_place(p, flood):
+    payer, before = Payer(p.east, "payer", 1, "t"), stored(p)
+    payer.begin()
+    flood.offer(900_000, 900_000)
+    until(lambda: flood.is_waiting() and stored(p) > before + 900_000, "the batch in the log")
+    need(payer.finish(True) == 0 and payer.add("t") == 0, "the transaction did not end")
+    log = Path(nodes(p, "east")[0]["dir"], "node.log").read_text()
+    need("TimeoutException, retrying" in log, "inconclusive: the marker did not time out")
+    need(payer.finish(False) == 0 and payer.add("t") == 0, "the next transaction did not end")
+    need(payer.finish(False) == 0 and payer.add("t") == 0, "the last transaction did not end")
+    markers = sum(batch[22] & 0x20 != 0 for batch in batches(segment(p, "east", "t")))
+    need(markers == 3, f"three transactions left {markers} markers")
+
+
 def returns(p, flood):
     p.act("pause", "west")
     flood.offer(50 * MB)
@@ -104,6 +121,7 @@ def check():
         flood = Flood(p)
         stays_protected(p, flood, "2MB", 40 * MB, RECORD)
         stays_protected(p, flood, "100KB", 900_000, 900_000)
+        marker_keeps_its_place(p, flood)
         p.act("slow", "east", "--to", "west", "--rate", "2MB")
         returns(p, flood)
         return "the link stayed protected on a full line, and returned under its load"

@@ -44,8 +44,8 @@ final class HeldWrites {
     }
 
     /**
-     * A coordinator sends a broker few requests of markers at a time, and repeats those that time out. The recovery point gets past
-     * a repeated marker only by holding every commit.
+     * A coordinator sends a broker few requests of markers at a time, so a slow one must make way. It repeats those that time out,
+     * and {@link SlowMarkers} keeps their place.
      */
     long timeoutMs(long asked, AppendOrigin origin, Map<TopicIdPartition, ?> records) {
         return origin == AppendOrigin.COORDINATOR && holdsAny(records)

@@ -25,6 +25,7 @@ final class Ledger {
 
     final Partition partition;
     final LogBytes bytes;
+    final SlowMarkers markers = new SlowMarkers();
 
     private final Link first;
     private final int leaderEpoch;

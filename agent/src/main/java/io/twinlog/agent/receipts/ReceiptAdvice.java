@@ -5,14 +5,19 @@ import kafka.cluster.Partition;
 import net.bytebuddy.asm.Advice;
 import org.apache.kafka.common.TopicIdPartition;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.requests.ProduceResponse.PartitionResponse;
 import org.apache.kafka.server.LogAppendResult;
 import org.apache.kafka.server.purgatory.DelayedProduce.ProducePartitionStatus;
 import org.apache.kafka.server.replica.Replica;
 import org.apache.kafka.storage.internals.log.AppendOrigin;
 import org.apache.kafka.storage.internals.log.LogOffsetMetadata;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
+import org.jspecify.annotations.Nullable;
+import scala.Function1;
 import scala.Tuple2;
 import scala.collection.Map;
+import scala.runtime.BoxedUnit;
 
 /** The advice that joins Kafka's replication to {@link ReceiptHooks}. */
 @SuppressWarnings("UnusedVariable")
@@ -55,9 +60,25 @@ final class ReceiptAdvice {
     }
 
     static final class Appended {
+        @Advice.OnMethodEnter
+        static ReceiptHooks.@Nullable MarkerAppend enter(
+                @Advice.Argument(2) AppendOrigin origin,
+                @Advice.Argument(value = 3, readOnly = false) Map<TopicIdPartition, MemoryRecords> records) {
+            ReceiptHooks.MarkerAppend markers = ReceiptHooks.appending(origin, records);
+            if (markers != null) {
+                records = markers.lacking();
+            }
+            return markers;
+        }
+
         @Advice.OnMethodExit
         static void exit(
-                @Advice.Argument(0) short acks, @Advice.Return Map<TopicIdPartition, LogAppendResult> results) {
+                @Advice.Enter ReceiptHooks.@Nullable MarkerAppend markers,
+                @Advice.Argument(0) short acks,
+                @Advice.Return(readOnly = false) Map<TopicIdPartition, LogAppendResult> results) {
+            if (markers != null) {
+                results = markers.results().apply(results);
+            }
             ReceiptHooks.appended(acks, results);
         }
     }
@@ -68,7 +89,10 @@ final class ReceiptAdvice {
                 @Advice.Argument(value = 0, readOnly = false) long timeoutMs,
                 @Advice.Argument(value = 1, readOnly = false) short acks,
                 @Advice.Argument(3) AppendOrigin origin,
-                @Advice.Argument(4) Map<TopicIdPartition, ?> records) {
+                @Advice.Argument(4) Map<TopicIdPartition, MemoryRecords> records,
+                @Advice.Argument(value = 5, readOnly = false)
+                        Function1<java.util.Map<TopicIdPartition, PartitionResponse>, BoxedUnit> answer) {
+            answer = ReceiptHooks.answering(origin, records, answer);
             acks = ReceiptHooks.acks(acks, records);
             timeoutMs = ReceiptHooks.timeoutMs(timeoutMs, origin, records);
         }
