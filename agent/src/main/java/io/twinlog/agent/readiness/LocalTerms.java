@@ -14,6 +14,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import kafka.server.KafkaConfig;
@@ -29,6 +30,9 @@ final class LocalTerms {
     private static final Pattern PLAIN_USER = Pattern.compile("\\suser_([^\\s=\"]+)\\s*=");
     private static final String CLIENT_AUTH = "ssl.client.auth";
     private static final String MECHANISMS = "sasl.enabled.mechanisms";
+
+    /** By the name of a setting. Matching Kafka's hundreds for each listener every second was an idle broker's largest cost. */
+    private static final Map<String, Boolean> IS_COMPARED = new ConcurrentHashMap<>();
 
     private final Broker broker;
     private final Stores stores;
@@ -138,7 +142,7 @@ final class LocalTerms {
     private static Map<String, String> compared(Map<String, ?> values) {
         Map<String, String> compared = new TreeMap<>();
         values.forEach((name, value) -> {
-            if (SettingRule.of(name).isPresent()) {
+            if (IS_COMPARED.computeIfAbsent(name, first -> SettingRule.of(first).isPresent())) {
                 compared.put(name, text(value));
             }
         });
