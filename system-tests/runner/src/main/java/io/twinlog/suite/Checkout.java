@@ -50,6 +50,13 @@ record Checkout(Path root) {
         return runs().resolve(job.name().replace('/', '.'));
     }
 
+    /** The file of a class or a case. */
+    Path file(Job job) {
+        return job.kind() == Kind.CASE
+                ? job.source()
+                : job.source().resolve("src/test/java/" + (PACKAGE + job.name()).replace('.', '/') + ".java");
+    }
+
     List<Job> jobs() throws IOException {
         Map<String, Cost> costs = Costs.read(storedCosts());
         List<Job> jobs = new ArrayList<>(List.of(job("lint", Kind.LINT, root, costs)));

@@ -48,6 +48,14 @@ final class Report {
         total = total.plus(Count.SKIPPED);
     }
 
+    void leftOut(List<Job> late, int far) {
+        if (!late.isEmpty()) {
+            out.println("\nThere was no time for these, the nearest first:");
+            late.forEach(job -> out.println("    " + job.name()));
+        }
+        say("Left out: %d for want of time, and %d with no known tie to the change.", late.size(), far);
+    }
+
     /** Whether nothing failed. */
     boolean finish() {
         for (Outcome failure : failures) {

@@ -1,6 +1,7 @@
 package io.twinlog.suite;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.Deque;
@@ -25,21 +26,41 @@ final class Schedule {
     /** About what starting a sandbox takes. Starts are kept apart by that over the number of cores. */
     private static final double START_CPU_SECONDS = 64;
 
+    /** How much longer than its stored time a job may take, and still end in time. */
+    private static final double LEEWAY = 1.5;
+
     private final Deque<Job> checks = new ArrayDeque<>();
     private final Deque<Job> systemTests = new ArrayDeque<>();
     private final int cores;
     private final double coresWhenBusy;
     private final long memoryMib;
+    private final double endAtSeconds;
+    private final List<Job> leftOut = new ArrayList<>();
     private double nextSandboxAtSeconds;
 
     /** @param cores those of the machine's that this run plans for */
     Schedule(List<Job> jobs, int cores, int machineCores, long memoryMib) {
+        this(
+                jobs.stream()
+                        .sorted(Comparator.comparingLong(job -> -job.cost().seconds()))
+                        .toList(),
+                cores,
+                machineCores,
+                memoryMib,
+                Double.POSITIVE_INFINITY);
+    }
+
+    /** Keeps the jobs' order, and leaves out those that would not end in time. */
+    Schedule(List<Job> jobs, int cores, int machineCores, long memoryMib, double endAtSeconds) {
+        this.endAtSeconds = endAtSeconds;
         this.cores = cores;
         this.coresWhenBusy = Math.min(CORES_GIVEN_OUT * cores, LEAST_SHARE * machineCores);
         this.memoryMib = memoryMib;
-        jobs.stream()
-                .sorted(Comparator.comparingLong(job -> -job.cost().seconds()))
-                .forEach(job -> lane(job).add(job));
+        jobs.forEach(job -> lane(job).add(job));
+    }
+
+    List<Job> leftOut() {
+        return leftOut;
     }
 
     int systemTestsWaiting() {
@@ -56,6 +77,11 @@ final class Schedule {
      * @param load how much of the machine's CPU has lately been in use, from 0 to 1
      */
     Optional<Job> next(Collection<Job> running, double load, double nowSeconds) {
+        for (Deque<Job> lane : List.of(checks, systemTests)) {
+            while (!lane.isEmpty() && nowSeconds + LEEWAY * lane.peek().cost().seconds() > endAtSeconds) {
+                leftOut.add(lane.remove());
+            }
+        }
         Job job = isTurnOfChecks(running) ? checks.peek() : systemTests.peek();
         if (job == null || !(running.isEmpty() || fits(job, running, load, nowSeconds))) {
             return Optional.empty();

@@ -4,7 +4,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -26,11 +28,20 @@ public final class Suite implements Callable<Integer> {
     private static final String QUICK_SYSTEM_TEST = "DemoIT";
     private static final int QUICK_CPU_SECONDS = 60;
 
+    /** Ten minutes, less the build. */
+    private static final int CHANGED_SECONDS = 560;
+
     @Parameters(paramLabel = "PATTERN", description = "Only these: a part of a name, such as OutageIT or replay/.")
     List<Pattern> patterns = new ArrayList<>();
 
     @Option(names = "--quick", description = "Also, or only: the lint, all but the longest unit tests, and the demo.")
     boolean quick;
+
+    @Option(names = "--changed", description = "As --quick, and then the tests nearest to your change, for ten minutes.")
+    boolean changed;
+
+    @Option(names = "--since", paramLabel = "COMMIT", description = "What your change is measured from (main).")
+    String since = "main";
 
     @Option(names = "--failed", description = "Also, or only: those that failed when they last ran.")
     boolean failed;
@@ -75,18 +86,18 @@ public final class Suite implements Callable<Integer> {
                 return CommandLine.ExitCode.USAGE;
             }
         }
-        List<Job> chosen = all.stream().filter(this::isChosen).toList();
+        List<Job> chosen = changed ? nearestFirst(all) : all.stream().filter(this::isChosen).toList();
         if (storeCosts) {
             storeCosts(all);
         } else if (list) {
             chosen.forEach(job -> System.out.println(job.name()));
-        } else if (!run(chosen)) {
+        } else if (!run(chosen, all.size())) {
             return CommandLine.ExitCode.SOFTWARE;
         }
         return CommandLine.ExitCode.OK;
     }
 
-    private boolean run(List<Job> chosen) throws IOException, InterruptedException {
+    private boolean run(List<Job> chosen, int allJobs) throws IOException, InterruptedException {
         Report report = new Report(System.out, checkout);
         long memoryMib = Runner.MACHINE.getTotalMemorySize() >> 20;
         report.say("%d to run, on %d cores and %d GiB.", chosen.size(), cores, memoryMib >> 10);
@@ -99,21 +110,46 @@ public final class Suite implements Callable<Integer> {
                 jobs.add(job);
             }
         }
-        Schedule schedule = new Schedule(jobs, cores, Runtime.getRuntime().availableProcessors(), memoryMib);
+        int machineCores = Runtime.getRuntime().availableProcessors();
+        Schedule schedule = changed
+                ? new Schedule(jobs, cores, machineCores, memoryMib, CHANGED_SECONDS)
+                : new Schedule(jobs, cores, machineCores, memoryMib);
         boolean pays = schedule.systemTestsWaiting() >= PreparedRelease.PAYS_FROM && System.getenv("RELEASE") == null;
         try (PreparedRelease prepared = pays ? PreparedRelease.begin(checkout) : null) {
             new Runner(schedule, new Programs(checkout, properties, prepared), report).runAll();
             Optional.ofNullable(prepared).flatMap(PreparedRelease::failure).ifPresent(why -> report.say("%s", why));
         }
+        if (changed) {
+            report.leftOut(schedule.leftOut(), allJobs - chosen.size());
+        }
         return report.finish();
+    }
+
+    /** Those that were asked for lead, but for the quick unit tests, which are as near as their files are. */
+    private List<Job> nearestFirst(List<Job> all) throws IOException, InterruptedException {
+        History history = new History(checkout.root());
+        Nearness nearness = new Nearness(history.changedSince(since), history.commits());
+        Map<Job, Double> nearnesses = new HashMap<>();
+        for (Job job : all) {
+            Path file = checkout.file(job);
+            nearnesses.put(
+                    job,
+                    job.kind() == Kind.LINT || (job.kind() != Kind.UNIT && isChosen(job))
+                            ? Double.MAX_VALUE
+                            : nearness.of(checkout.root().relativize(file).toString(), Files.readString(file)));
+        }
+        return all.stream()
+                .filter(job -> isChosen(job) || (kinds.contains(job.kind()) && nearnesses.getOrDefault(job, 0.0) > 0))
+                .sorted(Comparator.comparing(job -> -nearnesses.getOrDefault(job, 0.0)))
+                .toList();
     }
 
     private boolean isChosen(Job job) {
         return kinds.contains(job.kind())
-                && ((patterns.isEmpty() && !quick && !failed)
+                && ((patterns.isEmpty() && !quick && !changed && !failed)
                         || patterns.stream()
                                 .anyMatch(pattern -> pattern.matcher(job.name()).find())
-                        || (quick && isQuick(job))
+                        || ((quick || changed) && isQuick(job))
                         || (failed && Files.exists(checkout.folder(job))));
     }
 

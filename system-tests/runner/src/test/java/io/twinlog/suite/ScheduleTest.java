@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class ScheduleTest {
@@ -31,6 +32,20 @@ class ScheduleTest {
 
         assertThat(fill(schedule, 1)).hasSize(1);
         assertThat(fill(schedule, 1)).hasSize(1);
+        assertThat(schedule.waiting()).isZero();
+    }
+
+    @Test
+    void withAnEndTheOrderIsKeptAndWhatWouldBeLateIsLeftOut() {
+        List<Job> jobs = Stream.of(10, 500, 50, 60)
+                .map(seconds -> new Job("case" + seconds, Kind.CASE, Path.of(""), new Cost(seconds, 1, 1)))
+                .toList();
+        Schedule schedule = new Schedule(jobs, 32, 32, PLENTY_MIB, 600);
+
+        assertThat(schedule.next(List.of(), 0, 0)).contains(jobs.get(0));
+        assertThat(schedule.next(List.of(), 0, 10)).contains(jobs.get(2));
+        assertThat(schedule.next(List.of(), 0, 550)).isEmpty();
+        assertThat(schedule.leftOut()).containsExactly(jobs.get(1), jobs.get(3));
         assertThat(schedule.waiting()).isZero();
     }
 
