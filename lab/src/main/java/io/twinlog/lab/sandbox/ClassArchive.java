@@ -46,7 +46,8 @@ record ClassArchive(Path jars, Path lists, Path cache) {
     List<String> jvmArguments() {
         List<String> arguments = new ArrayList<>();
         if (Files.isDirectory(lists)) {
-            arguments.add("-XX:DumpLoadedClassList=" + lists.resolve(UUID.randomUUID() + ".txt"));
+            // With the process's ID, since a drill hands its own arguments to its clients' JVMs.
+            arguments.add("-XX:DumpLoadedClassList=" + lists.resolve(UUID.randomUUID() + "-%p.txt"));
         }
         Path place = place();
         if (Files.exists(place.resolve(ARCHIVE))) {
