@@ -34,7 +34,8 @@ record History(Path root) {
     private String git(String... arguments) throws IOException, InterruptedException {
         List<String> command = new ArrayList<>(List.of("git", "-C", root.toString()));
         command.addAll(List.of(arguments));
-        Process git = new ProcessBuilder(command).redirectError(Redirect.INHERIT).start();
+        Process git =
+                new ProcessBuilder(command).redirectError(Redirect.INHERIT).start();
         String output = new String(git.getInputStream().readAllBytes(), UTF_8);
         if (git.waitFor() != 0) {
             throw new IOException("git " + arguments[0] + " failed");

@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which job starts next, and when: the longest first, once its cost fits beside those that run. The lint and
@@ -82,23 +83,37 @@ final class Schedule {
                 leftOut.add(lane.remove());
             }
         }
-        Job job = isTurnOfChecks(running) ? checks.peek() : systemTests.peek();
+        Job job = isTurnOfChecks(running) ? checks.peek() : nextSystemTest(running);
         if (job == null || !(running.isEmpty() || fits(job, running, load, nowSeconds))) {
             return Optional.empty();
         }
         if (job.kind().startsSandboxes()) {
             nextSandboxAtSeconds = nowSeconds + START_CPU_SECONDS / cores;
         }
-        return Optional.of(lane(job).remove());
+        lane(job).remove(job);
+        return Optional.of(job);
     }
 
     static double cores(Collection<Job> jobs) {
         return jobs.stream().mapToDouble(job -> job.cost().cores()).sum();
     }
 
+    /** On few cores, one that is too large to run beside the checks would keep all the others waiting for their end. */
+    private @Nullable Job nextSystemTest(Collection<Job> running) {
+        double left = CORES_GIVEN_OUT * cores - coresOfChecks(running);
+        return systemTests.stream()
+                .filter(job -> coresOfChecks(running) == 0 || job.cost().cores() <= left)
+                .findFirst()
+                .orElse(null);
+    }
+
+    private double coresOfChecks(Collection<Job> running) {
+        return cores(running.stream().filter(job -> lane(job) == checks).toList());
+    }
+
     private boolean isTurnOfChecks(Collection<Job> running) {
         Job check = checks.peek();
-        double taken = cores(running.stream().filter(job -> lane(job) == checks).toList());
+        double taken = coresOfChecks(running);
         return check != null
                 && (systemTests.isEmpty()
                         || taken == 0

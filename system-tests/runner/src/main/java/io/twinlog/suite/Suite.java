@@ -37,7 +37,9 @@ public final class Suite implements Callable<Integer> {
     @Option(names = "--quick", description = "Also, or only: the lint, all but the longest unit tests, and the demo.")
     boolean quick;
 
-    @Option(names = "--changed", description = "As --quick, and then the tests nearest to your change, for ten minutes.")
+    @Option(
+            names = "--changed",
+            description = "As --quick, and then the tests nearest to your change, for ten minutes.")
     boolean changed;
 
     @Option(names = "--since", paramLabel = "COMMIT", description = "What your change is measured from (main).")
@@ -86,7 +88,9 @@ public final class Suite implements Callable<Integer> {
                 return CommandLine.ExitCode.USAGE;
             }
         }
-        List<Job> chosen = changed ? nearestFirst(all) : all.stream().filter(this::isChosen).toList();
+        List<Job> chosen = changed
+                ? nearestFirst(all)
+                : all.stream().filter(this::isChosen).toList();
         if (storeCosts) {
             storeCosts(all);
         } else if (list) {

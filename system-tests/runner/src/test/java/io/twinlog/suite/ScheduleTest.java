@@ -50,6 +50,18 @@ class ScheduleTest {
     }
 
     @Test
+    void aTestThatCannotRunBesideTheChecksLetsOthersPass() {
+        Job large = new Job("large", Kind.CLASS, Path.of(""), new Cost(100, 500, 1));
+        List<Job> jobs = new ArrayList<>(List.of(large));
+        jobs.addAll(many(Kind.UNIT, 1, 1));
+        jobs.addAll(many(Kind.CASE, 1, 1));
+        Schedule schedule = new Schedule(jobs, 6, 32, PLENTY_MIB);
+
+        assertThat(fill(schedule, 0)).extracting(Job::name).containsExactly("UNIT1", "CASE1");
+        assertThat(fill(schedule, 0)).containsExactly(large);
+    }
+
+    @Test
     void memoryLimitsAsCoresDo() {
         assertThat(fill(new Schedule(many(Kind.CASE, 20, 1), 32, 32, 4000), 0)).hasSize(3);
     }
