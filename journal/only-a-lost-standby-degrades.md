@@ -34,3 +34,33 @@ The spare must first have answered within 100 ms over a round trip, since the si
 `LaneSilence` doubles the 300 ms while replacements follow each other closely. A spare starts with TCP's small window, which takes about eight round trips to grow to 42 MB/s. That was not measured.
 
 `logs/slow_is_not_lost.py` stalls each busy connection for 5 s, in each direction. With 0.5.1's code the link degraded at least three times, at a patience of 2 s.
+
+## When to degrade
+
+Waiting longer risks no promise, so the only question is what a wait buys. For one broker it buys the protection: the others take over in a second or two, while a degraded period lasted 31 s at 2 x 48.
+
+| Option | Verdict |
+|---|---|
+| A default `--degrade-after` of 10 s | It kept 2 x 12 protected, but every lost line would then stop all writes for 10 s |
+| Degrade only the late partitions | One such partition makes the failover lossy, for its transactions and every later offset too |
+| A receipt from `min.insync.replicas` | Kafka may elect the third replica, and the others then truncate |
+| The writer's brokers vote on whether their receipts move | With three brokers a side, one frozen follower stops every writer's receipts. And several writers may hang on one broker of a smaller standby |
+| A heartbeat is enough | A line that is cut only towards the standby would cost 10 s. `LostStandbyTest` shows that |
+| The standby names the follower that it waits for | It says no more than that the sender lives and hears the writer, and whatever else holds it up has the same limit. Not built |
+| Degrade at once if the standby cannot replace the broker | A pause of 2 s would again end the protection wherever an ISR is at its minimum. Not built |
+| **Count the standby's brokers that any writer hears,** by receipts or by heartbeats that say how long their sender has had no bytes (`Hearing`) | Chosen. It rides on the round that `WholeWriter` made anyway. Only a broker that misses somebody starts one |
+
+One copy that stands still for 10 s degrades the link as before. `Lateness` used to report the shorter limit first, which would now have hidden the longer one for ever.
+
+## A broker that may not be fenced
+
+[Early fencing](a-dead-standby-broker.md) is refused where the standby writes another link, has topics of its own, or needs the replica. Kafka's session then ends 7 to 10 s after the death, by reading, which is too near the limit.
+So the controller takes the broker out of the copies' ISRs alone, by the same step of Kafka's that fencing uses. That plan was once given up, since a watermark also waits for an unfenced replica that was caught up lately.
+`AbsentFollowers` now forgets that of any replica that has just left the ISR. A dead driver still stands until its session ends, which delays changes of topics but no receipt.
+
+## Left
+
+1. Nobody watches the brokers of a standby that is `DEGRADED`. If its writer holds already, a death then stalls writes for Kafka's session.
+2. A standby of two brokers has no two watchers. One death used to cost it 1 s and its protection, and now costs up to 10 s.
+3. If one broker of the standby leads every copy and shadow, its loss looks like the standby's, and degrades the link after 1 s.
+4. A line that is cut for only some of the writer's brokers costs their partitions 10 s.

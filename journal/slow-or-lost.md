@@ -1,6 +1,6 @@
 # Is the standby slow, or lost?
 
-The longest wait, the return and the brake [were changed later](returning-at-full-size.md).
+The longest wait, the return and the brake [were changed later](returning-at-full-size.md). Since 0.6.0 [one lost broker degrades nothing](only-a-lost-standby-degrades.md).
 
 ## The problem
 

@@ -1,5 +1,5 @@
 """Routine work under load degrades no synchronous link, and a line near its limit does not make the link flap.
-The death of a standby's broker may degrade it once, and the time until the standby is level again is printed.
+Nor does the death of a standby's broker, for which the longest write is printed.
 
 It goes by the default of 1 s, which a starved machine exceeds, so the suite does not run it. STEPS chooses some of the steps.
 """
@@ -9,7 +9,6 @@ import os
 import re
 import threading
 import time
-from datetime import datetime
 
 from confluent_kafka import Producer
 from confluent_kafka.admin import NewTopic
@@ -113,11 +112,8 @@ def hover(p, load):
 def death(fault, node, undo):
     def step(p, load):
         p.act(fault, node)
-        died = datetime.now()
         time.sleep(15)
-        last = [line for line in changes(p, "west") if "protection=LEVEL " in line][-1]
-        level = (datetime.fromisoformat(last[1:24]) - died).total_seconds()
-        say(f"{fault}: longest write {max(load.waits):.3f} s, level after {max(0, level):.1f} s")
+        say(f"{fault}: longest write {max(load.waits):.3f} s")
         p.act(undo, node)
         time.sleep(10)
 
@@ -155,7 +151,7 @@ def check():
             for reason in before:
                 periods.remove(reason)
             say(f"{name}: p50 {waits[len(waits) // 2]:.3f} s, longest {waits[-1]:.3f} s, degraded by {periods}")
-            if len(periods) > (MOST_PERIODS if name == "hover" else int(name in DEATHS)):
+            if len(periods) > (MOST_PERIODS if name == "hover" else 0):
                 wrong.append(f"{name} degraded the link {len(periods)} times")
         await_zero_loss(p)
         need(not wrong and not load.errors, "; ".join(wrong + [str(error) for error in load.errors[:1]]))

@@ -58,7 +58,7 @@ final class PolicyOptions {
             names = "--degrade-after",
             paramLabel = "TIME|never",
             converter = Patience.class,
-            description = "How long a 'sync' writer waits for a standby that makes no progress. A new link has 1s.")
+            description = "How long a 'sync' writer waits for a standby that is lost. A new link has 1s.")
     @Nullable
     Long degradeAfterMs;
 

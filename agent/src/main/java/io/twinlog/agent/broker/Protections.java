@@ -24,6 +24,9 @@ public interface Protections {
      */
     void late(Link link, String why);
 
+    /** The same for a shorter wait, which degrades the link only if the standby as a whole is lost. */
+    void stalled(Link link, String why);
+
     /** Runs a quick listener whenever {@link #holding} may have begun to hold less. */
     void onChange(Runnable listener);
 }

@@ -1,6 +1,7 @@
 package io.twinlog.agent.broker;
 
 import io.twinlog.core.link.Link;
+import io.twinlog.core.receipts.Hearing;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.TopicPartition;
@@ -25,6 +26,9 @@ public interface Receipts {
 
     /** Whether some log that this broker leads has not kept up lately, so that the link must not yet hold them all. */
     boolean lagsBehind(Link link);
+
+    /** Which of the standby's brokers this one is in touch with. */
+    Hearing hearing(Link link);
 
     /** Why some log of this cluster may lack what the standby holds, so that the link must not degrade. */
     Optional<String> mayBeShort(Link link);

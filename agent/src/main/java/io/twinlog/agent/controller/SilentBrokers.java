@@ -4,19 +4,22 @@ import io.twinlog.core.NoAnswer;
 import io.twinlog.core.call.Done;
 import io.twinlog.core.link.Internal;
 import io.twinlog.core.link.Link;
+import io.twinlog.core.link.LinkSpec;
 import io.twinlog.core.receipts.Neighbours.ReportSilence;
 import io.twinlog.core.receipts.SilenceReports;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import org.apache.kafka.controller.TwinlogSessions;
+import org.apache.kafka.server.common.ApiMessageAndVersion;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Fences a standby's broker as soon as its neighbours find it silent, as Kafka would at the end of its session. If it lives,
- * its next heartbeat unfences it.
+ * its next heartbeat unfences it. Where that would touch more than copies, it only leaves their ISRs, until it fetches again.
  */
 final class SilentBrokers {
     private static final Logger LOG = LoggerFactory.getLogger(SilentBrokers.class);
@@ -44,18 +47,10 @@ final class SilentBrokers {
             throw new NoAnswer("not everyone finds broker " + broker + " silent");
         }
         List<Link> links = log.links();
-        if (!links.stream().allMatch(link -> link.phase().mirrors())) {
-            throw new NoAnswer("this cluster writes a link, whose leaders move only when Kafka says so");
-        }
-        for (var replica : sessions.inSyncReplicas(broker)) {
-            String topic = replica.topic();
-            if (replica.needed()) {
-                throw new NoAnswer(topic + " would have too few replicas in sync");
-            }
-            if (!Internal.isInternal(topic)
-                    && links.stream().noneMatch(link -> link.spec().coversTopic(topic))) {
-                throw new NoAnswer(topic + " is no copy, so an election could lose its writes with acks=1");
-            }
+        Optional<String> objection = objection(broker, links);
+        if (objection.isPresent()) {
+            leaveCopies(broker, links, objection.get(), batch);
+            return Done.DONE;
         }
         sessions.fence(broker, batch::addAll);
         log.hurry();
@@ -64,5 +59,45 @@ final class SilentBrokers {
                 broker,
                 call.silentMs());
         return Done.DONE;
+    }
+
+    /** Why only Kafka may fence it. */
+    private Optional<String> objection(int broker, List<Link> links) {
+        if (!links.stream().allMatch(link -> link.phase().mirrors())) {
+            return Optional.of("this cluster writes a link, whose leaders move only when Kafka says so");
+        }
+        for (var replica : sessions.inSyncReplicas(broker)) {
+            String topic = replica.topic();
+            if (replica.needed()) {
+                return Optional.of(topic + " would have too few replicas in sync");
+            }
+            if (!Internal.isInternal(topic)
+                    && links.stream().noneMatch(link -> link.spec().coversTopic(topic))) {
+                return Optional.of(topic + " is no copy, so an election could lose its writes with acks=1");
+            }
+        }
+        return Optional.empty();
+    }
+
+    /** What does not fit follows at the next report. */
+    private void leaveCopies(int broker, List<Link> links, String objection, Batch batch) {
+        List<LinkSpec> awaited = links.stream()
+                .filter(link -> link.phase().mirrors() && link.spec().synchronous())
+                .map(Link::spec)
+                .toList();
+        List<ApiMessageAndVersion> changes = sessions.planLeaving(
+                broker,
+                topic -> awaited.stream()
+                        .anyMatch(link -> link.coversTopic(topic) || MetadataLog.isShadow(link, topic)));
+        if (changes.isEmpty()) {
+            throw new NoAnswer(objection);
+        }
+        changes.forEach(change -> batch.offer(List.of(change)));
+        log.hurry();
+        LOG.warn(
+                "A broker of the standby does not answer, so it leaves its copies' ISRs: broker={} partitions={} not_fenced_since=\"{}\"",
+                broker,
+                changes.size(),
+                objection);
     }
 }

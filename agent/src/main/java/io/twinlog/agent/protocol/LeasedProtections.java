@@ -56,6 +56,13 @@ final class LeasedProtections implements Protections, Levels {
     }
 
     @Override
+    public void stalled(Link link, String why) {
+        if (!link.state().protection().degraded()) {
+            driver.stalled(link, why);
+        }
+    }
+
+    @Override
     public void onChange(Runnable listener) {
         listeners.add(listener);
     }

@@ -3,6 +3,7 @@ package io.twinlog.agent.protocol;
 import io.twinlog.agent.broker.Receipts;
 import io.twinlog.core.flip.Driver;
 import io.twinlog.core.link.Link;
+import io.twinlog.core.receipts.Hearing;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -43,6 +44,11 @@ final class LedLogs implements Driver.Logs {
     @Override
     public boolean lagBehind(Link link) {
         return receipts.get().lagsBehind(link);
+    }
+
+    @Override
+    public Hearing hearing(Link link) {
+        return receipts.get().hearing(link);
     }
 
     @Override

@@ -8,6 +8,7 @@ import io.twinlog.core.receipts.Progress;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -171,7 +172,19 @@ final class Ledger {
         return lateness.isOverdue();
     }
 
-    /** For the same thread, once it has found the log overdue. */
+    /** For the same thread. */
+    boolean isStuck() {
+        return lateness.overdue()
+                .filter(overdue -> overdue.limit() == Lateness.Limit.STUCK)
+                .isPresent();
+    }
+
+    /** Who sent the last receipt. */
+    Optional<Progress.Sender> sender() {
+        return Optional.ofNullable(sender);
+    }
+
+    /** For the thread that observes, once it has found the log overdue. */
     String whyOverdue(long nowNanos) {
         Lateness.Overdue overdue = lateness.overdue().orElseThrow();
         Progress.Sender last = sender;

@@ -201,5 +201,10 @@ final class ConfirmationsTest implements Protections, Network {
     }
 
     @Override
+    public void stalled(Link link, String why) {
+        throw new AssertionError("A change that has waited too long degrades the link by itself.");
+    }
+
+    @Override
     public void onChange(Runnable listener) {}
 }

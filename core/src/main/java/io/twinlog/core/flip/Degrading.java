@@ -4,14 +4,17 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.twinlog.core.NoAnswer;
 import io.twinlog.core.call.Done;
+import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.Order;
 import io.twinlog.core.link.Phase;
+import io.twinlog.core.receipts.Hearing;
 import io.twinlog.core.report.FlipReport;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** Ends a synchronous link's promise, on either side. Any broker may, so nothing waits for a driver. */
@@ -31,8 +34,22 @@ final class Degrading {
      * @param seen the state in which the wait was timed, so that an old wait cannot end a new period of holding
      */
     void late(Link seen, String why) {
+        giveUp(seen, why, hearing -> true);
+    }
+
+    /** The same, but only if the standby as a whole is lost. One that has lost a broker replaces it sooner than it catches up. */
+    void stalled(Link seen, String why) {
+        if (site.cluster.protocolWith(seen) < ProtocolVersion.SEVENTH) {
+            // A standby of release 0.5.1 sends no heartbeats.
+            late(seen, why);
+        } else if (site.logs.hearing(seen).mayBeLost()) {
+            giveUp(seen, why + ", and most of the standby is silent", Hearing::isLost);
+        }
+    }
+
+    private void giveUp(Link seen, String why, Predicate<Hearing> enough) {
         if (seen.phase() == Phase.WRITING && seen.spec().failover().degrades()) {
-            once(seen, why, () -> logs.isWhole(seen));
+            once(seen, why, () -> logs.mayGiveUp(seen, enough));
         }
     }
 

@@ -3,6 +3,7 @@ package io.twinlog.core.flip;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.twinlog.core.link.Link;
+import io.twinlog.core.receipts.Hearing;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -10,6 +11,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * Whether a writer may give up on a late standby. It may not while the standby could hold the only copy of some record,
@@ -38,21 +41,28 @@ final class WholeWriter {
         this.site = site;
     }
 
-    /** A no comes after a pause, since the caller asks again at once. */
-    CompletableFuture<Boolean> isWhole(Link writer) {
+    /**
+     * A no comes after a pause, since the caller asks again at once.
+     *
+     * @param enough whether what all brokers together hear of the standby is reason enough
+     */
+    CompletableFuture<Boolean> mayGiveUp(Link writer, Predicate<Hearing> enough) {
         return (site.logs.mayBeShort(writer).isPresent()
                         ? completedFuture(false)
-                        : askBrokers(writer.spec().id()))
+                        : askBrokers(writer.spec().id(), enough))
                 .thenCompose(whole ->
                         whole ? completedFuture(true) : site.sleep(RECHECK).thenApply(later -> false));
     }
 
-    private CompletableFuture<Boolean> askBrokers(UUID link) {
+    private CompletableFuture<Boolean> askBrokers(UUID link, Predicate<Hearing> enough) {
         int live = site.cluster.liveBrokers().size();
         List<DriverCalls.LogsState> answers = new ArrayList<>();
         return Rounds.ask(site, new DriverCalls.AskLogs(link), ASKING, answers::add, () -> answers.size() >= live)
                 .handle((all, silence) -> answers.stream().allMatch(logs -> logs.doubt() == null)
-                        && (silence == null || hasWaitedEnough(link)));
+                        && (silence == null || hasWaitedEnough(link))
+                        && enough.test(answers.stream()
+                                .flatMap(logs -> Stream.ofNullable(logs.hearing()))
+                                .reduce(Hearing.NOBODY, Hearing::plus)));
     }
 
     private boolean hasWaitedEnough(UUID link) {

@@ -40,9 +40,9 @@ public final class Lateness {
 
     /** The limit that an overdue log has passed. */
     public enum Limit {
-        /** Neither this receipt nor any other from its copy's leader has moved for the patience. */
+        /** Neither this receipt nor any other from its copy's leader has moved for the patience. See {@link Hearing}. */
         NO_PROGRESS,
-        /** This copy has stood still for several times as long. */
+        /** This copy has stood still for several times as long, which degrades the link by itself. */
         STUCK
     }
 
@@ -151,13 +151,11 @@ public final class Lateness {
     }
 
     private @Nullable Overdue judge(boolean stalled, long waitedNanos, Duration patience, long nowNanos) {
-        if (stalled) {
-            return new Overdue(Limit.NO_PROGRESS, patience, Duration.ofNanos(waitedNanos));
-        }
         long longest = longestWait(patience.toNanos());
-        return Math.min(waitedNanos, nowNanos - copyMovedNanos) > longest
-                ? new Overdue(Limit.STUCK, Duration.ofNanos(longest), Duration.ofNanos(waitedNanos))
-                : null;
+        if (Math.min(waitedNanos, nowNanos - copyMovedNanos) > longest) {
+            return new Overdue(Limit.STUCK, Duration.ofNanos(longest), Duration.ofNanos(waitedNanos));
+        }
+        return stalled ? new Overdue(Limit.NO_PROGRESS, patience, Duration.ofNanos(waitedNanos)) : null;
     }
 
     private static long longestWait(long limit) {
@@ -188,7 +186,7 @@ public final class Lateness {
         }
     }
 
-    /** Whether records have waited longer than the link allows, so that it should degrade. */
+    /** Whether records have waited beyond a {@link Limit}. */
     public boolean isOverdue() {
         return overdue != null;
     }

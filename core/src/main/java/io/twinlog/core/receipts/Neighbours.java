@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 public final class Neighbours {
     public static final Duration LOOK = Duration.ofMillis(100);
 
-    /** By then a link degrades anyway, so a broker that was only slow costs no protection. */
+    /** Any shorter pause would move every leader of a broker, which itself stalls writes. */
     static final Duration SILENCE = Duration.ofSeconds(1);
 
     /** So many watch each broker, and all must agree, since the fault may be a watcher's own. */
@@ -38,7 +38,7 @@ public final class Neighbours {
 
     public record BrokerEpoch(int broker, long epoch) {}
 
-    /** To the controller, which fails the call unless it fences the broker. */
+    /** To the controller, which fails the call unless it takes the broker out of some ISR. */
     public record ReportSilence(int watcher, BrokerEpoch silent, long silentMs) implements Call<Done> {}
 
     private final int self;

@@ -1,8 +1,12 @@
 package io.twinlog.core.receipts;
 
+import java.time.Duration;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +23,8 @@ public final class Progress {
     /** A broker of the standby. */
     public static final class Sender {
         private final String address;
+        private volatile @Nullable Integer broker;
+        private volatile long soundNanos;
         private volatile long heardNanos;
         private volatile long movedNanos;
 
@@ -26,6 +32,13 @@ public final class Progress {
             this.address = address;
             heardNanos = nowNanos;
             movedNanos = nowNanos;
+        }
+
+        /** Its word alone shows nothing, since the line may be cut towards it only. */
+        public synchronized void beat(SendReceipts.Heartbeat beat, long nowNanos) {
+            long heardWriter = nowNanos - TimeUnit.MILLISECONDS.toNanos(beat.deafMs());
+            soundNanos = broker == null || heardWriter - soundNanos > 0 ? heardWriter : soundNanos;
+            broker = beat.broker();
         }
 
         public String address() {
@@ -62,7 +75,19 @@ public final class Progress {
             before.movedNanos = nowNanos;
         }
         sender.movedNanos = nowNanos;
+        sender.soundNanos = nowNanos;
         movedNanos = nowNanos;
+    }
+
+    /** @param leaders who sent each log's last receipt */
+    public Hearing hearing(Stream<Sender> leaders, Duration patience, long nowNanos) {
+        return new Hearing(
+                brokers(byName.values().stream().filter(sender -> nowNanos - sender.soundNanos < patience.toNanos())),
+                brokers(leaders));
+    }
+
+    private static Set<Integer> brokers(Stream<Sender> senders) {
+        return senders.flatMap(sender -> Stream.ofNullable(sender.broker)).collect(Collectors.toSet());
     }
 
     /** @param sender null before a log's first receipt, which any broker may owe */

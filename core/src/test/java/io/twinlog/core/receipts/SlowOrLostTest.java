@@ -51,7 +51,7 @@ class SlowOrLostTest {
         }
     }
 
-    /** Runs until then, or until the link would degrade. */
+    /** Runs until then, or until a log is overdue. */
     private Optional<Limit> run(long until) {
         while (now < until) {
             now += STEP;
@@ -86,7 +86,7 @@ class SlowOrLostTest {
     }
 
     @Test
-    void aLostBrokerCostsOneSecondThoughAnotherGoesOn() {
+    void aLostBrokerIsNoticedInOneSecondThoughAnotherGoesOn() {
         assertThat(run(5000)).isEmpty();
         ledByB.forEach(log -> log.stillUntil = Long.MAX_VALUE);
         assertThat(run(60_000)).contains(Limit.NO_PROGRESS);
@@ -102,7 +102,7 @@ class SlowOrLostTest {
     }
 
     @Test
-    void afterThatALostBrokerStillCostsOne() {
+    void afterThatALostBrokerIsStillNoticedInOne() {
         assertThat(run(5000)).isEmpty();
         logs.get(0).stillUntil = 15_100;
         assertThat(run(60_000)).contains(Limit.STUCK);

@@ -6,6 +6,7 @@ import io.twinlog.core.Call;
 import io.twinlog.core.call.LeaseCalls;
 import io.twinlog.core.call.LinkChecks;
 import io.twinlog.core.call.Operator;
+import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.core.call.SetFailoverPolicy;
 import io.twinlog.core.link.FailoverPolicy;
 import io.twinlog.core.link.FailoverPolicy.Mode;
@@ -34,6 +35,26 @@ class NamedCausesTest extends SynchronousStories {
         cutLine(120_000);
         world.clock.runFor(40_000);
         assertThat(failOver(FAILOVER.deposingLiveWriter(true)).lossless()).isTrue();
+    }
+
+    @Test
+    void itTakesMostOfTheStandbyToDegrade() {
+        protect(1000);
+        world.receipts.silentTwins.add(world.west.brokers.get(2).id);
+        world.clock.runFor(9000);
+        assertThat(world.receipts.degradings).isZero();
+        world.receipts.silentTwins.add(world.west.brokers.get(1).id);
+        world.clock.runFor(1000);
+        assertThat(stage(world.east)).isEqualTo(Stage.DEGRADED);
+    }
+
+    @Test
+    void oneSilentBrokerDegradesWhileAnyNodeIsOld() {
+        world.protocol = ProtocolVersion.SIXTH;
+        protect(1000);
+        world.receipts.silentTwins.add(world.west.brokers.get(2).id);
+        world.clock.runFor(1000);
+        assertThat(stage(world.east)).isEqualTo(Stage.DEGRADED);
     }
 
     @Test

@@ -20,6 +20,7 @@ import io.twinlog.core.lease.NamedStamps;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkSpec;
 import io.twinlog.core.producers.Settled;
+import io.twinlog.core.receipts.Hearing;
 import io.twinlog.core.report.Event;
 import io.twinlog.core.store.Json;
 import java.time.Duration;
@@ -174,7 +175,11 @@ final class SimBroker implements LocalCluster, Loop, Driver.Archive, Driver.Logs
             world.receipts.accepts(this);
             if (link.spec().synchronous() && world.receipts.isLate(this)) {
                 world.causes.late(this);
-                driver.late(link, "a log is late");
+                if (world.receipts.hasStuckCopy()) {
+                    driver.late(link, "a log is stuck");
+                } else {
+                    driver.stalled(link, "a log is late");
+                }
             }
         }
     }
@@ -211,6 +216,11 @@ final class SimBroker implements LocalCluster, Loop, Driver.Archive, Driver.Logs
     @Override
     public boolean lagBehind(Link link) {
         return link.spec().failover().degrades() && world.receipts.isLate(this);
+    }
+
+    @Override
+    public Hearing hearing(Link link) {
+        return link == null ? Hearing.NOBODY : world.receipts.hearing(this);
     }
 
     @Override
@@ -265,10 +275,10 @@ final class SimBroker implements LocalCluster, Loop, Driver.Archive, Driver.Logs
         Route route = routes.get(call.getClass());
         if (call instanceof DriverCalls.AskLogs
                 && (cluster.markMatchesWitness || world.weakened(Weakening.LEVEL_OUTLIVES_A_RESTART))) {
-            return completedFuture(new DriverCalls.LogsState(false, null, true));
+            return completedFuture(new DriverCalls.LogsState(false, null, true, hearing(view.link())));
         }
         if (call instanceof DriverCalls.AskLogs && doubtsItsLogs && world.weakened(Weakening.DOUBT_STAYS_LOCAL)) {
-            return completedFuture(new DriverCalls.LogsState(false, null, false));
+            return completedFuture(new DriverCalls.LogsState(false, null, false, hearing(view.link())));
         }
         if (call instanceof OldMetadata.AskIfConfirmed && world.weakened(Weakening.ANY_FELLOW_CONFIRMS)) {
             return completedFuture(new OldMetadata.Confirmed(view.offset()));

@@ -6,6 +6,7 @@ import io.twinlog.core.link.LinkSpec;
 import io.twinlog.core.link.Order;
 import io.twinlog.core.link.Phase;
 import io.twinlog.core.link.Protection.Stage;
+import io.twinlog.core.receipts.Hearing;
 import io.twinlog.core.report.FlipReport.Kind;
 import io.twinlog.core.sim.Promises.Invariant;
 import java.util.ArrayList;
@@ -32,8 +33,11 @@ final class SimReceipts {
 
     int lossless;
     int degradings;
-    /** Until then some log of the writer is late, whatever the line does. */
+    /** Until then some log of the writer is stuck, whatever the line does. */
     long lateUntil;
+
+    /** The standby's brokers that send neither receipts nor heartbeats, whatever the line does. */
+    final Set<Integer> silentTwins = new HashSet<>();
     /** The one whose writer has closed a log that lacks what the standby holds. */
     int shortGeneration = -1;
 
@@ -81,10 +85,23 @@ final class SimReceipts {
     }
 
     boolean isLate(SimBroker broker) {
-        long now = world.clock.millis();
-        return now < lateUntil
-                || now - broker.cluster.peer().mirroredAt
-                        > broker.view.link().spec().failover().degradeAfterMs();
+        return hasStuckCopy() || missesTwin(broker);
+    }
+
+    boolean hasStuckCopy() {
+        return world.clock.millis() < lateUntil;
+    }
+
+    /** Each broker of the standby copies from the writer's of the same ID. */
+    Hearing hearing(SimBroker writer) {
+        Set<Integer> twin = Set.of(writer.id);
+        return new Hearing(missesTwin(writer) ? Set.of() : twin, twin);
+    }
+
+    private boolean missesTwin(SimBroker writer) {
+        return silentTwins.contains(writer.id)
+                || world.clock.millis() - writer.cluster.peer().mirroredAt
+                        > writer.view.link().spec().failover().degradeAfterMs();
     }
 
     void toldKeptUntil(SimCluster standby, long keptMillis) {
