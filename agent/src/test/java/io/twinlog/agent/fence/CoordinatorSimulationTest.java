@@ -96,8 +96,8 @@ class CoordinatorSimulationTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"false,", "true,", "true, FOLLOWING", "true, DEPOSED"})
-    void aFailoverAtAnyStepContradictsNoAnswerAndTearsNoTransaction(boolean someTopics, @Nullable Phase reverse)
+    @CsvSource({"false,,false", "true,,false", "true,FOLLOWING,false", "true,DEPOSED,false", "false,,true", "true,,true"})
+    void aFailoverAtAnyStepContradictsNoAnswerAndTearsNoTransaction(boolean someTopics, @Nullable Phase reverse, boolean keeps)
             throws IOException {
         start(someTopics, null);
         if (reverse != null) {
@@ -105,7 +105,7 @@ class CoordinatorSimulationTest {
         }
         long confirmed = 0;
         for (long seed = 0; seed < SEEDS; seed++) {
-            SimCoordinators world = new SimCoordinators(seed, null, someTopics);
+            SimCoordinators world = new SimCoordinators(seed, null, someTopics, keeps);
             assertThat(run(world)).as("seed %d", seed).isEmpty();
             confirmed += world.confirmed();
         }
@@ -116,12 +116,13 @@ class CoordinatorSimulationTest {
     @EnumSource
     void eachWaitIsNeeded(Weakening weakening) throws IOException {
         boolean someTopics = weakening.name().startsWith("OWNER");
+        boolean keeps = weakening.name().startsWith("KEPT");
         start(someTopics, weakening);
         if (weakening == Weakening.OWNER_IS_EVERY_LINK) {
             addReverseLink(Phase.DEPOSED);
         }
         assertThat(LongStream.range(0, SEEDS)
-                        .anyMatch(seed -> run(new SimCoordinators(seed, weakening, someTopics))
+                        .anyMatch(seed -> run(new SimCoordinators(seed, weakening, someTopics, keeps))
                                 .contains(weakening.breaks)))
                 .isTrue();
     }

@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -27,6 +28,9 @@ final class SimCoordinators implements CoordinatorLogs {
 
     /** Unlinked pipelines, one of each transaction version, which share the coordinators' logs. Their numbers follow the others'. */
     private static final int BYSTANDERS = 2;
+
+    /** Of version 2. Its ID is kept, but the writer's leaders have not heard that, as just after the link was altered. */
+    private static final int NEWLY_KEPT = 2;
 
     interface Gate {
         /** Whether the answer leaves as it is. */
@@ -56,7 +60,8 @@ final class SimCoordinators implements CoordinatorLogs {
         EPOCH_LOST,
         BYSTANDER_WAITS,
         BYSTANDER_ENDED,
-        REVERSE_LINK_AWAITED
+        REVERSE_LINK_AWAITED,
+        KEPT_ONE_ABORTED
     }
 
     /** Each takes one wait out. */
@@ -81,7 +86,9 @@ final class SimCoordinators implements CoordinatorLogs {
         OWNER_NOT_AWAITED(null, Broken.LEFT_OPEN),
         OWNER_BY_GROUP(null, Broken.BYSTANDER_ENDED),
         OWNER_NOT_ASKED(null, Broken.BYSTANDER_WAITS),
-        OWNER_IS_EVERY_LINK(null, Broken.REVERSE_LINK_AWAITED);
+        OWNER_IS_EVERY_LINK(null, Broken.REVERSE_LINK_AWAITED),
+        KEPT_APPEND_NOT_HELD(null, Broken.KEPT_ONE_ABORTED),
+        KEPT_WHERE_NOT_LISTED(null, Broken.TORN);
 
         final @Nullable Answer unheld;
         final Broken breaks;
@@ -114,6 +121,7 @@ final class SimCoordinators implements CoordinatorLogs {
         boolean linked;
         boolean confirmed;
         boolean acknowledged;
+        final Set<Log> answeredIn = new HashSet<>();
 
         @Nullable
         CompletableFuture<Void> decisionCrossed;
@@ -182,6 +190,7 @@ final class SimCoordinators implements CoordinatorLogs {
     private final MarkerGate<Markers> markers =
             new MarkerGate<>(() -> 0, link -> MarkerGate.Passage.ALL, any -> true, this::isKept, (any, link) -> true);
     private final int bystanders;
+    private final boolean keeps;
     private Gate gate = (producer, answer, error) -> new CompletableFuture<>();
 
     /** The old writer's own transaction log, while its shadow is stale. */
@@ -190,7 +199,9 @@ final class SimCoordinators implements CoordinatorLogs {
     private int settlementEnd;
     private boolean awaitedReverse;
 
-    SimCoordinators(long seed, @Nullable Weakening weakening, boolean someTopics) {
+    /** @param keeps whether the producers' open transactions go on after a failover */
+    SimCoordinators(long seed, @Nullable Weakening weakening, boolean someTopics, boolean keeps) {
+        this.keeps = keeps;
         bystanders = someTopics ? BYSTANDERS : 0;
         random = new Random(seed);
         this.weakening = weakening;
@@ -370,6 +381,10 @@ final class SimCoordinators implements CoordinatorLogs {
         boolean appendWaits = namesGroup
                 ? weakening != Weakening.OWNER_NOT_AWAITED
                 : adding == Answer.OFFSETS_ADDING && weakening != Weakening.OFFSETS_ADDING_NOT_HELD;
+        appendWaits |= keeps
+                && adding == Answer.LEADERS_ADDING
+                && producer != NEWLY_KEPT
+                && weakening != Weakening.KEPT_APPEND_NOT_HELD;
         after(
                 CompletableFuture.allOf(
                         namesGroup ? CompletableFuture.completedFuture(null) : say(producer, adding, Errors.NONE),
@@ -382,6 +397,7 @@ final class SimCoordinators implements CoordinatorLogs {
                                     log == offsets ? say(producer, Answer.OFFSETS, Errors.NONE) : log.answered()),
                             () -> {
                                 transaction.acknowledged = true;
+                                transaction.answeredIn.add(log);
                                 write(producer, epoch, transaction, left.subList(1, left.size()));
                             });
                 });
@@ -429,6 +445,25 @@ final class SimCoordinators implements CoordinatorLogs {
                 .toArray(CompletableFuture[]::new));
     }
 
+    /** The producer repeats what was not answered, and commits. A leader that has its record already adds nothing. */
+    private void goOn(Entry open, Consumer<Broken> broken) {
+        Transaction transaction = Objects.requireNonNull(open.of());
+        for (Log log : written) {
+            boolean stored = log.kept(open.producer())
+                    .reduce((one, next) -> next)
+                    .filter(last -> last.of() == transaction)
+                    .isPresent();
+            boolean listed = open.partitions().contains(log);
+            if (transaction.answeredIn.contains(log) && !(stored && listed)) {
+                broken.accept(Broken.TORN);
+            } else if (stored && !listed && weakening == Weakening.KEPT_WHERE_NOT_LISTED) {
+                broken.accept(Broken.TORN);
+            } else if (stored && !listed && open.producer() != NEWLY_KEPT) {
+                broken.accept(Broken.KEPT_ONE_ABORTED);
+            }
+        }
+    }
+
     /** Each coordinator ends what its shadow shows, and the topics' leaders abort the rest. */
     private void failOver(Consumer<Broken> broken) {
         for (int producer = PRODUCERS; producer < PRODUCERS + bystanders; producer++) {
@@ -441,6 +476,9 @@ final class SimCoordinators implements CoordinatorLogs {
             Entry last = knownOf(producer).reduce((one, next) -> next).orElse(null);
             if ((last == null ? 0 : last.epoch()) < toldEpochs[producer]) {
                 broken.accept(Broken.EPOCH_LOST);
+            }
+            if (keeps && last != null && last.kind() == Kind.OPEN) {
+                goOn(last, broken);
             }
             for (Log log : written) {
                 List<Entry> open = new ArrayList<>();
