@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toList;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.twinlog.core.report.AbortedTransaction;
 import io.twinlog.core.report.Attention;
 import io.twinlog.core.report.FlipReport;
 import io.twinlog.core.report.FlipReport.Kind;
@@ -98,15 +99,11 @@ final class FlipText {
             String which = report.kind() == Kind.REJOIN
                     ? "Transactions that had committed here and"
                     : "Open transactions that";
-            text.append("\n%s %s aborted:\n".formatted(which, were))
-                    .append(Text.table(
-                            report.abortedTransactions(),
-                            ROWS,
-                            open -> List.of(open.producerId(), open.topic(), open.partition(), open.firstOffset()),
-                            "PRODUCER",
-                            "TOPIC",
-                            "PARTITION",
-                            "FROM"));
+            text.append("\n%s %s aborted:\n".formatted(which, were)).append(transactions(report.abortedTransactions()));
+        }
+        if (!report.keptTransactions().isEmpty()) {
+            text.append("\nOpen transactions that %s kept:\n".formatted(were))
+                    .append(transactions(report.keptTransactions()));
         }
         names(text, "Producers that the new writer told that a lost transaction had committed", report.lostCommits());
         names(text, "Groups that had read past the cut and " + were + " rewound", report.rewoundGroups());
@@ -172,6 +169,17 @@ final class FlipText {
                         report.kind() == Kind.REJOIN ? "standby" : "writer",
                         report.link(),
                         report.generation());
+    }
+
+    private static String transactions(List<AbortedTransaction> parts) {
+        return Text.table(
+                parts,
+                ROWS,
+                open -> List.of(open.producerId(), open.topic(), open.partition(), open.firstOffset()),
+                "PRODUCER",
+                "TOPIC",
+                "PARTITION",
+                "FROM");
     }
 
     private static void names(StringBuilder text, String label, List<String> names) {

@@ -127,8 +127,6 @@ final class LinkCommands {
             FailoverPolicy wanted = policy.ofNewLink();
             String link = Objects.requireNonNullElse(options.link(), "main");
             var naming = new ClusterNames.NameClusters(link, name, standbyName);
-            boolean existed = cluster.ask(new ListLinks()).links().stream()
-                    .anyMatch(one -> one.name().equals(link));
             LinkInfo created = cluster.order(new CreateLink(
                     link,
                     standby.list(),
@@ -148,7 +146,7 @@ final class LinkCommands {
             if (!onlyCheck && (name != null || standbyName != null)) {
                 cluster.name(naming);
             }
-            return policy.applyToCreated(cluster, options.bootstrap, created, existed, onlyCheck);
+            return policy.applyToCreated(cluster, options.bootstrap, created, onlyCheck);
         }
     }
 

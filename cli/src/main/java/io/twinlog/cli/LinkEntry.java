@@ -29,7 +29,8 @@ record LinkEntry(String link, Map<String, Object> settings, Map<String, Map<Stri
             "exclude-groups",
             "principals",
             "exclude-principals",
-            "follow-listener");
+            "follow-listener",
+            "keep-transactions");
     static final List<String> SINGLES =
             List.of("mode", "degrade-after", "auto-failover", "max-loss", "lease", "throttle");
 
@@ -70,6 +71,7 @@ record LinkEntry(String link, Map<String, Object> settings, Map<String, Map<Stri
             settings.put("max-loss", time(policy.maxLossMs()));
         }
         settings.put("lease", time(policy.leaseMs()));
+        settings.put("keep-transactions", policy.keepTransactions());
         settings.put("throttle", link.throttleBytesPerSecond());
         return settings;
     }

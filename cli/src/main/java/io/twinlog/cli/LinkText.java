@@ -50,6 +50,7 @@ final class LinkText {
                   Catch-up limit:       %s
                   Mode:                 %s
                   Automatic failover:   %s
+                  Kept transactions:    %s
                 """.formatted(
                         spec.name(),
                         marks(info.link()),
@@ -67,7 +68,8 @@ final class LinkText {
                         orNone(spec.followingListeners()),
                         throttle == 0 ? "none" : Text.count(throttle, "byte") + " a second for each broker",
                         PolicyOptions.describeMode(spec.failover()),
-                        PolicyOptions.describe(spec.failover()));
+                        PolicyOptions.describe(spec.failover()),
+                        orNone(spec.failover().keepTransactions()));
     }
 
     static String marks(Link link) {

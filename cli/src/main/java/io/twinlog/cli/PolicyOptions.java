@@ -10,6 +10,7 @@ import io.twinlog.core.link.FailoverPolicy.Mode;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkMode;
 import java.time.Duration;
+import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.locks.LockSupport;
@@ -62,6 +63,14 @@ final class PolicyOptions {
     @Nullable
     Long degradeAfterMs;
 
+    @Option(
+            names = "--keep-transactions",
+            paramLabel = "REGEX",
+            description =
+                    "Transactional IDs whose open transactions go on after a lossless failover. Repeatable. A new link has none.")
+    @Nullable
+    List<String> keepTransactions;
+
     static final class Patience implements ITypeConverter<Long> {
         @Override
         public Long convert(String text) {
@@ -90,24 +99,21 @@ final class PolicyOptions {
         return true;
     }
 
+    /** Patterns come afterwards, since the clusters learn each other's releases only once they share a link. */
     FailoverPolicy ofNewLink() {
-        return change(null).appliedTo(OF_NEW_LINKS);
+        return new SetFailoverPolicy(null, null, null, null, null, null, List.of())
+                .appliedTo(change(null).appliedTo(OF_NEW_LINKS));
     }
 
-    /**
-     * For a link that lacks the policy: it existed, or a release before 0.5.1 made it.
-     *
-     * @param existed whether the command was only repeated, which changes no mode unasked
-     */
-    LinkInfo applyToCreated(Remote cluster, Addresses servers, LinkInfo created, boolean existed, boolean dryRun) {
-        if (created.link().spec().failover().equals(ofNewLink())) {
+    /** For a link that lacks some of the policy: it existed, or is to keep transactions. */
+    LinkInfo applyToCreated(Remote cluster, Addresses servers, LinkInfo created, boolean dryRun) {
+        if (created.link().spec().failover().equals(change(null).appliedTo(OF_NEW_LINKS))) {
             return created;
         }
-        mode = mode != null || existed ? mode : OF_NEW_LINKS.mode();
         try {
             return apply(cluster, created, dryRun);
         } catch (Refusal | NoAnswer e) {
-            if (dryRun || mode != LinkMode.SYNC) {
+            if (dryRun || mode != LinkMode.SYNC || created.link().spec().synchronous()) {
                 throw e;
             }
             String link = created.link().name();
@@ -121,11 +127,20 @@ final class PolicyOptions {
     LinkInfo apply(Remote cluster, LinkInfo info, boolean dryRun) {
         Link link = info.link();
         SetFailoverPolicy change = change(link.name());
-        if (dryRun || Stream.of(automatic, maxLoss, lease, mode, degradeAfterMs).allMatch(Objects::isNull)) {
+        if (dryRun
+                || Stream.of(automatic, maxLoss, lease, mode, degradeAfterMs, keepTransactions)
+                        .allMatch(Objects::isNull)) {
             return new LinkInfo(
                     new Link(link.spec().with(change.appliedTo(link.spec().failover())), link.state()), info.topics());
         }
-        return cluster.order(change);
+        LinkInfo changed = cluster.order(change);
+        // An earlier release skips the fields that it does not know.
+        List<String> kept = change.keepTransactions();
+        if (kept != null && !kept.equals(changed.link().spec().failover().keepTransactions())) {
+            throw new Refusal(
+                    "--keep-transactions was not stored, since it needs release 0.6.0 or later; upgrade every node.");
+        }
+        return changed;
     }
 
     static String commandForSync(Addresses cluster, String link) {
@@ -158,6 +173,7 @@ final class PolicyOptions {
                 maxLoss == null ? null : maxLoss.toMillis(),
                 lease == null ? null : lease.toMillis(),
                 mode,
-                degradeAfterMs);
+                degradeAfterMs,
+                keepTransactions == null ? null : NameOptions.changed(List.of(), keepTransactions));
     }
 }

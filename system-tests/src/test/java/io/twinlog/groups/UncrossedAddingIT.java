@@ -31,6 +31,7 @@ import org.junit.jupiter.api.io.TempDir;
 @SuppressWarnings("try")
 class UncrossedAddingIT {
     private static final TopicPartition PAY = new TopicPartition("pay", 0);
+    private static final TopicPartition FEES = new TopicPartition("fees", 0);
     private static final String TAP = "io.twinlog.agent.mirror.copy.Tap";
     private static final String UNANSWERED = "u".repeat(1000);
 
@@ -46,27 +47,41 @@ class UncrossedAddingIT {
                 .setting("auto.leader.rebalance.enable", "false");
         try (Sandbox sandbox = Sandbox.up(dir, options);
                 var busy = Clients.following(sandbox).producer("transactional.id", "busy");
-                var fresh = Clients.following(sandbox).producer("transactional.id", "fresh")) {
+                var fresh = Clients.following(sandbox).producer("transactional.id", "fresh");
+                var late = Clients.following(sandbox).producer("transactional.id", "late");
+                var kept = Clients.following(sandbox).producer("transactional.id", "kept")) {
             Clients west = Clients.direct(sandbox, WEST);
-            List<KafkaProducer<String, String>> producers = List.of(busy, fresh);
+            List<KafkaProducer<String, String>> producers = List.of(busy, fresh, late);
             Node records = sandbox.west().brokers().get(0);
             Node transactions = sandbox.west().brokers().get(1);
-            createTopic(sandbox);
+            createTopics(sandbox);
+            sandbox.twinlog(EAST, "link", "alter", "--keep-transactions", "kept");
+            kept.initTransactions();
             producers.forEach(KafkaProducer::initTransactions);
             west.elect(PAY, records, transactions);
+            west.elect(FEES, records, transactions);
             west.elect(transactionsShadow(west), transactions, records);
             begin(busy, "committed").get();
+            begin(late, FEES, "late").get();
+            begin(kept, FEES, "kept").get();
             soon().until(() ->
                     sandbox.twinlog(WEST, "status").path("protection").asText().equals("zero-loss"));
 
             Breakpoint markers = new Breakpoint(sandbox, records, TAP, "take");
             busy.commitTransaction();
             List<Future<?>> writes;
+            Future<?> held;
             // The record that the commit is complete does not cross either, so its marker is sent again.
             try (Breakpoint shadow = new Breakpoint(sandbox, transactions, TAP, "take")) {
                 markers.close();
-                writes = List.of(begin(busy, UNANSWERED), begin(fresh, UNANSWERED));
-                soon().until(() -> west.size(PAY) > 2L * UNANSWERED.length());
+                writes = List.of(
+                        begin(busy, UNANSWERED),
+                        begin(fresh, UNANSWERED),
+                        late.send(new ProducerRecord<>(PAY.topic(), UNANSWERED)));
+                held = kept.send(new ProducerRecord<>(PAY.topic(), "kept"));
+                soon().until(() -> west.size(PAY) > 3L * UNANSWERED.length());
+                // Too late for that record to wait for its adding.
+                sandbox.twinlog(EAST, "link", "alter", "--keep-transactions", "kept|late");
                 soon().during(Duration.ofSeconds(1)).until(() -> writes.stream().noneMatch(Future::isDone));
                 sandbox.kill(EAST);
 
@@ -76,6 +91,8 @@ class UncrossedAddingIT {
             }
             writes.forEach(
                     write -> assertThatThrownBy(write::get).hasCauseInstanceOf(TransactionAbortableException.class));
+            held.get();
+            kept.commitTransaction();
             for (var producer : producers) {
                 producer.abortTransaction();
                 begin(producer, "again");
@@ -83,19 +100,23 @@ class UncrossedAddingIT {
             }
             soon().untilAsserted(() -> assertThat(west.readAll(PAY.topic()))
                     .extracting(ConsumerRecord::value)
-                    .containsExactly("committed", "again", "again"));
+                    .containsExactly("committed", "kept", "again", "again", "again"));
+            soon().untilAsserted(() -> assertThat(west.readAll(FEES.topic()))
+                    .extracting(ConsumerRecord::value)
+                    .containsExactly("kept"));
             soon().untilAsserted(() -> assertThat(
                             sandbox.twinlog(WEST, "history").findValues("report"))
-                    .anyMatch(report -> report.path("aborted_transactions").size() == 2));
+                    .anyMatch(report -> report.path("aborted_transactions").size() == 3));
             assertThat(sandbox.twinlog(WEST, "history").findValuesAsText("kind"))
                     .doesNotContain("hanging");
         }
     }
 
-    private static void createTopic(Sandbox sandbox) {
+    private static void createTopics(Sandbox sandbox) {
         sandbox.twinlog(EAST, "link", "alter", "--degrade-after", "never");
         Clients.direct(sandbox, EAST)
-                .admin(admin -> admin.createTopics(List.of(new NewTopic(PAY.topic(), 1, (short) 2)))
+                .admin(admin -> admin.createTopics(List.of(
+                                new NewTopic(FEES.topic(), 1, (short) 2), new NewTopic(PAY.topic(), 1, (short) 2)))
                         .all());
         List.of(EAST, WEST).forEach(cluster -> Brokers.awaitTopic(sandbox, cluster, PAY.topic()));
     }
@@ -112,7 +133,11 @@ class UncrossedAddingIT {
     }
 
     private static Future<?> begin(KafkaProducer<String, String> producer, String value) {
+        return begin(producer, PAY, value);
+    }
+
+    private static Future<?> begin(KafkaProducer<String, String> producer, TopicPartition to, String value) {
         producer.beginTransaction();
-        return producer.send(new ProducerRecord<>(PAY.topic(), value));
+        return producer.send(new ProducerRecord<>(to.topic(), value));
     }
 }

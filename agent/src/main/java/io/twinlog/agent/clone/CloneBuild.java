@@ -239,7 +239,7 @@ final class CloneBuild {
                     leader.log(),
                     startsBefore.getOrDefault(leader.id(), Long.MAX_VALUE),
                     cut.getValue(),
-                    unmarked.isEmpty() ? outcomes : outcomes.and(new Outcomes(Set.of(), unmarked, Set.of())),
+                    unmarked.isEmpty() ? outcomes : outcomes.and(new Outcomes(Set.of(), unmarked, Set.of(), Set.of())),
                     disk.resolve(leader.name().toString()));
             if (!leader.leads()) {
                 throw new NoAnswer(leader.name() + " has a new leader");

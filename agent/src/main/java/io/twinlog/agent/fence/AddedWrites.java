@@ -16,6 +16,7 @@ import io.twinlog.core.producers.Outcomes.Epoch;
 import io.twinlog.core.producers.Recent;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
@@ -127,18 +128,19 @@ public final class AddedWrites {
     }
 
     /**
-     * Nothing would end offsets that crossed without their adding, so their append waits. It does so here and not at the
-     * coordinator, where it would hold up this broker's other addings.
+     * Nothing would end offsets that crossed without their adding, and a failover could not keep a transaction with such
+     * records. So their append waits. It does so here and not at the coordinator, where it would hold up this broker's other addings.
      */
     public static AppendCallback beforeAppend(
             String transactionalId, Collection<TopicPartition> partitions, AppendCallback append) {
         Broker broker = Broker.running();
-        if (broker == null || partitions.stream().noneMatch(partition -> Internal.isInternal(partition.topic()))) {
+        List<Link> links = broker == null ? List.of() : awaited(broker.view(), transactionalId, partitions);
+        if (broker == null || links.isEmpty()) {
             return append;
         }
         return errors -> {
-            var waits = broker.links().stream()
-                    .filter(link -> errors.isEmpty() && awaitsOffsets(link))
+            var waits = links.stream()
+                    .filter(link -> errors.isEmpty())
                     .map(link -> broker.service(AddedWrites.class).ask(new AwaitAdding(link.name(), transactionalId)));
             Futures.all(waits.toList())
                     .whenComplete((all, failure) -> append.complete(
@@ -148,6 +150,18 @@ public final class AddedWrites {
                                             .collect(Collectors.toMap(
                                                     each -> each, each -> Errors.COORDINATOR_LOAD_IN_PROGRESS))));
         };
+    }
+
+    private static List<Link> awaited(LinkView view, String transactionalId, Collection<TopicPartition> partitions) {
+        boolean offsets = partitions.stream().anyMatch(partition -> Internal.isInternal(partition.topic()));
+        return view.links().stream()
+                .filter(link -> offsets
+                        ? awaitsOffsets(link)
+                        : link.spec().synchronous()
+                                && link.spec().failover().keptIds().matches(transactionalId)
+                                && partitions.stream()
+                                        .anyMatch(partition -> link.spec().coversTopic(partition.topic())))
+                .toList();
     }
 
     /** With a link of only some topics, only the coordinator can tell whose transaction it is. */

@@ -134,12 +134,18 @@ public final class HangingTransactions {
         if (batch == null || broker == null || !batch.isTransactional()) {
             return;
         }
-        long offset = log.producerStateManager()
-                .lastEntry(batch.producerId())
-                .map(offsetOf)
-                .orElse(-1L);
-        if (offset >= 0 && precedesFailover(broker.view(), log, offset)) {
-            long producerId = batch.producerId();
+        ProducerStateEntry last =
+                log.producerStateManager().lastEntry(batch.producerId()).orElse(null);
+        long offset = last == null ? -1 : offsetOf.apply(last);
+        TopicPartition name = log.topicPartition();
+        long producerId = batch.producerId();
+        if (last != null
+                && offset >= 0
+                && isInterrupted(
+                        broker,
+                        log,
+                        new AbortedTransaction(
+                                producerId, last.producerEpoch(), name.topic(), name.partition(), offset))) {
             broker.threads()
                     .workers()
                     .execute(() ->
@@ -148,12 +154,17 @@ public final class HangingTransactions {
         }
     }
 
-    /** The band counts too, since an unclean election may have put later records below the cut. */
-    static boolean precedesFailover(LinkView view, UnifiedLog log, long offset) {
-        Link link = view.linkOfTopic(log.topicPartition().topic());
+    /**
+     * Whether a lossless failover found it open, and did not keep it. The band counts too, since an unclean election may have
+     * put later records below the cut.
+     */
+    static boolean isInterrupted(Broker broker, UnifiedLog log, AbortedTransaction open) {
+        LinkView view = broker.view();
+        Link link = view.linkOfTopic(open.topic());
         return link != null
-                && offset < losslessCut(view, link, log)
-                && SequenceGaps.bandAt(log, offset) < link.generation();
+                && open.firstOffset() < losslessCut(view, link, log)
+                && SequenceGaps.bandAt(log, open.firstOffset()) < link.generation()
+                && !Outcomes.Stored.of(broker, link).outcomes().keeps(open);
     }
 
     /** 0 if there is none. */
@@ -210,13 +221,13 @@ public final class HangingTransactions {
         return open;
     }
 
-    private static Stream<AbortedTransaction> stillOpen(LinkView view, Link link, Leader leader) {
+    private Stream<AbortedTransaction> stillOpen(LinkView view, Link link, Leader leader) {
         long cut = losslessCut(view, link, leader.log());
         return leader.log().lastStableOffset() >= cut
                 ? Stream.empty()
                 : leader.openBelow(cut).stream()
-                        .filter(one -> precedesFailover(view, leader.log(), one.currentTxnStartOffset()))
-                        .map(one -> leader.aborted(one.producerId(), one.producerEpoch(), one.currentTxnStartOffset()));
+                        .map(one -> leader.aborted(one.producerId(), one.producerEpoch(), one.currentTxnStartOffset()))
+                        .filter(one -> isInterrupted(broker, leader.log(), one));
     }
 
     /** Those of these producer IDs that no coordinator has. None while a coordinator is silent. */
@@ -233,7 +244,9 @@ public final class HangingTransactions {
     public Map<AbortedTransaction, Boolean> hangingOffsets(Link link, List<AbortedTransaction> open) {
         int coordinators = Shard.partitions(broker).size();
         List<Claims> claims = Futures.await(claims(link, open));
+        Outcomes outcomes = Outcomes.Stored.of(broker, link).outcomes();
         List<AbortedTransaction> hanging = open.stream()
+                .filter(one -> !outcomes.keeps(one))
                 .filter(one -> Claims.leaveHanging(claims, coordinators, one))
                 .toList();
         if (hanging.isEmpty()) {

@@ -15,13 +15,19 @@ import java.util.stream.Collectors;
 final class Judgement {
     private final Outcomes.AskOutcomes question;
     private final boolean verified;
+    private final Predicate<Entry> spared;
+    private final Set<Outcomes.Listed> kept = new HashSet<>();
     private final Set<Epoch> committed = new HashSet<>();
     private final Set<Epoch> undecided = new HashSet<>();
     private final Set<AbortedTransaction> relisted = new HashSet<>();
     private final Set<AbortedTransaction> committing = new HashSet<>();
 
-    /** @param verified see {@link Entry#undecided} */
-    Judgement(Outcomes.AskOutcomes question, boolean verified) {
+    /**
+     * @param verified see {@link Entry#undecided}
+     * @param spared see {@link KeptTransactions#spares}
+     */
+    Judgement(Outcomes.AskOutcomes question, boolean verified, Predicate<Entry> spared) {
+        this.spared = spared;
         this.question = question;
         this.verified = verified;
     }
@@ -50,7 +56,14 @@ final class Judgement {
                 .forEach(committing::add);
         for (Entry entry : entries) {
             entry.undecided(verified).filter(question.open()::contains).ifPresent(undecided::add);
-            if (entry.isToAbort()) {
+            if (spared.test(entry)) {
+                entry.partitions()
+                        .forEach(listed -> kept.add(new Outcomes.Listed(
+                                entry.id().producerId(),
+                                entry.id().producerEpoch(),
+                                listed.topic(),
+                                listed.partition())));
+            } else if (entry.isToAbort()) {
                 question.unmarked().stream().filter(entry::lists).forEach(relisted::add);
             } else if (entry.id().state() == State.ENDING) {
                 // Under version 2 the next transaction's records may have crossed before this one's completion.
@@ -63,6 +76,6 @@ final class Judgement {
     }
 
     synchronized Outcomes.Judged of(Steps.Coordinated coordinators) {
-        return new Outcomes.Judged(coordinators, committed, undecided, relisted, committing);
+        return new Outcomes.Judged(coordinators, committed, undecided, relisted, committing, kept);
     }
 }

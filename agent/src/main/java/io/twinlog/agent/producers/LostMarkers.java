@@ -209,14 +209,13 @@ public final class LostMarkers {
     /** What a lossless failover found open, and does not commit, is left to {@link HangingTransactions}. */
     private boolean precedesLoss(UnifiedLog log, AbortedTransaction open) {
         return epochAt(log, open.firstOffset()) < lossEpoch(log.topicPartition())
-                && (!HangingTransactions.precedesFailover(broker.view(), log, open.firstOffset())
-                        || isCommittedByFailover(log, open));
+                && (!HangingTransactions.isInterrupted(broker, log, open) || isCommittedByFailover(log, open));
     }
 
     private boolean isCommittedByFailover(UnifiedLog log, AbortedTransaction open) {
         Link link = broker.view().linkOfTopic(open.topic());
         return link != null
-                && HangingTransactions.precedesFailover(broker.view(), log, open.firstOffset())
+                && HangingTransactions.isInterrupted(broker, log, open)
                 && Outcomes.Stored.of(broker, link).outcomes().commits(open);
     }
 
@@ -224,13 +223,17 @@ public final class LostMarkers {
         return log.leaderEpochCache().epochForOffset(offset).orElse(-1);
     }
 
-    /** The first leader epoch since a switchover brought a topic here; -1 if none did. */
-    private static int switchoverEpoch(LinkView view, TopicPartition partition) {
+    /** The first leader epoch since a flip brought a topic here and let open transactions go on; -1 if none did. */
+    private int inheritingEpoch(LinkView view, TopicPartition partition) {
         Link link = view.linkOfTopic(partition.topic());
         return link != null
-                        && view.cuts(link)
-                                .filter(cuts -> cuts.ending().carriesOpen())
-                                .isPresent()
+                        && (view.cuts(link)
+                                        .filter(cuts -> cuts.ending().carriesOpen())
+                                        .isPresent()
+                                || !Outcomes.Stored.of(broker, link)
+                                        .outcomes()
+                                        .kept()
+                                        .isEmpty())
                 ? EpochBands.firstEpoch(link.generation())
                 : -1;
     }
@@ -267,13 +270,15 @@ public final class LostMarkers {
         Map<AbortedTransaction, Leader> found = new HashMap<>();
         for (Leader leader : Leader.of(broker, LostMarkers::writtenTopics)) {
             UnifiedLog log = leader.log();
-            Predicate<Long> inherited = offset -> epochAt(log, offset) < switchoverEpoch(view, leader.name());
+            Predicate<Long> inherited = offset -> epochAt(log, offset) < inheritingEpoch(view, leader.name());
             if (log.firstUnstableOffset()
                     .filter(inherited.or(offset -> epochAt(log, offset) < lossEpoch(leader.name())))
                     .isPresent()) {
                 leader.openBelow(Long.MAX_VALUE).stream()
                         .map(one -> leader.aborted(one.producerId(), one.producerEpoch(), one.currentTxnStartOffset()))
-                        .filter(one -> inherited.test(one.firstOffset()) || precedesLoss(log, one))
+                        .filter(one -> (inherited.test(one.firstOffset())
+                                        && !HangingTransactions.isInterrupted(broker, log, one))
+                                || precedesLoss(log, one))
                         .forEach(one -> found.put(one, leader));
             }
         }

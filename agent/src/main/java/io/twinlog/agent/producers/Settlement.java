@@ -50,6 +50,7 @@ final class Settlement {
     private final Cuts terms;
     private final Function<Link, ShadowedIds> shadows;
     private final Coverage coverage;
+    private final KeptTransactions kept;
     private final PartitionId partition;
 
     /**
@@ -68,6 +69,7 @@ final class Settlement {
         this.terms = terms;
         this.shadows = shadows;
         coverage = broker.service(Coverage.class);
+        kept = KeptTransactions.of(broker, link);
         partition = new PartitionId(Shadow.TRANSACTIONS.pointId(), shard.index);
         first = link.phase() == Phase.PROMOTING || Settled.isOwed(broker, link, shard.index);
     }
@@ -128,14 +130,15 @@ final class Settlement {
             return mayReplace(ours) ? carried(succession, ours, newest) : null;
         });
         return theirs.entries()
-                .filter(entry -> terms.ending().coordinatorsAbort() && entry.isToAbort())
+                .filter(entry -> terms.ending().coordinatorsAbort() && kept.aborts(entry))
                 .map(entry -> entry.id().producerId())
                 .collect(Collectors.toSet());
     }
 
     /** The other cluster's coordinator has told nobody anything since the handover, so this one's entries stand. */
     private Set<Long> interruptOwn() {
-        Predicate<Entry> ends = entry -> first && entry.unfinished() != null && entry.belongsTo(link, broker.view());
+        Predicate<Entry> ends = entry ->
+                first && entry.unfinished() != null && entry.belongsTo(link, broker.view()) && !kept.goesOn(entry);
         List<Entry> own = shard.entries();
         shard.replace(
                 own.stream().filter(ends).map(Entry::name).toList(),
@@ -247,10 +250,10 @@ final class Settlement {
             Entry theirs = logged.entry();
             return !terms.ending().leadersAbort() && theirs.unfinished() != null
                     ? null
-                    : kept(theirs.with(succession.adopt(logged.sighting(), theirs.surelyHeard())));
+                    : unexpired(theirs.with(succession.adopt(logged.sighting(), theirs.surelyHeard())));
         }
         Sighting theirs = logged == null ? null : logged.sighting();
-        return ours == null ? null : kept(ours.with(succession.keep(ours.id(), ours.surelyHeard(), theirs)));
+        return ours == null ? null : unexpired(ours.with(succession.keep(ours.id(), ours.surelyHeard(), theirs)));
     }
 
     private boolean wasSettled(Logged logged) {
@@ -277,7 +280,7 @@ final class Settlement {
         if (!theirs.belongsTo(link, broker.view()) || (ours != null && !yields(ours, theirs))) {
             return null;
         }
-        if (terms.ending().coordinatorsAbort()) {
+        if (terms.ending().coordinatorsAbort() && !kept.goesOn(theirs)) {
             return theirs.interrupted();
         }
         // A shadow that has lost records may not name all its partitions.
@@ -382,7 +385,7 @@ final class Settlement {
     }
 
     /** A failover's shadow may be old, and the ID in use until a moment ago. Expired, it would not tell a zombie. */
-    private Entry kept(Entry entry) {
+    private Entry unexpired(Entry entry) {
         int expirationMs =
                 broker.server().config().getInt(TransactionStateManagerConfig.TRANSACTIONAL_ID_EXPIRATION_MS_CONFIG);
         long nowMs = System.currentTimeMillis();

@@ -96,9 +96,10 @@ class CoordinatorSimulationTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"false,,false", "true,,false", "true,FOLLOWING,false", "true,DEPOSED,false", "false,,true", "true,,true"})
-    void aFailoverAtAnyStepContradictsNoAnswerAndTearsNoTransaction(boolean someTopics, @Nullable Phase reverse, boolean keeps)
-            throws IOException {
+    @CsvSource({"false,,false", "true,,false", "true,FOLLOWING,false", "true,DEPOSED,false", "false,,true", "true,,true"
+    })
+    void aFailoverAtAnyStepContradictsNoAnswerAndTearsNoTransaction(
+            boolean someTopics, @Nullable Phase reverse, boolean keeps) throws IOException {
         start(someTopics, null);
         if (reverse != null) {
             addReverseLink(reverse);

@@ -85,7 +85,7 @@ class HangingTransactionsTest {
         var next = new Unfinished(state, Set.of(new TopicPartition(listed, 0)), 0, -1);
         var question = new Outcomes.AskOutcomes(
                 new LinkVersion("link", new UUID(0, 1), 1), Set.of(), Set.of(OPEN), Set.of(OPEN));
-        Judgement judgement = new Judgement(question, true);
+        Judgement judgement = new Judgement(question, true, entry -> false);
         judgement.add(List.of(new Entry("payer", id, 60_000, 0, TransactionVersion.TV_1, next, null, false)));
         return judgement.of(new Steps.Coordinated(Set.of(0), 1, List.of()));
     }

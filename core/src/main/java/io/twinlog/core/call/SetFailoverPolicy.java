@@ -8,6 +8,7 @@ import io.twinlog.core.link.FailoverPolicy;
 import io.twinlog.core.link.FailoverPolicy.Mode;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkMode;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** To either cluster. Each null leaves a setting as it is. */
@@ -17,8 +18,19 @@ public record SetFailoverPolicy(
         @Nullable Long maxLossMs,
         @Nullable Long leaseMs,
         @Nullable LinkMode mode,
-        @Nullable Long degradeAfterMs)
+        @Nullable Long degradeAfterMs,
+        @Nullable List<String> keepTransactions)
         implements Call<Operator.LinkInfo> {
+    public SetFailoverPolicy(
+            @Nullable String link,
+            @Nullable Mode automatic,
+            @Nullable Long maxLossMs,
+            @Nullable Long leaseMs,
+            @Nullable LinkMode mode,
+            @Nullable Long degradeAfterMs) {
+        this(link, automatic, maxLossMs, leaseMs, mode, degradeAfterMs, null);
+    }
+
     public SetFailoverPolicy(
             @Nullable String link, @Nullable Mode automatic, @Nullable Long maxLossMs, @Nullable Long leaseMs) {
         this(link, automatic, maxLossMs, leaseMs, null, null);
@@ -30,7 +42,8 @@ public record SetFailoverPolicy(
                 maxLossMs != null ? maxLossMs : before.maxLossMs(),
                 requireNonNullElse(leaseMs, before.leaseMs()),
                 requireNonNullElse(mode, before.mode()),
-                checkedPatience(requireNonNullElse(degradeAfterMs, before.degradeAfterMs()))));
+                checkedPatience(requireNonNullElse(degradeAfterMs, before.degradeAfterMs())),
+                requireNonNullElse(keepTransactions, before.keepTransactions())));
     }
 
     /** Whether it sets 'never' on a link whose writer does not wait for the standby now. */
@@ -64,6 +77,8 @@ public record SetFailoverPolicy(
 
     public static FailoverPolicy checked(FailoverPolicy next) {
         checkedPatience(next.degradeAfterMs());
+        // Refuses a pattern that does not compile.
+        next.keptIds();
         if (next.leaseMs() < FailoverPolicy.SHORTEST_LEASE_MS || next.leaseMs() > FailoverPolicy.LONGEST_LEASE_MS) {
             throw new Refusal("A lease cannot last " + next.leaseMs() + " ms; give --lease from 2s to 4s.");
         }

@@ -67,7 +67,7 @@ final class DryRuns {
                 .thenCompose(all -> OutcomeSearch.attempt(site, link, found, true))
                 .handle((all, failure) -> {
                     if (failure == null) {
-                        found.aborted.removeIf(open -> !found.outcomes.aborts(open, aborting));
+                        found.sortOpen(aborting);
                     }
                     return Done.DONE;
                 });

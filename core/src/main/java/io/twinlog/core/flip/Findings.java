@@ -36,6 +36,9 @@ final class Findings {
     /** In a lossless failover, the open transactions that no coordinator has said it aborts. */
     final Set<AbortedTransaction> unjudged = new LinkedHashSet<>();
 
+    /** Those of them that go on. */
+    final Set<AbortedTransaction> kept = new LinkedHashSet<>();
+
     Outcomes outcomes = Outcomes.NONE;
     boolean hasOutcomes = true;
 
@@ -101,6 +104,7 @@ final class Findings {
     void add(FlipReport earlier) {
         suffixes.addAll(earlier.suffixes());
         aborted.addAll(earlier.abortedTransactions());
+        kept.addAll(earlier.keptTransactions());
         rewoundGroups.addAll(earlier.rewoundGroups());
         attention.addAll(earlier.needsAttention());
         gaps = earlier.gaps();
@@ -153,12 +157,18 @@ final class Findings {
         return hasOutcomes ? Set.of() : open;
     }
 
-    /** As {@link #toCuts}, where coordinators abort. The leaders name each open transaction, but some of those were decided. */
-    Cuts toEnds(Cuts begun, Set<Long> aborting, Set<PartitionId> partitions) {
+    /** The leaders name each open transaction, but some of those were decided, or go on. */
+    void sortOpen(Set<Long> aborting) {
         aborted.addAll(unjudged);
         unjudged.clear();
         aborted.stream().filter(open -> !outcomes.aborts(open, aborting)).forEach(unjudged::add);
         aborted.removeAll(unjudged);
+        unjudged.stream().filter(outcomes::keeps).forEach(kept::add);
+    }
+
+    /** As {@link #toCuts}, where coordinators abort. */
+    Cuts toEnds(Cuts begun, Set<Long> aborting, Set<PartitionId> partitions) {
+        sortOpen(aborting);
         return begun.at(new Positions(new HashMap<>(cuts)), uncut(partitions), Set.copyOf(aborting), Positions.NONE);
     }
 }

@@ -3,8 +3,11 @@ package io.twinlog.core.flip;
 import io.twinlog.core.Futures;
 import io.twinlog.core.call.Done;
 import io.twinlog.core.link.Cuts;
+import io.twinlog.core.link.Ending;
 import io.twinlog.core.link.Link;
+import io.twinlog.core.link.NameFilter;
 import io.twinlog.core.link.Uncompared;
+import io.twinlog.core.producers.KeptIds;
 import io.twinlog.core.producers.Outcomes;
 import io.twinlog.core.producers.Settled;
 import io.twinlog.core.producers.Unsettled;
@@ -133,6 +136,17 @@ final class Logbook {
     Logbook settled(boolean all, int generation) {
         if (generation > link.generation()) {
             attachments.put(Settled.KEY, Json.write(new Settled(generation, all)));
+        }
+        return this;
+    }
+
+    /** The same. */
+    Logbook keptIds(Cuts cuts) {
+        NameFilter ids = link.spec().failover().keptIds();
+        if (cuts.generation() > link.generation()
+                && cuts.ending() == Ending.LOSSLESS_FAILOVER
+                && !ids.include().isEmpty()) {
+            attachments.put(KeptIds.KEY, Json.write(new KeptIds(cuts.generation(), ids)));
         }
         return this;
     }

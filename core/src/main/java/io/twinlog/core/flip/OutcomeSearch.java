@@ -6,6 +6,7 @@ import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Done;
 import io.twinlog.core.call.Steps;
 import io.twinlog.core.link.Link;
+import io.twinlog.core.producers.KeptIds;
 import io.twinlog.core.producers.Outcomes;
 import io.twinlog.core.report.AbortedTransaction;
 import java.util.HashSet;
@@ -23,7 +24,8 @@ final class OutcomeSearch {
         Set<AbortedTransaction> open = new HashSet<>(found.aborted);
         open.addAll(found.unjudged);
         found.hasOutcomes = open.isEmpty();
-        if (found.hasOutcomes) {
+        // A kept transaction may hold only offsets, which no leader has named.
+        if (found.hasOutcomes && KeptIds.of(site.cluster, link).include().isEmpty()) {
             return completedFuture(Done.DONE);
         }
         return site.call(Address.DRIVER, new Outcomes.ListUnmarked(link.at()), Site.QUICK)
@@ -50,11 +52,13 @@ final class OutcomeSearch {
     }
 
     private static CompletableFuture<Outcomes> ask(Site site, Outcomes.AskOutcomes question) {
-        Outcomes all = new Outcomes(new HashSet<>(), new HashSet<>(question.unmarked()), new HashSet<>());
+        Outcomes all =
+                new Outcomes(new HashSet<>(), new HashSet<>(question.unmarked()), new HashSet<>(), new HashSet<>());
         IntFunction<CompletableFuture<Steps.Coordinated>> ask =
                 id -> site.call(new Address.Broker(id), question, Site.QUICK).thenApply(answer -> {
                     all.committed().addAll(answer.committed());
                     all.undecided().addAll(answer.undecided());
+                    all.kept().addAll(answer.kept());
                     all.unmarked().removeAll(answer.relisted());
                     all.unmarked().addAll(answer.committing());
                     return answer.coordinators();

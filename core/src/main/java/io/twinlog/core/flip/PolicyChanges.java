@@ -2,9 +2,11 @@ package io.twinlog.core.flip;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.twinlog.core.Refusal;
 import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Done;
 import io.twinlog.core.call.Operator;
+import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.core.call.SetFailoverPolicy;
 import io.twinlog.core.link.FailoverPolicy;
 import io.twinlog.core.link.Link;
@@ -46,8 +48,27 @@ final class PolicyChanges {
 
     CompletableFuture<Done> setAsWriter(Link link, SetFailoverPolicy call, String orderedBy) {
         FailoverPolicy next = call.appliedTo(atRest(link).spec().failover());
-        return (call.isPrematureFor(link) ? storeOnceHolding(link, call, orderedBy) : store(link, next, orderedBy))
+        return upgraded(link, next)
+                .thenCompose(all -> call.isPrematureFor(link)
+                        ? storeOnceHolding(link, call, orderedBy)
+                        : store(link, next, orderedBy))
                 .thenCompose(now -> awaitCopy(now, call));
+    }
+
+    /** An earlier release would drop the patterns, and abort those transactions. A new link has yet to hear from everyone. */
+    private CompletableFuture<Done> upgraded(Link link, FailoverPolicy next) {
+        if (link.spec().failover().keepTransactions().containsAll(next.keepTransactions())) {
+            return completedFuture(Done.DONE);
+        }
+        return site.await(() -> site.cluster.protocolWith(link) >= ProtocolVersion.SEVENTH, SILENCE)
+                .thenApply(all -> {
+                    if (!all) {
+                        throw new Refusal(
+                                "--keep-transactions needs release 0.6.0 or later on both clusters and the witness; "
+                                        + "'twinlog status' shows which is older or silent.");
+                    }
+                    return Done.DONE;
+                });
     }
 
     /** A degraded writer goes on without its standby whatever the policy, so 'never' is stored only on one that waits. */
@@ -103,7 +124,7 @@ final class PolicyChanges {
         // An operator can promote an unarmed standby too, and only the mode makes that ask for --accept-loss.
         boolean required = call.mode() == LinkMode.SYNC
                 ? armed || site.stamp(link) > 0
-                : armed && (call.automatic() != null || call.maxLossMs() != null);
+                : armed && (call.automatic() != null || call.maxLossMs() != null || call.keepTransactions() != null);
         Contacts contacts = pilots.contacts(link);
         int revision = link.state().agreement().revision();
         return required
@@ -119,6 +140,9 @@ final class PolicyChanges {
                         ? ""
                         : policy.degrades()
                                 ? ", degrading after " + policy.degradeAfterMs() + " ms"
-                                : ", never degrading");
+                                : ", never degrading")
+                + (policy.keepTransactions().isEmpty()
+                        ? ""
+                        : ", keeping the transactions of " + String.join(" ", policy.keepTransactions()));
     }
 }

@@ -306,6 +306,7 @@ final class Promotion {
                                 .cuts(cuts)
                                 .unjudged(cuts, found.leftToJudge(), found.outcomes)
                                 .settled(transactionsSettled, cuts.generation())
+                                .keptIds(cuts)
                                 .unsettled(transactionsWait, cuts.generation())
                                 .report(
                                         judgedAgain(report).withTimes(phases, cuts.lossy() ? found.lossWindow() : null),

@@ -2,6 +2,7 @@ package io.twinlog.core.link;
 
 import static java.util.Objects.requireNonNullElse;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,9 +13,15 @@ import org.jspecify.annotations.Nullable;
  *     need not agree on it, and it may change behind a cut line
  * @param mode absent before release 0.5.0, whose links stay asynchronous
  * @param degradeAfterMs how long a synchronous writer waits for a standby that makes no progress, or {@link #NEVER}
+ * @param keepTransactions patterns of the IDs whose open transactions go on after a lossless failover; absent before 0.6.0
  */
 public record FailoverPolicy(
-        Mode automatic, @Nullable Long maxLossMs, long leaseMs, LinkMode mode, long degradeAfterMs) {
+        Mode automatic,
+        @Nullable Long maxLossMs,
+        long leaseMs,
+        LinkMode mode,
+        long degradeAfterMs,
+        List<String> keepTransactions) {
     public static final long NEVER = -1;
     /** Also the default. A shorter wait would end with any pause of a broker. */
     public static final long SHORTEST_DEGRADE_AFTER_MS = 1000;
@@ -32,12 +39,25 @@ public record FailoverPolicy(
     public FailoverPolicy {
         mode = requireNonNullElse(mode, LinkMode.ASYNC);
         degradeAfterMs = degradeAfterMs == 0 ? SHORTEST_DEGRADE_AFTER_MS : degradeAfterMs;
+        keepTransactions = requireNonNullElse(keepTransactions, List.of());
+    }
+
+    public FailoverPolicy(Mode automatic, @Nullable Long maxLossMs, long leaseMs, LinkMode mode, long degradeAfterMs) {
+        this(automatic, maxLossMs, leaseMs, mode, degradeAfterMs, List.of());
     }
 
     public enum Mode {
         ON,
         OBSERVE,
         OFF
+    }
+
+    /**
+     * None by default, since a producer that died with its region would hold readers until its timeout. Name those that commit long
+     * after they have written, such as Flink's sinks, which then need no replay. See journal/kept-transactions.md.
+     */
+    public NameFilter keptIds() {
+        return new NameFilter(keepTransactions, List.of());
     }
 
     public boolean degrades() {

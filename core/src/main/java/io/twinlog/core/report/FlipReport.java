@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param partitions the cut of each partition, after a switchover or a failover
  * @param suffixes what was dropped and quarantined
  * @param abortedTransactions what was open at the cut; in a rejoin, those of them that had committed here
+ * @param keptTransactions what was open at the cut of a lossless failover, and goes on; absent before 0.6.0
  * @param pending the partitions that stay closed, as topic-index
  * @param rewoundGroups the groups that had read records beyond the cut
  * @param phaseMs how long each phase took, in order
@@ -31,6 +32,7 @@ public record FlipReport(
         List<PartitionCut> partitions,
         List<Suffix> suffixes,
         List<AbortedTransaction> abortedTransactions,
+        List<AbortedTransaction> keptTransactions,
         List<String> pending,
         List<String> rewoundGroups,
         Map<String, Long> phaseMs,
@@ -45,6 +47,7 @@ public record FlipReport(
     public static final String KEY = "report";
 
     public FlipReport {
+        keptTransactions = Objects.requireNonNullElse(keptTransactions, List.of());
         needsAttention = Objects.requireNonNullElse(needsAttention, List.of());
         lostCommits = Objects.requireNonNullElse(lostCommits, List.of());
     }
@@ -70,6 +73,7 @@ public record FlipReport(
                 partitions,
                 suffixes,
                 abortedTransactions,
+                keptTransactions,
                 pending,
                 rewoundGroups,
                 timed,

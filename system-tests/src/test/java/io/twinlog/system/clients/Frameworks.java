@@ -1,6 +1,7 @@
 package io.twinlog.system.clients;
 
 import static io.twinlog.system.clients.Wire.get;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.twinlog.Brokers;
@@ -19,7 +20,9 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
@@ -30,7 +33,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 
-/** One application for each framework, on a sandbox's following listeners. */
+/** One application for each chosen framework, on a sandbox's following listeners. */
 final class Frameworks implements AutoCloseable {
     private static final Duration LIMIT = Duration.ofSeconds(150);
     private static final long INPUT_PAUSE_MS = 200;
@@ -44,12 +47,12 @@ final class Frameworks implements AutoCloseable {
     /** Every input that a broker has acknowledged. */
     final Set<Stored> acknowledged = ConcurrentHashMap.newKeySet();
 
-    Frameworks(Sandbox sandbox) throws IOException {
+    Frameworks(Sandbox sandbox, Framework... chosen) throws IOException {
         this.sandbox = sandbox;
         try (Admin admin = Admin.create(sandbox.clientSettings(sandbox.clients()))) {
             get(admin.createTopics(Stream.concat(
                                     Stream.of(Framework.INPUT),
-                                    Stream.of(Framework.values()).map(Framework::application))
+                                    Stream.of(chosen).map(Framework::application))
                             .map(name -> new NewTopic(name, JavaApplication.PARTITIONS, (short) 1))
                             .toList())
                     .all());
@@ -58,7 +61,7 @@ final class Frameworks implements AutoCloseable {
         source = new KafkaProducer<>(
                 sandbox.clientSettings(sandbox.clients()), new StringSerializer(), new StringSerializer());
         clock.scheduleWithFixedDelay(this::writeInput, 0, INPUT_PAUSE_MS, TimeUnit.MILLISECONDS);
-        for (Framework one : Framework.values()) {
+        for (Framework one : chosen) {
             applications.put(one, new Application(one, sandbox.clients(), sandbox.dir()));
         }
     }
@@ -86,7 +89,7 @@ final class Frameworks implements AutoCloseable {
         Map<String, Object> settings =
                 Map.of("bootstrap.servers", sandbox.cluster(writer).direct(), "isolation.level", "read_committed");
         try (var results = new KafkaConsumer<>(settings, new StringDeserializer(), new StringDeserializer())) {
-            results.assign(Stream.of(Framework.values())
+            results.assign(applications.keySet().stream()
                     .flatMap(Frameworks::partitions)
                     .toList());
             Set<TopicPartition> written = new HashSet<>();
@@ -99,7 +102,7 @@ final class Frameworks implements AutoCloseable {
     }
 
     private List<Application> awaited(long sinceMs, Set<TopicPartition> written) {
-        return Stream.of(Framework.values())
+        return applications.keySet().stream()
                 .filter(one -> !hasWorked(one, sinceMs, written))
                 .map(applications::get)
                 .filter(application -> application.lines("failed").isEmpty())
@@ -119,6 +122,17 @@ final class Frameworks implements AutoCloseable {
     private static Stream<TopicPartition> partitions(Framework one) {
         return IntStream.range(0, JavaApplication.PARTITIONS)
                 .mapToObj(index -> new TopicPartition(one.application(), index));
+    }
+
+    /** For a source that counts from 0 in each partition. */
+    void assertEachNumberOnce(Framework source, String cluster) {
+        assertThat(Stored.readAll(sandbox.cluster(cluster).direct(), source.application()).stream()
+                        .collect(Collectors.groupingBy(
+                                Stored::partition, Collectors.mapping(Stored::number, Collectors.toList()))))
+                .hasSize(JavaApplication.PARTITIONS)
+                .allSatisfy((partition, numbers) -> assertThat(numbers.stream().sorted())
+                        .containsExactlyElementsOf(
+                                LongStream.range(0, numbers.size()).boxed().toList()));
     }
 
     /** Follows docs/applications.md, and gives the transactional IDs that it has replayed. */

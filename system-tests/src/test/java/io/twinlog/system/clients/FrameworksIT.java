@@ -14,7 +14,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
-import java.util.stream.LongStream;
 import org.awaitility.core.ConditionFactory;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -38,7 +37,7 @@ class FrameworksIT {
         sandbox = Sandbox.up(dir, new SandboxOptions().brokers(1).rttMs(40).mode(LinkMode.SYNC));
         // A slow machine must not degrade the link just before the region dies.
         sandbox.twinlog(EAST, "link", "alter", "--degrade-after", "never");
-        frameworks = new Frameworks(sandbox);
+        frameworks = new Frameworks(sandbox, Framework.values());
         frameworks.awaitWork(EAST);
         soon().until(() ->
                 sandbox.twinlog(WEST, "status").path("protection").asText().equals("zero-loss"));
@@ -92,13 +91,7 @@ class FrameworksIT {
     @ParameterizedTest
     @EnumSource(names = {"CONNECT", "FLINK"})
     void anExactlyOnceSourceHasStoredEachNumberOnce(Framework framework) {
-        assertThat(readAll(framework.application()).stream()
-                        .collect(Collectors.groupingBy(
-                                Stored::partition, Collectors.mapping(Stored::number, Collectors.toList()))))
-                .hasSize(JavaApplication.PARTITIONS)
-                .allSatisfy((partition, numbers) -> assertThat(numbers.stream().sorted())
-                        .containsExactlyElementsOf(
-                                LongStream.range(0, numbers.size()).boxed().toList()));
+        frameworks.assertEachNumberOnce(framework, EAST);
     }
 
     @Test

@@ -6,6 +6,7 @@ import io.twinlog.agent.producers.CarriedOffsets;
 import io.twinlog.agent.producers.LostMarkers;
 import io.twinlog.core.groups.OpenOffset;
 import io.twinlog.core.link.Link;
+import io.twinlog.core.producers.Outcomes;
 import io.twinlog.core.producers.Recent;
 import io.twinlog.core.report.AbortedTransaction;
 import java.util.List;
@@ -57,7 +58,7 @@ public final class EndingOffsets {
             broker.requests().fail(request, Errors.COORDINATOR_LOAD_IN_PROGRESS.exception());
             return true;
         }
-        if (ending.get(asked) == null) {
+        if (ending.get(asked) == null || goesOn(asked)) {
             return false;
         }
         var log = broker.server().replicaManager().localLog(name);
@@ -67,6 +68,13 @@ public final class EndingOffsets {
         }
         ending.remove(asked);
         return false;
+    }
+
+    private boolean goesOn(Transaction asked) {
+        var listed = new Outcomes.Listed(asked.producerId(), asked.producerEpoch(), Coordinator.TOPIC, asked.log());
+        return broker.links().stream()
+                .anyMatch(link ->
+                        Outcomes.Stored.of(broker, link).outcomes().kept().contains(listed));
     }
 
     private Transaction transaction(String group, long producerId, short producerEpoch) {
