@@ -1,5 +1,6 @@
 package io.twinlog.cli;
 
+import io.twinlog.core.Refusal;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -40,5 +41,12 @@ public final class ClusterOptions {
 
     Remote connect(List<String> addresses, @Nullable Path config, @Nullable String unwantedCluster) {
         return new Remote(addresses, config == null ? commandConfig : config, unwantedCluster);
+    }
+
+    /** For a command that was given --all-links. */
+    void checkNoLink() {
+        if (link() != null) {
+            throw new Refusal("--link and --all-links exclude each other; give one of them.");
+        }
     }
 }

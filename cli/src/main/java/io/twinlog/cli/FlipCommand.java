@@ -54,8 +54,8 @@ abstract class FlipCommand extends ClusterCommand {
 
     @Override
     protected final void run(Remote cluster) throws InterruptedException {
-        if (allLinks && options.link() != null) {
-            throw new Refusal("--link and --all-links exclude each other; give one of them.");
+        if (allLinks) {
+            options.checkNoLink();
         }
         long readyNanos = System.nanoTime();
         cluster.greet();

@@ -33,12 +33,16 @@ record RegionFlip(List<Outcome> outcomes) {
     /** With neither a report nor an error, the link needed no flip. */
     record Outcome(String link, @Nullable FlipReport report, Twinlog.@Nullable Failure error) {}
 
-    static RegionFlip of(Remote cluster, Kind kind, Flip flip) {
+    static List<Link> links(Remote cluster) {
         List<Link> links = cluster.ask(new Operator.ListLinks()).links();
         if (links.isEmpty()) {
             throw new Refusal("This cluster has no link; make one with 'twinlog link create'.");
         }
-        return new RegionFlip(Futures.await(Futures.all(links.stream()
+        return links;
+    }
+
+    static RegionFlip of(Remote cluster, Kind kind, Flip flip) {
+        return new RegionFlip(Futures.await(Futures.all(links(cluster).stream()
                 .map(link -> CompletableFuture.supplyAsync(
                         () -> attempt(cluster, kind, flip, link), work -> new Thread(work, link.name()).start()))
                 .toList())));

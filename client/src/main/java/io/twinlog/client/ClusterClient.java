@@ -1,6 +1,7 @@
 package io.twinlog.client;
 
 import io.twinlog.core.Call;
+import io.twinlog.core.ErrorCode;
 import io.twinlog.core.NoAnswer;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.call.Envelope;
@@ -57,13 +58,20 @@ public final class ClusterClient {
 
     /** Sends a call and waits. It tries other brokers only while it cannot connect, so the call is sent at most once. */
     public <R> R call(Call<R> call, Duration timeout) {
+        return call(call, timeout, left -> Envelope.of(call, left, clusterId));
+    }
+
+    /** @param wrap is given the time that is left */
+    public <R> R call(Call<R> call, Duration timeout, Function<Duration, Envelope> wrap) {
         long deadline = System.nanoTime() + timeout.toNanos();
         return withBroker(timeout, broker -> {
-                    Envelope envelope = Envelope.of(call, Duration.ofNanos(deadline - System.nanoTime()), clusterId);
+                    Envelope envelope = wrap.apply(Duration.ofNanos(deadline - System.nanoTime()));
                     Reply reply = Carrier.send(connections, broker, envelope);
                     // An alias may have moved to another cluster, so the next call must go elsewhere.
                     if (reply.misdirected()) {
-                        throw new Refusal(String.valueOf(reply.error()));
+                        throw new Refusal(
+                                Objects.requireNonNullElse(reply.code(), ErrorCode.REFUSED),
+                                String.valueOf(reply.error()));
                     }
                     return reply;
                 })

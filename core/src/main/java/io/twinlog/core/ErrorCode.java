@@ -17,6 +17,8 @@ public final class ErrorCode {
     public static final String WRITER_ALIVE = "writer-alive";
     public static final String IN_USE = "in-use";
     public static final String WOULD_DISCARD = "would-discard";
+    public static final String REPLACED = "replaced";
+    public static final String PEER_REPLACED = "peer-replaced";
 
     private ErrorCode() {}
 }

@@ -16,6 +16,11 @@ public class Refusal extends RuntimeException {
         this.code = code;
     }
 
+    /** Whether a call failed with a refusal that has this code. */
+    public static boolean has(Throwable failure, String code) {
+        return Futures.cause(failure) instanceof Refusal refusal && refusal.code.equals(code);
+    }
+
     public String code() {
         return code;
     }

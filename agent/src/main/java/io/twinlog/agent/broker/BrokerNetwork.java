@@ -21,6 +21,9 @@ import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.core.call.Reply;
 import io.twinlog.core.flip.PeerRoutes;
 import io.twinlog.core.link.Link;
+import io.twinlog.core.link.Tenure;
+import io.twinlog.core.receipts.SendReceipts;
+import io.twinlog.core.store.Packet;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -38,6 +41,7 @@ import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.common.utils.internals.LogContext;
 import org.apache.kafka.server.ControllerInformation;
 import org.apache.kafka.server.RaftControllerNodeProvider;
+import org.jspecify.annotations.Nullable;
 
 /** A broker's way to every other node. Inside its cluster it uses the broker's own listeners and credentials. */
 public final class BrokerNetwork implements Network, AutoCloseable {
@@ -71,6 +75,7 @@ public final class BrokerNetwork implements Network, AutoCloseable {
                 config, controller.securityProtocol(), controller.listenerName(), controller.saslMechanism());
         routes = new PeerRoutes(this, broker.threads().loop("routes"), broker);
         broker.calls().serve(RelayToPeer.class, Access.NODE, (call, caller) -> relay(call));
+        broker.calls().guardWith(this::refuseReplaced);
         broker.calls()
                 .forwardWith(envelope -> broker.isDriver()
                         ? Optional.empty()
@@ -146,14 +151,18 @@ public final class BrokerNetwork implements Network, AutoCloseable {
         if (to instanceof Address.PeerVia via) {
             return via.broker() == broker.brokerId()
                     ? CompletableFuture.supplyAsync(
-                            () -> peer(via.peer()).call(call, timeout),
+                            () -> peer(via.peer())
+                                    .call(
+                                            call,
+                                            timeout,
+                                            left -> toPeer(
+                                                    call, left, via.peer().clusterId())),
                             broker.threads().workers())
                     : route(
                                     new Address.Broker(via.broker()),
                                     new RelayToPeer(
                                             via.peer(),
-                                            Envelope.of(
-                                                    call, timeout, via.peer().clusterId())),
+                                            toPeer(call, timeout, via.peer().clusterId())),
                                     timeout)
                             .thenApply(reply -> reply.open(call));
         }
@@ -169,6 +178,23 @@ public final class BrokerNetwork implements Network, AutoCloseable {
                                 : broker.view().driver(),
                         envelope);
         return reply.thenApply(answer -> answer.open(call));
+    }
+
+    /** Wraps a call to the other cluster. */
+    public Envelope toPeer(Call<?> call, Duration timeout, @Nullable String clusterId) {
+        return Envelope.toPeer(call, timeout, clusterId, broker.links());
+    }
+
+    /** A standby of release 0.5.1 names no tenure, and so has none. Only its receipts say which link they are for. */
+    private void refuseReplaced(Envelope envelope) {
+        List<Tenure> callers = envelope.tenures();
+        if (callers != null) {
+            Tenure.checkCall(callers, broker.links());
+        } else if (SendReceipts.class.getSimpleName().equals(envelope.type())
+                && broker.links().stream().anyMatch(link -> Tenure.of(link).peerSince() > 0)) {
+            SendReceipts receipts = Packet.read(envelope.body(), SendReceipts.class);
+            Tenure.checkCall(List.of(new Tenure(receipts.linkId(), receipts.generation(), 0, 0)), broker.links());
+        }
     }
 
     /** A round sends one call to every broker in a row, and it may have a row for each partition. */

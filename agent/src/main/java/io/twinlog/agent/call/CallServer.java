@@ -20,6 +20,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import kafka.network.RequestChannel;
@@ -42,6 +43,7 @@ public final class CallServer {
     private final Map<String, Integer> looking = new ConcurrentHashMap<>();
     private volatile Function<Envelope, Optional<CompletableFuture<Reply>>> toDriver = envelope -> Optional.empty();
     private volatile Predicate<String> following = listener -> false;
+    private volatile Consumer<Envelope> guard = envelope -> {};
 
     /** May block. */
     @FunctionalInterface
@@ -98,6 +100,11 @@ public final class CallServer {
     /** @param forward passes a call to the driver; empty if this broker is the driver */
     public void forwardWith(Function<Envelope, Optional<CompletableFuture<Reply>>> forward) {
         toDriver = forward;
+    }
+
+    /** @param refuser throws for a call that must not be served */
+    public void guardWith(Consumer<Envelope> refuser) {
+        guard = refuser;
     }
 
     /** @param listeners by name, those on which nobody may act as a node */
@@ -186,11 +193,17 @@ public final class CallServer {
                         + "replace-standby' on the writer.";
                 return CompletableFuture.completedFuture(new Reply(null, error, true, true));
             }
+            guard.accept(envelope);
             Route<?, ?> route = route(envelope.type());
             // One hop only: two brokers may each take the other for the driver.
             if (route.onDriver() && envelope.onBehalfOf() == null) {
                 var passed = toDriver.apply(new Envelope(
-                        envelope.type(), envelope.body(), envelope.timeoutMs(), clusterId, caller.principal()));
+                        envelope.type(),
+                        envelope.body(),
+                        envelope.timeoutMs(),
+                        clusterId,
+                        caller.principal(),
+                        envelope.tenures()));
                 if (passed.isPresent()) {
                     return passed.get();
                 }

@@ -19,12 +19,16 @@ public final class UsedBands {
      * reload of the coordinators, but not if that would leave it few generations.
      */
     public static int highest(LinkView view, LinkSpec spec) {
-        int topics = highest(
-                view.image().topics().topicsByName().values().stream().filter(topic -> spec.coversTopic(topic.name())));
+        int topics = ofTopics(view, spec);
         int coordinators = ofCoordinators(view);
         return view.link(spec.name()) == null && coordinators < EpochBands.FIRST_WARNED_GENERATION
                 ? Math.max(topics, coordinators)
                 : topics;
+    }
+
+    public static int ofTopics(LinkView view, LinkSpec spec) {
+        return highest(
+                view.image().topics().topicsByName().values().stream().filter(topic -> spec.coversTopic(topic.name())));
     }
 
     /** Any link's failover takes the coordinators a band further, so they can run out before a young link does. */

@@ -14,7 +14,6 @@ import io.twinlog.core.Futures;
 import io.twinlog.core.NoAnswer;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.call.Address;
-import io.twinlog.core.call.Envelope;
 import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.core.link.LinkSpec;
 import io.twinlog.core.report.Problem;
@@ -99,7 +98,8 @@ final class FreshConnections {
     private void tryRights(Endpoint address, LinkSpec link) {
         var call = new WayBack.TryReading(link.name());
         try (Connections fresh = new Connections(dialer())) {
-            WayBack.Unreadable answer = Carrier.send(fresh, address, Envelope.of(call, TIMEOUT, link.peerClusterId()))
+            WayBack.Unreadable answer = Carrier.send(
+                            fresh, address, broker.network().toPeer(call, TIMEOUT, link.peerClusterId()))
                     .open(call);
             if (!answer.topics().isEmpty()) {
                 throw new Refusal(answer.principal() + " may not read " + Names.some(answer.topics()));

@@ -25,6 +25,17 @@ public interface LinkChecks {
     /** In a standby's: its old producer IDs may be the writer's too. */
     String OLD_PRODUCERS = "old_producers";
 
+    /** In either: the protocol that all of the cluster's nodes speak. From release 0.6.0. */
+    String PROTOCOL = "protocol";
+
+    /** In either: the highest band of the covered topics alone, without the coordinators'. From release 0.6.0. */
+    String TOPICS_BAND = "topics_band";
+
+    static int number(Steps.Inspection inspection, String detail, int otherwise) {
+        String text = inspection.details().get(detail);
+        return text == null ? otherwise : Integer.parseInt(text);
+    }
+
     static Steps.Inspection withWord(Steps.Inspection writer, boolean producersRestarted) {
         Map<String, String> details = new TreeMap<>(writer.details());
         details.put(UNVOUCHED, String.valueOf(!producersRestarted));

@@ -59,7 +59,7 @@ public record Reply(
                 null,
                 Futures.message(failure),
                 cause instanceof Refusal,
-                false,
+                Refusal.has(cause, ErrorCode.PEER_REPLACED),
                 cause instanceof Unfit,
                 cause instanceof Refusal refusal ? refusal.code() : null);
     }

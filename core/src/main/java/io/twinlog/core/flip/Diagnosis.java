@@ -7,6 +7,7 @@ import io.twinlog.core.link.FailoverPolicy;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkState;
 import io.twinlog.core.link.Phase;
+import io.twinlog.core.link.Serving;
 import io.twinlog.core.report.Problem;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,9 +32,22 @@ final class Diagnosis {
     static Steps.ProtocolView of(Site site, Link link, Pilot pilot) {
         Contacts contacts = pilot.contacts;
         Diagnosis diagnosis = new Diagnosis(site, link, contacts);
-        diagnosis.checkPhase();
-        diagnosis.checkContacts();
-        diagnosis.checkFailover(FailoverOrder.unordered(site, pilot, link));
+        boolean closed = site.serving().closed();
+        if (contacts.isReplaced(link)) {
+            diagnosis.blocking(
+                    "replaced",
+                    "Another cluster has taken this one's place in the link.",
+                    "Stop this one. If its successor is gone for good, run 'twinlog link replace-standby --vouch-peer-dead' on the writer.");
+        } else {
+            diagnosis.checkPhase();
+            diagnosis.checkContacts();
+        }
+        if (closed) {
+            diagnosis.blocking(
+                    "links-missing", "Clients are turned away, since " + Serving.INCOMPLETE + ".", Serving.COMPLETE_IT);
+        } else {
+            diagnosis.checkFailover(FailoverOrder.unordered(site, pilot, link));
+        }
         diagnosis.checkLimits();
         diagnosis.checkAutoFailover(pilot.withheld());
         Optional<String> doubt =
@@ -45,6 +59,7 @@ final class Diagnosis {
         return new Steps.ProtocolView(
                 link,
                 link.state().promotable()
+                        && !closed
                         && Generations.allowFailover(link.generation())
                         && !contacts.controllerLine.fails(),
                 peer == null ? null : peer.state(),

@@ -155,10 +155,7 @@ final class Draft {
         Agreement theirs = writer.state().agreement();
         return settings(
                 Specs.seenFrom(writer.spec(), spec.peerClusterId(), spec.peerBootstrap(), theirs.peerWitness()),
-                new Agreement(
-                        theirs.revision(),
-                        theirs.witnessRevision(),
-                        writer.spec().witness()));
+                theirs.copied(writer.spec().witness(), agreement.ownSince()));
     }
 
     /** No transition keeps the promise of a synchronous link without these. A joining standby has yet to be compared. */

@@ -16,6 +16,7 @@ import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkState;
 import io.twinlog.core.link.Order;
 import io.twinlog.core.link.Phase;
+import io.twinlog.core.link.Serving;
 import io.twinlog.core.link.Ticket;
 import io.twinlog.core.report.FlipReport.Kind;
 import java.util.Optional;
@@ -248,6 +249,9 @@ final class FailoverOrder {
 
     /** Why a failover that nobody vouches for cannot go ahead. */
     Optional<String> objection(Standing witness) {
+        if (site.serving().closed()) {
+            return Optional.of(Serving.INCOMPLETE);
+        }
         return isBehind(witness) ? Optional.of("the witness knows a later generation") : obstacle(witness);
     }
 

@@ -183,7 +183,10 @@ final class Pilot {
         if (reacting) {
             return;
         }
-        Reactions.react(link, contacts.peer(), contacts.witness.floor())
+        (contacts.isReplaced(link)
+                        ? Reactions.retire(link)
+                        : Reactions.react(link, contacts.peer(), contacts.witness.floor()))
+                .or(() -> Reactions.recallReplacement(link, contacts.peer()))
                 .or(() -> Reactions.copyPin(link, contacts.witness.relayedPin(link)))
                 .ifPresent(move -> {
                     reacting = true;

@@ -70,9 +70,42 @@ final class Reactions {
                     .order(null)
                     .because("the other cluster writes a later generation"));
         }
-        // A move would end the hold, whose seal may have deposed the writer already.
-        return peer.state().inOffice() && peer.generation() == own.generation() && own.awaited() == null
+        // A move would end the hold, whose seal may have deposed the writer already. A take-back has sealed it for
+        // certain.
+        boolean sealed = own.awaited() != null || own.takingBack();
+        return peer.state().inOffice() && peer.generation() == own.generation() && !sealed
                 ? copyWriter(link, peer)
+                : Optional.empty();
+    }
+
+    /** A cluster that hears that it was replaced must never again call itself a writer, or a standby that can be promoted. */
+    static Optional<Move> retire(Link link) {
+        LinkState own = link.state();
+        String why = "another cluster has taken its place";
+        if (own.inOffice()) {
+            return Optional.of(new Draft(link, WRITING, FENCED)
+                    .phase(DEPOSED)
+                    .order(null)
+                    .change(null)
+                    .because(why));
+        }
+        boolean retired = own.arming() != Arming.ARMED && link.spec().paused();
+        return retired || !own.phase().mirrors() || own.takingBack() || own.releasing() || own.hold() != null
+                ? Optional.empty()
+                : Optional.of(new Draft(link, REJOINING, FOLLOWING)
+                        .settings(Specs.paused(link.spec(), true), own.agreement())
+                        .arming(Arming.SOLO)
+                        .because(why));
+    }
+
+    /** For a writer that was restored from before it replaced its standby, and has stayed the writer. */
+    static Optional<Move> recallReplacement(Link link, @Nullable Link peer) {
+        Agreement own = link.state().agreement();
+        long since = peer == null ? 0 : peer.state().agreement().ownSince();
+        return link.phase() == WRITING && link.state().change() == null && since > own.peerSince()
+                ? Optional.of(new Draft(link, WRITING)
+                        .settings(link.spec(), own.since(own.ownSince(), since))
+                        .because("its standby has replaced the one that it knew"))
                 : Optional.empty();
     }
 

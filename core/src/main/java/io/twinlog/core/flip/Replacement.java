@@ -2,6 +2,7 @@ package io.twinlog.core.flip;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.twinlog.core.ErrorCode;
 import io.twinlog.core.Futures;
 import io.twinlog.core.NoAnswer;
 import io.twinlog.core.Refusal;
@@ -9,7 +10,9 @@ import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Done;
 import io.twinlog.core.call.LinkChecks;
 import io.twinlog.core.call.Operator;
+import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.core.call.Steps;
+import io.twinlog.core.call.Unsupported;
 import io.twinlog.core.link.Change;
 import io.twinlog.core.link.FirstCopy;
 import io.twinlog.core.link.Link;
@@ -17,12 +20,15 @@ import io.twinlog.core.link.LinkSpec;
 import io.twinlog.core.link.Phase;
 import io.twinlog.core.link.Serving;
 import io.twinlog.core.link.SpecChanges;
+import io.twinlog.core.link.Tenure;
 import java.util.Collections;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Gives a link to a cluster that was installed again, or restored from before the link. The writer goes on writing. */
 final class Replacement {
@@ -58,11 +64,103 @@ final class Replacement {
         var bootstrap = Objects.requireNonNullElse(call.standbyBootstrap(), spec.peerBootstrap());
         return peers.reachPeer(Specs.seenFrom(spec, "", bootstrap, spec.witness()))
                 .thenApply(id -> new Link(Specs.seenFrom(spec, id, bootstrap, spec.witness()), link.state()))
-                .thenCompose(found -> lacksLink(link, found, call)
-                        .thenCompose(lacks -> lacks
-                                ? offer(link, found.spec(), call, orderedBy)
-                                : introduce(found, call, orderedBy)
-                                        .thenCompose(known -> readdress(link, found.spec(), orderedBy))));
+                .thenCompose(found -> predecessor(found)
+                        .thenCompose(old -> old.isPresent()
+                                ? takeBack(link, found.spec(), old.get(), call, orderedBy)
+                                : giveOrFind(link, found, call, orderedBy)));
+    }
+
+    private CompletableFuture<Operator.LinkInfo> giveOrFind(
+            Link link, Link found, Operator.ReplaceStandby call, String orderedBy) {
+        return lacksLink(link, found, call)
+                .thenCompose(lacks -> lacks
+                        ? offer(link, found.spec(), call, orderedBy)
+                        : introduce(found, call, orderedBy)
+                                .thenCompose(known -> readdress(link, found.spec(), orderedBy)));
+    }
+
+    /** The link of the cluster at the given addresses, if that is one which was replaced. */
+    private CompletableFuture<Optional<Link>> predecessor(Link found) {
+        if (found.state().agreement().peerSince() == 0) {
+            return completedFuture(Optional.empty());
+        }
+        return site.call(
+                        onlyAt(found.spec()),
+                        new DriverCalls.ShowLink(found.spec().id()),
+                        Site.LONG.dividedBy(3))
+                .thenApply(news -> Optional.ofNullable(news.link())
+                        .filter(theirs -> Tenure.of(theirs).isEndedBy(Tenure.of(found))))
+                .exceptionallyCompose(failure -> Futures.cause(failure) instanceof Unsupported
+                        ? completedFuture(Optional.empty())
+                        : CompletableFuture.failedFuture(failure));
+    }
+
+    /** The brokers that were learned for a cluster ID may be a namesake's. */
+    private static Address onlyAt(LinkSpec spec) {
+        return new Address.Peer(spec.peerBootstrap(), null);
+    }
+
+    CompletableFuture<DriverCalls.News> show(DriverCalls.ShowLink call) {
+        return site.read(call.link()).thenApply(own -> new DriverCalls.News(own.orElse(null), null));
+    }
+
+    /** The writer stores the new tenure first, so that no two clusters ever count at once. A repeat takes another. */
+    private CompletableFuture<Operator.LinkInfo> takeBack(
+            Link link, LinkSpec spec, Link old, Operator.ReplaceStandby call, String orderedBy) {
+        if (!call.vouchPeerDead()) {
+            throw new Refusal("The cluster at these addresses was replaced in link '" + link.name() + "', or is a "
+                    + "backup from before that. If its successor is gone for good, run "
+                    + "'twinlog link replace-standby --vouch-peer-dead'.");
+        }
+        if (!link.state().ticket().atLeast(old.state().ticket())) {
+            throw new Refusal("The cluster at these addresses has gone on by itself since it was replaced in link '"
+                    + link.name() + "'; install it again on empty disks, and repeat this.");
+        }
+        checkNotRestored(link);
+        String summary = "Cluster " + spec.peerClusterId() + " was taken back as the standby, ordered by " + orderedBy
+                + ", who vouched that its successor was dead.";
+        return pilots.contacts(link)
+                .peerAnswers(link)
+                .exceptionallyCompose(failure -> Refusal.has(failure, ErrorCode.PEER_REPLACED)
+                        ? completedFuture(false)
+                        : CompletableFuture.failedFuture(failure))
+                .thenCompose(answers -> {
+                    if (answers) {
+                        throw new Refusal("The standby of link '" + link.name() + "' still answers; stop it first.");
+                    }
+                    return store(link, spec, change(link, spec, call, orderedBy), nextTenure(link), summary);
+                })
+                .thenCompose(stored -> site.call(
+                                onlyAt(spec),
+                                new DriverCalls.Readmit(
+                                        stored, site.cluster.clusterId(), call.writerBootstrap(), orderedBy),
+                                Site.LONG)
+                        .thenCompose(readmitted -> awaitStandby(stored)));
+    }
+
+    /** On the cluster that is taken back. */
+    CompletableFuture<Done> readmit(DriverCalls.Readmit call) {
+        Link own = site.link(call.writer().spec().id()).orElseThrow(() -> new NoAnswer("the link is gone"));
+        return Tenure.of(own).isEndedBy(Tenure.of(call.writer()))
+                ? site.commit(Transitions.readmit(own, call)).thenApply(stored -> Done.DONE)
+                : completedFuture(Done.DONE);
+    }
+
+    private long nextTenure(Link link) {
+        return Math.max(link.state().agreement().peerSince() + 1, site.loop.wallMillis());
+    }
+
+    private Change change(Link link, LinkSpec spec, Operator.ReplaceStandby call, String orderedBy) {
+        String witness = Objects.requireNonNullElse(
+                call.standbyWitness(), link.state().agreement().peerWitness());
+        LinkSpec theirs = Specs.seenFrom(spec, site.cluster.clusterId(), call.writerBootstrap(), witness);
+        return new Change(Change.Kind.CREATE, theirs, witness, orderedBy);
+    }
+
+    private CompletableFuture<Link> store(Link link, LinkSpec spec, Change offer, long since, String summary) {
+        return site.commit(
+                Transitions.replaceStandby(link, spec, offer, since),
+                FirstCopy.noted(link, Logbook.note(site, link, "standby-replaced", summary)));
     }
 
     /** A backup may be from before this cluster was itself installed again. */
@@ -112,7 +210,7 @@ final class Replacement {
                         found.spec().peerBootstrap(), link.spec().peerBootstrap());
                 if (news.link() == null && moved && !call.vouchPeerDead()) {
                     throw new Refusal("The old standby of link '" + link.name() + "' has the same cluster ID as the "
-                            + "one at the new addresses, so if it returned, its receipts would count for that one. "
+                            + "one at the new addresses, and could still be promoted. "
                             + "If it is gone for good, run 'twinlog link replace-standby --vouch-peer-dead'.");
                 }
                 return news.link() == null;
@@ -134,17 +232,19 @@ final class Replacement {
         });
     }
 
-    private CompletableFuture<Operator.LinkInfo> offer(
-            Link link, LinkSpec spec, Operator.ReplaceStandby call, String orderedBy) {
+    private void checkNotRestored(Link link) {
         if (site.logs.isRestored(link)) {
             // The new standby and the witness's new seat would know no later stamp.
             throw new Refusal("This cluster was restored from a backup, and lacks records of link '" + link.name()
                     + "' that the old standby had. Bring that one back and fail over to it, or give them up with "
                     + "'twinlog link accept-restore' and repeat this.");
         }
-        String witness = Objects.requireNonNullElse(
-                call.standbyWitness(), link.state().agreement().peerWitness());
-        LinkSpec theirs = Specs.seenFrom(spec, site.cluster.clusterId(), call.writerBootstrap(), witness);
+    }
+
+    private CompletableFuture<Operator.LinkInfo> offer(
+            Link link, LinkSpec spec, Operator.ReplaceStandby call, String orderedBy) {
+        checkNotRestored(link);
+        Change offer = change(link, spec, call, orderedBy);
         Address standby = Address.peer(spec);
         Set<UUID> shared = site.cluster.links().stream()
                 .map(Link::spec)
@@ -161,15 +261,19 @@ final class Replacement {
                                         + "taken over and deleted it. If it is certain to take no writes, run "
                                         + "'twinlog link replace-standby --vouch-peer-dead'.");
                     }
-                    return LinkCreation.fit(site, peers, spec, theirs)
+                    return LinkCreation.fit(site, peers, spec, offer.spec())
                             .exceptionallyCompose(failure -> CompletableFuture.failedFuture(explained(link, failure)));
                 })
-                .thenCompose(fit -> prepare(link, standby, fit, call.producersRestarted()))
-                .thenCompose(prepared -> site.commit(
-                        Transitions.replaceStandby(
-                                link, spec, new Change(Change.Kind.CREATE, theirs, witness, orderedBy)),
-                        FirstCopy.noted(link, Logbook.note(site, link, "standby-replaced", summary))))
+                .thenCompose(fit -> prepare(link, standby, fit, call.producersRestarted())
+                        .thenCompose(
+                                prepared -> store(link, spec, offer, keepTenures(fit) ? nextTenure(link) : 0, summary)))
                 .thenCompose(this::awaitStandby);
+    }
+
+    /** A node of release 0.5.1 drops them when it stores the link. */
+    private static boolean keepTenures(LinkCreation.Fit fit) {
+        return Stream.of(fit.writer(), fit.standby())
+                .allMatch(side -> LinkChecks.number(side, LinkChecks.PROTOCOL, 0) >= ProtocolVersion.SEVENTH);
     }
 
     /** A link of the same name that is in the way is one that was deleted after the backup. */
@@ -183,7 +287,10 @@ final class Replacement {
 
     private CompletableFuture<Done> prepare(
             Link link, Address standby, LinkCreation.Fit fit, boolean producersRestarted) {
-        if (fit.standby().highestBand() > link.generation() + 1) {
+        // An earlier link has raised the coordinators' band, which is no reason to refuse a younger one.
+        int band = LinkChecks.number(
+                fit.standby(), LinkChecks.TOPICS_BAND, fit.standby().highestBand());
+        if (band > link.generation() + 1) {
             throw new Refusal("The other cluster has been through more flips than link '" + link.name()
                     + "' has here; delete the link and create it again.");
         }

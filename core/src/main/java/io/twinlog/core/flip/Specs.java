@@ -46,6 +46,11 @@ final class Specs {
                 spec, new Operator.AlterLink(spec.name(), topics, null, null, null, null, null, null, null, null));
     }
 
+    static LinkSpec paused(LinkSpec spec, boolean paused) {
+        return altered(
+                spec, new Operator.AlterLink(spec.name(), null, null, null, null, null, null, null, null, paused));
+    }
+
     static LinkSpec withMembersOf(LinkSpec spec, LinkSpec other) {
         return altered(
                 spec,

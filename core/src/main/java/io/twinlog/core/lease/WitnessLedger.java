@@ -9,12 +9,15 @@ import io.twinlog.core.call.LeaseCalls.Standing;
 import io.twinlog.core.call.LeaseCalls.TellWitness;
 import io.twinlog.core.link.Ticket;
 import io.twinlog.core.link.WitnessPin;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +32,9 @@ public final class WitnessLedger {
 
     private static final int CLUSTERS_PER_LINK = 2;
     private static final int PULSES_PER_LINK = 1000;
+
+    /** Clusters that were both restored go back to an earlier seat, so a later one bars it only while it is in use. */
+    private static final long IN_USE_NANOS = TimeUnit.SECONDS.toNanos(30);
 
     private final Supplier<UUID> randomIds;
     private final LongSupplier nanos;
@@ -71,6 +77,11 @@ public final class WitnessLedger {
         Ticket floor = Ticket.LOWEST;
         Ticket aloneAt = Ticket.LOWEST;
         long answers;
+        long toldNanos;
+
+        /** The link's latest seat when this one was made, if that is a later one. */
+        @Nullable
+        Entry successor;
 
         @Nullable
         UUID sealedFor;
@@ -120,6 +131,11 @@ public final class WitnessLedger {
                     .orElse(null);
         }
 
+        /** A standby that was replaced still names its old seat, where it could speak for a backup of the writer. */
+        boolean isBarred(long now) {
+            return successor != null && now - successor.toldNanos < IN_USE_NANOS;
+        }
+
         Serial nextAnswer() {
             return new Serial(boot, ++answers);
         }
@@ -144,7 +160,7 @@ public final class WitnessLedger {
         long now = nanos.getAsLong();
         seat.floor = seat.floor.max(ask.ticket());
         LastGrant last = seat.heard.get(ask.peerClusterId());
-        if (last == null || !ask.ticket().atLeast(seat.floor) || peerMayWrite(seat, ask, now)) {
+        if (last == null || seat.isBarred(now) || !ask.ticket().atLeast(seat.floor) || peerMayWrite(seat, ask, now)) {
             return new Grant(false);
         }
         last.granted(now, ask.leaseMs());
@@ -202,18 +218,13 @@ public final class WitnessLedger {
     public synchronized Standing tell(TellWitness told) {
         long now = nanos.getAsLong();
         forgetIfRewound(told.seat(), told.after());
-        if (!seats.containsKey(told.seat())) {
-            // A backup may still name an earlier seat, which nobody seals any more.
-            seats.keySet()
-                    .removeIf(old -> old.link().equals(told.seat().link())
-                            && old.witnessRevision() < told.seat().witnessRevision());
-        }
-        Entry seat = seats.computeIfAbsent(told.seat(), unknown -> new Entry(randomIds.get(), now));
+        Entry seat = Objects.requireNonNullElseGet(seats.get(told.seat()), () -> open(told.seat(), now));
+        seat.toldNanos = now;
         seat.floor = seat.floor.max(told.floor());
         if (told.alone()) {
             seat.aloneAt = seat.aloneAt.max(told.floor());
         }
-        if (seat.boot.equals(told.boot()) && seat.heard.size() < CLUSTERS_PER_LINK) {
+        if (seat.boot.equals(told.boot()) && seat.heard.size() < CLUSTERS_PER_LINK && !seat.isBarred(now)) {
             seat.heard.putIfAbsent(told.clusterId(), new LastGrant(seat.bootNanos));
         }
         seat.hear(told);
@@ -255,6 +266,20 @@ public final class WitnessLedger {
                 seat.peersPin(told),
                 seat.expected.in(seat.floor.generation()),
                 seat.nextAnswer());
+    }
+
+    private Entry open(Seat name, long now) {
+        // A backup may still name an earlier seat, which nobody seals any more.
+        seats.keySet()
+                .removeIf(old -> old.link().equals(name.link()) && old.witnessRevision() < name.witnessRevision());
+        Entry seat = new Entry(randomIds.get(), now);
+        seat.successor = seats.entrySet().stream()
+                .filter(later -> later.getKey().link().equals(name.link()))
+                .max(Comparator.comparingInt(later -> later.getKey().witnessRevision()))
+                .map(Map.Entry::getValue)
+                .orElse(null);
+        seats.put(name, seat);
+        return seat;
     }
 
     private static boolean stands(LeaseCalls.Seal seal, Entry seat, String standby, LastGrant last, long now) {

@@ -25,9 +25,9 @@ public final class Statuses {
 
     private static final String UPGRADE = "upgrade-unfinished";
 
-    /** What one cluster cannot reach. The other tells the protocol's other problems from the link's state. */
+    /** What one cluster cannot reach, or lacks. The other tells the protocol's other problems from the link's state. */
     private static final Set<String> CONTACTS =
-            Set.of("witness-silent", "two-witnesses", "no-controller", "peer-silent");
+            Set.of("witness-silent", "two-witnesses", "no-controller", "peer-silent", "links-missing");
 
     private Statuses() {}
 
@@ -62,14 +62,14 @@ public final class Statuses {
                     "The link covers no topic, so a failover would keep nothing.",
                     "Correct its patterns with 'twinlog link alter --topics', or create the topics."));
         }
-        if (link.spec().paused()) {
+        Set<String> diagnosed = protocol.problems().stream().map(Problem::code).collect(Collectors.toSet());
+        if (link.spec().paused() && !diagnosed.contains("replaced")) {
             problems.add(new Problem(
                     "paused",
                     true,
                     "Mirroring is paused, so a failover loses all that has been written since.",
                     "Run 'twinlog link resume'."));
         }
-        Set<String> diagnosed = protocol.problems().stream().map(Problem::code).collect(Collectors.toSet());
         found.problems().stream()
                 .filter(problem -> !CONTACTS.contains(problem.code()) || !diagnosed.contains(problem.code()))
                 .forEach(problems::add);

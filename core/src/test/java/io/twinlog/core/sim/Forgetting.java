@@ -78,6 +78,7 @@ final class Forgetting {
 
     void rebuild(SimCluster cluster, boolean newId) {
         world.note(() -> cluster.id + " is installed again" + (newId ? " under a new ID" : ""));
+        world.namesakes.setAside(cluster);
         if (newId) {
             cluster.clusterId += "'";
             backups.clear();
@@ -98,6 +99,7 @@ final class Forgetting {
     void restore(SimCluster cluster, Image backup) {
         world.note(() -> cluster.id + " returns to "
                 + (backup.link() == null ? "nothing" : backup.link().state()));
+        world.namesakes.restoring(cluster, backup);
         world.faults.kill(cluster);
         cluster.returnTo(backup);
         world.promises.forgot(cluster);

@@ -112,7 +112,9 @@ class LastResortTest extends Stories {
         world.forgetting.rebuild(world.west, false);
         world.clock.runFor(15_000);
 
-        assertThat(ask(world.east, replaceElsewhere(false))).asString().contains("receipts", "--vouch-peer-dead");
+        assertThat(ask(world.east, replaceElsewhere(false)))
+                .asString()
+                .contains("same cluster ID", "--vouch-peer-dead");
         assertThat(world.west.link()).isNull();
         assertThat(ask(world.east, replaceElsewhere(true))).isInstanceOf(Operator.LinkInfo.class);
         assertThat(world.west.link()).isNotNull();

@@ -139,6 +139,28 @@ class NamedCausesTest extends SynchronousStories {
         runUntil(() -> world.east.brokers.stream().allMatch(SimBroker::acceptsWrites));
     }
 
+    /** The writer has had no lease, and its command was not confirmed. */
+    @Test
+    void aTakeBackCopiesNoSettingsFromTheWriterThatItHasSealed() {
+        protect(1000);
+        order(world.west, Kind.SWITCHOVER, 3000);
+        runUntil(() -> world.west.link().phase() == Phase.PROMOTING);
+        cutLine(600_000);
+        world.network.cut("west", World.FIRST_WITNESS, 600_000);
+        runUntil(() -> world.east.link().state().takingBack());
+        world.network.cut("east", World.FIRST_WITNESS, 600_000);
+        assertThat(ask(world.west, degradeAfter(FailoverPolicy.NEVER)))
+                .asString()
+                .contains("has not heard");
+        assertThat(world.west.link().spec().failover().waitsForEver()).isTrue();
+
+        world.network.cut("west", "east", 0);
+        world.clock.runFor(5000);
+
+        assertThat(world.east.link().state().takingBack()).isTrue();
+        assertThat(world.east.link().spec().failover().waitsForEver()).isFalse();
+    }
+
     @Test
     void aModeThatTheStandbyHasNotHeardIsNotConfirmed() {
         cutLine(20_000);

@@ -65,6 +65,8 @@ final class Promises {
         LEAVES_ONLY_IF_CLOSED_OR_DISARMED,
         /** A writer does not sit out a switchover's timeout for a standby of which no broker answers. */
         NO_LONG_PAUSE_FOR_THE_SILENT,
+        /** P2 and P7: a cluster that was replaced is heard by nobody, grants nothing, and is never promoted by itself. */
+        REPLACED_COUNTS_FOR_NOTHING,
         /** A call fails only with a refusal or for want of an answer. */
         ONLY_CLEAR_ERRORS,
         /** Every promotion is in the history of the cluster that it made the writer. */

@@ -103,7 +103,7 @@ final class SimCluster {
     }
 
     SimCluster peer() {
-        return world.east == this ? world.west : world.east;
+        return id.equals(world.east.id) ? world.west : world.east;
     }
 
     boolean controllerAnswers() {
@@ -307,10 +307,14 @@ final class SimCluster {
                 attachments,
                 before.live(),
                 plainWriter));
-        if (!Objects.equals(before.link(), next)) {
+        if (world.namesakes.includes(this)) {
+            world.note(() -> "the old " + id + " stores " + (next == null ? "no link" : next.state()));
+            world.namesakes.storedByOld(before.link(), next);
+        } else if (!Objects.equals(before.link(), next)) {
             world.note(() -> id + " stores " + (next == null ? "no link" : next.state()));
             world.promises.stored(this, before, image);
             world.forgetting.stored(this, before, image);
+            world.namesakes.stored(this, before.link(), next);
             world.faults.onTransition();
             if (next != null
                     && next.state().disarmed()

@@ -7,15 +7,18 @@ import io.twinlog.core.NoAnswer;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Done;
+import io.twinlog.core.call.Envelope;
 import io.twinlog.core.call.Network;
 import io.twinlog.core.call.Operator;
 import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.core.call.Steps;
 import io.twinlog.core.call.Store;
 import io.twinlog.core.flip.DriverCalls;
+import io.twinlog.core.link.Tenure;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -142,7 +145,7 @@ final class SimNetwork {
                 }
             });
         } else if (to instanceof Address.PeerVia via) {
-            toPeer(own, via.peer().clusterId(), call, reply);
+            toPeer(caller, via.peer().clusterId(), call, reply);
         } else if (to instanceof Address.Controller) {
             int life = own.life;
             world.promises.sent(caller, call);
@@ -160,7 +163,7 @@ final class SimNetwork {
         }
     }
 
-    private void toPeer(SimCluster own, String clusterId, Call<?> call, BiConsumer<Object, Throwable> reply) {
+    private void toPeer(SimBroker caller, String clusterId, Call<?> call, BiConsumer<Object, Throwable> reply) {
         if (call instanceof DriverCalls.CatchUp && finalPointsToSwallow-- > 0) {
             return;
         }
@@ -169,12 +172,16 @@ final class SimNetwork {
             world.clock.after(1, () -> reply.accept(null, new NoAnswer("nothing listens there")));
             return;
         }
-        SimCluster peer = own.peer();
-        BiConsumer<Object, Throwable> back =
-                (result, failure) -> between(peer.id, own.id, () -> reply.accept(result, failure));
+        SimCluster own = caller.cluster;
+        SimCluster peer = world.namesakes.answering(own.peer());
+        List<Tenure> tenures = Envelope.tenuresFor(call, clusterId, caller.links());
+        BiConsumer<Object, Throwable> back = (result, failure) -> {
+            world.namesakes.answered(caller, peer, call, failure);
+            between(peer.id, own.id, () -> reply.accept(result, failure));
+        };
         between(own.id, peer.id, () -> {
             if (clusterId == null || clusterId.equals(peer.clusterId)) {
-                enter(peer, call, back);
+                enter(peer, call, tenures, back);
             } else if (!peer.dead) {
                 back.accept(null, new Refusal("Another cluster answers at this address."));
             }
@@ -183,12 +190,24 @@ final class SimNetwork {
 
     /** A call from outside lands on any broker, which passes it to the one that it takes for the driver. */
     void enter(SimCluster cluster, Call<?> call, BiConsumer<Object, Throwable> reply) {
+        enter(cluster, call, List.of(), reply);
+    }
+
+    private void enter(SimCluster cluster, Call<?> call, List<Tenure> tenures, BiConsumer<Object, Throwable> reply) {
         boolean create = call instanceof Operator.CreateLink;
         SimBroker first = cluster.brokers.get(
                 create ? cluster.image.live().stream().findFirst().orElse(0) : chooseBroker(cluster));
         // A create that ran late would be an order to make a cluster the writer after the applications have left it.
         if (!create || first.isDriver()) {
-            first.run(() -> toBroker(first, first.servedAtDriver(call) ? first.driverId() : first.id, call, reply));
+            first.run(() -> {
+                try {
+                    Tenure.checkCall(tenures, first.links());
+                } catch (Refusal replaced) {
+                    reply.accept(null, replaced);
+                    return;
+                }
+                toBroker(first, first.servedAtDriver(call) ? first.driverId() : first.id, call, reply);
+            });
         }
     }
 

@@ -115,6 +115,13 @@ final class SimOperator {
             flip(cluster, Kind.REJOIN, 0, false);
         } else if (advice.contains("'twinlog link replace-standby'")) {
             send(cluster, new Operator.ReplaceStandby(LINK, null, List.of("peer"), null, false));
+        } else if (advice.contains("'twinlog link replace-standby --vouch-peer-dead'")) {
+            SimCluster writer = cluster.peer();
+            if (writer.link() != null && writer.link().state().inOffice()) {
+                follow(writer, "'twinlog link replace-standby'");
+            } else if (world.calm) {
+                flip(writer, Kind.FAILOVER, 0, true);
+            }
         } else if (advice.contains("'twinlog link arm'")) {
             if (world.calm) {
                 send(cluster, new Operator.ArmLink(LINK));

@@ -22,6 +22,8 @@ enum Weakening {
     WITNESS_GRANTS_BOTH,
     /** A writer stays in office although its standby knows a later term. Nobody writes again. */
     RESTORED_WRITER_STAYS,
+    /** A replacement gives no tenure, so the standby that it replaced passes for the new one. */
+    NAMESAKE_COUNTS,
     /** The witness's grants leave out the standby's stamp. */
     WITNESS_NAMES_NO_STAMP,
     /** The standby's grants leave it out. */
@@ -116,6 +118,7 @@ enum Weakening {
         return switch (this) {
             case ALONE_AFTER_ANY_FAILOVER,
                     STORED_STATE_GRANTS,
+                    NAMESAKE_COUNTS,
                     NEW_CLUSTER_IS_OPEN,
                     WITNESS_GRANTS_BOTH,
                     WITNESS_NAMES_NO_STAMP,
@@ -137,6 +140,7 @@ enum Weakening {
     Promises.Invariant breaks() {
         return switch (this) {
             case RESTORED_WRITER_STAYS -> Promises.Invariant.CONVERGES;
+            case NAMESAKE_COUNTS -> Promises.Invariant.REPLACED_COUNTS_FOR_NOTHING;
             case LOSS_ENDS_AT_LAST_GRANT, CUT_LINE_IS_SILENCE -> Promises.Invariant.AUTOMATIC_ONLY_WITHIN_BOUND;
             case HOLD_GRANTS, WITNESS_SEALS_ANYWAY -> Promises.Invariant.UNORDERED_SEAL_STOPS_NO_WRITER;
             case WITNESS_NAMES_NO_STAMP, STANDBY_NAMES_NO_STAMP -> Promises.Invariant.KNOWN_BACKUP_TAKES_NO_RECORDS;

@@ -49,6 +49,7 @@ final class World {
     final SimOperator operator;
     final Faults faults;
     final Forgetting forgetting = new Forgetting(this);
+    final Namesakes namesakes = new Namesakes(this);
     final SimStamps stamps = new SimStamps(this);
     final SimPermissions permissions = new SimPermissions(this);
     final SimPulses pulses = new SimPulses(this);
@@ -173,6 +174,7 @@ final class World {
         calm = true;
         network.heal();
         strays.end();
+        namesakes.end();
         operator.mourned = null;
         faults.revive(east);
         faults.revive(west);
@@ -220,6 +222,7 @@ final class World {
     private void sample() {
         east.sample();
         west.sample();
+        namesakes.sendReceipts();
         stamps.checkReaders();
         permissions.checkReaders();
         pulses.checkReaders();

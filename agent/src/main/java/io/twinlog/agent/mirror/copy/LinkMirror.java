@@ -11,6 +11,7 @@ import io.twinlog.core.Futures;
 import io.twinlog.core.NoAnswer;
 import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Store;
+import io.twinlog.core.link.Arming;
 import io.twinlog.core.link.EpochBands;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkState;
@@ -92,7 +93,17 @@ public final class LinkMirror {
             Predicate<Copy> partial) {
         this.broker = broker;
         this.first = isHandingOver(link)
-                ? new Link(link.spec(), new LinkState(link.state().version(), Phase.REJOINING, link.generation() + 1))
+                ? new Link(
+                        link.spec(),
+                        new LinkState(
+                                link.state().version(),
+                                Phase.REJOINING,
+                                link.generation() + 1,
+                                0,
+                                Arming.ARMED,
+                                link.state().agreement(),
+                                null,
+                                null))
                 : link;
         this.aligner = aligners.apply(this);
         this.resting = resting;

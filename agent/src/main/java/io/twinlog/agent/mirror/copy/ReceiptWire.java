@@ -140,8 +140,7 @@ final class ReceiptWire {
         lookedNanos = call.saysNothing() ? lookedNanos : now;
         if (!call.saysNothing() || now - toldNanos >= HEARTBEAT_NANOS) {
             toldNanos = now;
-            Envelope envelope =
-                    Envelope.of(line.signed(call), TIMEOUT, line.link.spec().peerClusterId());
+            Envelope envelope = Envelope.toPeer(line.signed(call), TIMEOUT, line.link);
             connection.send(Carrier.request(envelope), TIMEOUT);
             inFlight.add(new Sent(call, now));
         }

@@ -12,7 +12,6 @@ import io.twinlog.client.Endpoint;
 import io.twinlog.core.Call;
 import io.twinlog.core.NoAnswer;
 import io.twinlog.core.call.Address;
-import io.twinlog.core.call.Envelope;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkSpec;
 import io.twinlog.core.link.PartitionId;
@@ -186,7 +185,10 @@ public final class Sources {
 
     /** Calls one chosen broker of the other cluster. */
     public static <R> R call(Broker broker, LinkSpec link, Endpoint to, Call<R> call) {
-        return Carrier.send(broker.network().peerConnections(), to, Envelope.of(call, TIMEOUT, link.peerClusterId()))
+        return Carrier.send(
+                        broker.network().peerConnections(),
+                        to,
+                        broker.network().toPeer(call, TIMEOUT, link.peerClusterId()))
                 .open(call);
     }
 

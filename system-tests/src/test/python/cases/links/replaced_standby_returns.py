@@ -1,7 +1,7 @@
 """The standby goes down, and an empty cluster on other machines replaces it. Then the old one comes back. The new one stalls,
 the writer dies, and a failover that is called lossless must have every acknowledged record.
 
-By default the new cluster has the old one's ID and address, as behind an alias, which is the known issue. With MOVED=1 its
+By default the new cluster has the old one's ID and address, as behind an alias. With MOVED=1 its
 address is new. With NEW_ID=1 so is its ID, and the link is disarmed meanwhile."""
 
 import json
@@ -53,7 +53,10 @@ def stage(p, process, north, replace):
     until(protects, "the new standby protects", 120)
     p.act("start", "west")
     confirmed = acknowledged(p.east, "t", 60)
-    until(lambda: is_stored(p, "t", b"x", "west"), "the old standby follows")
+    until(
+        lambda: "replaced: " in checked(p.west)[1] or is_stored(p, "t", b"x", "west"),
+        "the old standby meets the writer",
+    )
     comes_true(protects)
     process.send_signal(signal.SIGSTOP)
     # The first may lie in the stalled cluster's socket.
@@ -71,6 +74,7 @@ def stage(p, process, north, replace):
     need(
         not report["lossless"] or kept > max(confirmed), f"a lossless failover kept {kept} of {len(confirmed)} records"
     )
+    need(checked(p.west)[0] != 0, "the old standby calls itself ready")
     return f"{len(confirmed)} records were acknowledged, and {kept} kept; lossless: {report['lossless']}"
 
 
@@ -98,4 +102,4 @@ def check():
             process.kill()
 
 
-main(check, known=None if MOVED else "^a lossless failover kept")
+main(check)
