@@ -1,7 +1,42 @@
-"""On a synchronous link nobody is told of a record that the standby lacks, until the link has degraded."""
+"""On a synchronous link nobody is told of a record that the standby lacks, until the link has degraded.
+A write that is held back is not stored once its client has hung up, since that client sends it again."""
 
-from lib import main, need, pair, read, until, write
+import os
+import re
+import time
+from pathlib import Path
+
+from lib import comes_true, main, need, pair, read, until, write
+from markers import segment
 from synchronous import Write, await_zero_loss, high_watermark, is_stored, make_synchronous, protection
+from wire import Wire
+
+
+def hang_up_on_held_writes(p):
+    """Three clients each send their writes at once, behind more than may await a receipt. One stays for its answers."""
+    p.topics(full=1)
+    p.lag()
+    fillers = [Write(p.east, "full", b"filler%d" % i + os.urandom(900_000)) for i in range(3)]
+    until(lambda: all(is_stored(p, "full", b"filler%d" % i) for i in range(3)), "the fillers in the log")
+    clients = {name: Wire(p.east) for name in ("left", "stayed", "unanswered")}
+    for name, client in clients.items():
+        client.connect()
+        # The first has more behind its write than the broker's socket takes in.
+        for i in range(3000 if name == "left" else 50):
+            acks = 0 if name == "unanswered" else -1
+            client.send(0, 7, client.write("full", f"{name}-{i}".encode(), timeout_ms=120_000, acks=acks))
+    time.sleep(2)
+    need(not is_stored(p, "full", b"stayed-0"), "inconclusive: no write was held back")
+    clients["left"].socket.close()
+    clients["unanswered"].socket.close()
+    time.sleep(2)
+    p.act("heal", "east")
+    need(all(each.is_acknowledged(60) for each in fillers), "the writes did not go on with the line")
+    for name in ("stayed", "unanswered"):
+        need(comes_true(lambda name=name: is_stored(p, "full", f"{name}-49".encode())), f"{name} lost its writes")
+    need(not is_stored(p, "full", b"left-"), "a write was stored after its client had hung up")
+    log = Path(segment(p, "east", "full")).read_bytes()
+    need(re.findall(rb"stayed-(\d+)", log) == [b"%d" % i for i in range(50)], "held writes changed their order")
 
 
 def check():
@@ -21,6 +56,7 @@ def check():
         p.act("heal", "east")
         need(all(each.is_acknowledged(60) for each in writes.values()), "the writes did not go on with the line")
         need(high_watermark(p.west, "t") >= 3, "a write was acknowledged before it had crossed")
+        hang_up_on_held_writes(p)
 
         make_synchronous(p, "1s")
         p.lag()

@@ -44,9 +44,12 @@ class Wire:
         self.socket = socket.create_connection(self.address, 30)
         self.exchange(18, 3, b"\0" + compact(self.software) + compact(self.release) + b"\0")
 
-    def exchange(self, api, version, body):
+    def send(self, api, version, body):
         request = struct.pack(">hhi", api, version, self.correlation_id) + text(self.client_id) + body
         self.socket.sendall(struct.pack(">i", len(request)) + request)
+
+    def exchange(self, api, version, body):
+        self.send(api, version, body)
         stream = self.socket.makefile("rb")
         size = stream.read(4)
         if len(size) < 4:
@@ -71,13 +74,16 @@ class Wire:
 
     def produce(self, topic, sequence, partition=0, timeout_ms=10_000):
         """One attempt, with the record `r<sequence>`."""
-        value = f"r{sequence}".encode()
+        return self.error(0, 7, self.write(topic, f"r{sequence}".encode(), sequence, partition, timeout_ms), 14 + len(topic))
+
+    def write(self, topic, value, sequence=-1, partition=0, timeout_ms=10_000, acks=-1):
+        """The body of a produce request of version 7, with one short record."""
         record = b"\0\0\0\x01" + bytes([len(value) * 2]) + value + b"\0"
         header = (16 if self.name else 0, 0, self.timestamp, self.timestamp, self.producer_id, self.epoch, sequence, 1)
         checked = struct.pack(">hiqqqhii", *header) + bytes([len(record) * 2]) + record
         batch = struct.pack(">qiibI", 0, len(checked) + 9, -1, 2, crc32c(checked)) + checked
-        body = text(self.name) + struct.pack(">hii", -1, timeout_ms, 1) + text(topic)
-        return self.error(0, 7, body + struct.pack(">iii", 1, partition, len(batch)) + batch, 14 + len(topic))
+        body = text(self.name) + struct.pack(">hii", acks, timeout_ms, 1) + text(topic)
+        return body + struct.pack(">iii", 1, partition, len(batch)) + batch
 
     def delete_group(self, group):
         return self.error(42, 1, struct.pack(">i", 1) + text(group), 10 + len(group))

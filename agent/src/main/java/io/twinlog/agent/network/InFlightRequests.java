@@ -15,6 +15,8 @@ final class InFlightRequests {
     /** An idempotent producer sends five. The limit bounds what any other appends while nothing is answered. */
     static final int MAX_WAITING = 64;
 
+    private static final long OBJECTS_BYTES = 2048;
+
     static final CompletableFuture<Void> NOW = CompletableFuture.completedFuture(null);
 
     private final Deque<Object> waiting = new ArrayDeque<>();
@@ -23,6 +25,11 @@ final class InFlightRequests {
     private boolean handling = true;
 
     private int throttles;
+
+    /** About what a request takes of the heap. */
+    static long weight(int bytes) {
+        return bytes + OBJECTS_BYTES;
+    }
 
     synchronized void received() {
         handling = true;
@@ -81,6 +88,10 @@ final class InFlightRequests {
 
     synchronized void throttleEnded() {
         throttles--;
+    }
+
+    synchronized boolean isHandling() {
+        return handling;
     }
 
     synchronized boolean mayRead() {

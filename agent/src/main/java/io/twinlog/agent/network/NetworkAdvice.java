@@ -30,7 +30,7 @@ final class NetworkAdvice {
     static final class Enqueue {
         @Advice.OnMethodEnter(skipOn = Advice.OnNonDefaultValue.class)
         static boolean enter(@Advice.This RequestChannel channel, @Advice.Argument(0) Request request) {
-            return Express.takes(channel, request);
+            return Pipelining.keeps(request) || Express.takes(channel, request);
         }
     }
 

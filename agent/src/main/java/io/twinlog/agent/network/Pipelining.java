@@ -1,5 +1,6 @@
 package io.twinlog.agent.network;
 
+import java.util.function.Consumer;
 import io.twinlog.agent.broker.Private;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -27,18 +28,22 @@ public final class Pipelining {
     private static final Field PROCESSORS = Private.field(RequestChannel.class, "processors");
     private static final Field ANSWERED_AT = Private.field(Request.class, "responseCompleteTimeNanos");
 
-    private static final Map<Processor, Queue<Request>> ALLOWED = new ConcurrentHashMap<>();
+    private static final Map<Processor, Queue<Runnable>> ERRANDS = new ConcurrentHashMap<>();
     private static final Map<String, Connection> CONNECTIONS = new ConcurrentHashMap<>();
 
     private static final class Connection {
         final InFlightRequests requests = new InFlightRequests();
+        final ReadAhead ahead = new ReadAhead();
+        final Thread thread = Thread.currentThread();
+        final RequestChannel queue;
         final Processor processor;
         final KafkaChannel channel;
 
         @Nullable
         NetworkReceive handshake;
 
-        Connection(Processor processor, KafkaChannel channel) {
+        Connection(RequestChannel queue, Processor processor, KafkaChannel channel) {
+            this.queue = queue;
             this.processor = processor;
             this.channel = channel;
         }
@@ -48,11 +53,51 @@ public final class Pipelining {
 
     /** From any thread, once all of the request has taken effect: lets its connection's next request be read. */
     public static void readPast(RequestChannel channel, Request request) {
+        onNetworkThread(channel, request, processor -> {
+            Connection connection = takeOver(channel, processor, request);
+            if (connection != null) {
+                connection.requests.waits(request);
+                // Its records are in the log, and must not count against queued.max.request.bytes while it waits.
+                request.releaseBuffer();
+                settle(connection);
+            }
+        });
+    }
+
+    /**
+     * From any thread, for a request that is kept from Kafka. Its client may leave meanwhile, which a muted connection would hide.
+     *
+     * @param onHangUp must not block. It may also run after the request has gone on
+     */
+    public static void watch(RequestChannel channel, Request request, Runnable onHangUp) {
+        onNetworkThread(channel, request, processor -> {
+            Connection connection = takeOver(channel, processor, request);
+            if (connection != null) {
+                connection.ahead.begin(onHangUp);
+                settle(connection);
+            } else if (processor.selector().channel(request.context().connectionId) == null) {
+                onHangUp.run();
+            }
+        });
+    }
+
+    private static void onNetworkThread(RequestChannel channel, Request request, Consumer<Processor> errand) {
         if (Private.get(PROCESSORS, channel, Map.class).get(request.processor()) instanceof Processor processor) {
-            ALLOWED.computeIfAbsent(processor, first -> new ConcurrentLinkedQueue<>())
-                    .add(request);
+            ERRANDS.computeIfAbsent(processor, first -> new ConcurrentLinkedQueue<>())
+                    .add(() -> errand.accept(processor));
             processor.wakeup();
         }
+    }
+
+    /** True if Kafka must not queue the request yet, since it was only read to {@link #watch} an earlier one. */
+    public static boolean keeps(Request request) {
+        Connection connection = CONNECTIONS.get(request.context().connectionId);
+        // Other threads queue the earlier one again.
+        if (connection == null || connection.thread != Thread.currentThread() || !connection.requests.isHandling()) {
+            return false;
+        }
+        connection.ahead.add(request);
+        return true;
     }
 
     /** From any thread. Ends once the connection's earlier answers have been sent. */
@@ -72,30 +117,27 @@ public final class Pipelining {
     }
 
     public static void beforeResponses(Processor processor) {
-        Queue<Request> allowed = ALLOWED.get(processor);
-        while (allowed != null && !allowed.isEmpty()) {
-            overlap(processor, allowed.remove());
+        Queue<Runnable> errands = ERRANDS.get(processor);
+        while (errands != null && !errands.isEmpty()) {
+            errands.remove().run();
         }
     }
 
-    private static void overlap(Processor processor, Request request) {
+    /** Null if the request has ended. */
+    private static @Nullable Connection takeOver(RequestChannel queue, Processor processor, Request request) {
         String id = request.context().connectionId;
         KafkaChannel channel = processor.selector().channel(id);
         boolean answered = Private.get(ANSWERED_AT, request, Long.class) != -1;
         // A throttle that Kafka already counts comes just before the answer.
         if (answered || channel == null || (!CONNECTIONS.containsKey(id) && !isMuted(channel))) {
-            return;
+            return null;
         }
-        Connection connection = CONNECTIONS.computeIfAbsent(id, first -> new Connection(processor, channel));
-        connection.requests.waits(request);
-        // Its records are in the log, and must not count against queued.max.request.bytes while it waits.
-        request.releaseBuffer();
-        settle(connection);
+        return CONNECTIONS.computeIfAbsent(id, first -> new Connection(queue, processor, channel));
     }
 
     /** One poll can read a request and then lose the connection in sending an answer, which Kafka takes for a bug. */
     public static void beforeRequests(Processor processor) throws IOException {
-        if (!ALLOWED.containsKey(processor)) {
+        if (!ERRANDS.containsKey(processor)) {
             return;
         }
         for (var received = processor.selector().completedReceives().iterator(); received.hasNext(); ) {
@@ -114,7 +156,10 @@ public final class Pipelining {
             return false;
         }
         switch (event) {
-            case REQUEST_RECEIVED -> connection.requests.received();
+            case REQUEST_RECEIVED -> {
+                connection.requests.received();
+                connection.channel.handleChannelMuteEvent(event);
+            }
             case RESPONSE_SENT -> connection.requests.sent();
             case THROTTLE_STARTED -> connection.requests.throttleStarted();
             case THROTTLE_ENDED -> connection.requests.throttleEnded();
@@ -138,14 +183,23 @@ public final class Pipelining {
         Connection connection = CONNECTIONS.remove(channel.id());
         if (connection != null) {
             connection.requests.closed();
+            connection.ahead.closed();
         }
     }
 
     /** The channel is only ever left in the two states that a connection has between stock Kafka's requests. */
     private static void settle(Connection connection) {
         KafkaChannel channel = connection.channel;
+        if (!connection.requests.isHandling()) {
+            connection.ahead.end();
+        }
+        if (connection.requests.mayRead() && !connection.ahead.isEmpty()) {
+            connection.queue.sendRequest(connection.ahead.next());
+            connection.requests.received();
+        }
         boolean idle = connection.requests.isIdle();
-        boolean reads = idle || (connection.requests.mayRead() && connection.handshake == null);
+        boolean wanted = connection.requests.mayRead() || connection.ahead.mayRead();
+        boolean reads = idle || (wanted && connection.handshake == null);
         if (reads && isMuted(channel)) {
             channel.handleChannelMuteEvent(ChannelMuteEvent.RESPONSE_SENT);
             connection.processor.selector().unmute(channel.id());

@@ -1,5 +1,6 @@
 package io.twinlog.agent.receipts;
 
+import io.twinlog.agent.broker.Writes;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Health;
 import io.twinlog.agent.broker.Leases;
@@ -42,7 +43,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps a synchronous link's writes from Kafka for as long as its {@link Pushback} says. Nothing more is read from such a
+ * Keeps a synchronous link's writes from Kafka for as long as its {@link Pushback} says. Kafka gets nothing more from such a
  * write's connection meanwhile, so the order stays.
  */
 final class PacedWrites {
@@ -120,9 +121,11 @@ final class PacedWrites {
         String passed = resumed.remove(request);
         for (String name : new TreeSet<>(byLink.keySet()).tailSet(passed == null ? "" : passed, false)) {
             OfLink known = links.computeIfAbsent(name, first -> new OfLink());
+            // Once it waits, another thread may take its records.
+            boolean watched = isAnswered(request) && Writes.producerId(produce(request)) < 0;
             if (!isInFirstCopy(view, view.link(name))
                     && !known.pushback.admits(request, byLink.getOrDefault(name, Map.of()))) {
-                began(name, request);
+                began(name, request, watched);
                 return true;
             }
         }
@@ -141,8 +144,15 @@ final class PacedWrites {
                         .isPresent();
     }
 
-    private void began(String link, Request request) {
+    private void began(String link, Request request, boolean watched) {
         OfLink known = links.get(link);
+        // If its client gave up and sent it again, it would be stored twice.
+        if (watched && known != null) {
+            Pipelining.watch(
+                    broker.requests().apis().requestChannel(),
+                    request,
+                    () -> known.pushback.withdraw(request::equals).forEach(left -> drop(left, Duration.ZERO)));
+        }
         if (heldBytes.addAndGet(request.sizeInBytes()) > MOST_HELD_BYTES && known != null) {
             for (Request excess : known.pushback.withdraw(request::equals)) {
                 if (isAnswered(excess)) {
