@@ -1,5 +1,7 @@
 # Slow is not lost: holding writes back
 
+[A later entry](slowing-only-what-is-late.md) changes when a degraded link does this.
+
 ## The problem
 
 A default link [degraded under a load that its line could not carry](bugs/degrades-at-full-size.md), [even for a burst](bugs/burst-degrades-a-moving-standby.md), and then [did not return](bugs/no-return-at-full-rate.md).

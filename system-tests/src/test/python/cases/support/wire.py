@@ -74,7 +74,9 @@ class Wire:
 
     def produce(self, topic, sequence, partition=0, timeout_ms=10_000):
         """One attempt, with the record `r<sequence>`."""
-        return self.error(0, 7, self.write(topic, f"r{sequence}".encode(), sequence, partition, timeout_ms), 14 + len(topic))
+        return self.error(
+            0, 7, self.write(topic, f"r{sequence}".encode(), sequence, partition, timeout_ms), 14 + len(topic)
+        )
 
     def write(self, topic, value, sequence=-1, partition=0, timeout_ms=10_000, acks=-1):
         """The body of a produce request of version 7, with one short record."""

@@ -1,6 +1,5 @@
 package io.twinlog.agent.network;
 
-import java.util.function.Consumer;
 import io.twinlog.agent.broker.Private;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -10,6 +9,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Consumer;
 import kafka.network.Processor;
 import kafka.network.RequestChannel;
 import org.apache.kafka.common.network.KafkaChannel;

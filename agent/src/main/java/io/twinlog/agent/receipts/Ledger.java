@@ -40,6 +40,7 @@ final class Ledger {
     private volatile long pacedNanos = System.nanoTime() - RETAINING_NANOS;
     private final AtomicBoolean handedOver = new AtomicBoolean();
     private final AtomicBoolean queued = new AtomicBoolean();
+    private volatile long queuedNanos;
     private Progress.@Nullable Sender observedSender;
     private boolean abandoned;
     private boolean inVain;
@@ -53,6 +54,7 @@ final class Ledger {
         this.partition = partition;
         this.leaderEpoch = leaderEpoch;
         bytes = new LogBytes(partition);
+        queuedNanos = nowNanos - MOVING_NANOS;
         lateness = new Lateness(partition.leaderEpochStartOffsetOpt().contains(0L), nowNanos);
     }
 
@@ -94,7 +96,12 @@ final class Ledger {
         if (from.equals(sender) && log.isDefined() && LocalMarks.of(log.get()) > receipt) {
             progress.moved(from, from, nowNanos);
             queued.set(true);
+            queuedNanos = nowNanos;
         }
+    }
+
+    boolean isQueued(long nowNanos) {
+        return nowNanos - queuedNanos < MOVING_NANOS;
     }
 
     /** The end of the records that clients may be told of. */

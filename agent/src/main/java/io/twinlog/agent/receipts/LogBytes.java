@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 final class LogBytes {
     private final Partition partition;
     private @Nullable Flow flow;
+    private @Nullable UnifiedLog lastLog;
     private LogOffsetMetadata last = LogOffsetMetadata.UNKNOWN_OFFSET_METADATA;
 
     LogBytes(Partition partition) {
@@ -23,11 +24,13 @@ final class LogBytes {
         }
         UnifiedLog log = local.get();
         LogOffsetMetadata end = log.logEndOffsetMetadata();
-        long appended = flow == null ? 0 : appendedUntil(log, end);
+        // A move to another disk brings a log with other segments.
+        long appended = log == lastLog ? appendedUntil(log, end) : 0;
         if (flow == null) {
             flow = new Flow(log.logStartOffset(), end.messageOffset, log.size());
         }
         last = end;
+        lastLog = log;
         return flow.look(end.messageOffset, appended, receipt, log.highWatermark());
     }
 

@@ -1,12 +1,12 @@
 package io.twinlog.agent.receipts;
 
-import io.twinlog.agent.broker.Writes;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Health;
 import io.twinlog.agent.broker.Leases;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.broker.Protections;
 import io.twinlog.agent.broker.Protections.Holding;
+import io.twinlog.agent.broker.Writes;
 import io.twinlog.agent.call.Access;
 import io.twinlog.agent.fence.Acknowledgements;
 import io.twinlog.agent.network.Pipelining;
@@ -74,6 +74,7 @@ final class PacedWrites {
     private static final class OfLink {
         final Pushback<TopicPartition, Request> pushback = new Pushback<>(System.nanoTime());
         volatile long slowUntilNanos = System.nanoTime();
+        volatile boolean letGo;
         long toldNanos = System.nanoTime();
 
         boolean slows() {
@@ -168,6 +169,10 @@ final class PacedWrites {
     /** For the thread that observes the ledgers. Returns whether any write waits. */
     boolean review(long awakeNanos) {
         boolean waits = false;
+        // A return goes by backlogs, also where nobody writes.
+        broker.links().stream()
+                .filter(link -> link.state().protection().degraded() && paces(link))
+                .forEach(link -> links.computeIfAbsent(link.name(), first -> new OfLink()));
         for (var each : links.entrySet()) {
             Link link = broker.view().link(each.getKey());
             Pushback<TopicPartition, Request> pushback = each.getValue().pushback;
@@ -189,26 +194,36 @@ final class PacedWrites {
         Pushback<TopicPartition, Request> pushback = known.pushback;
         boolean degraded = protections.holding(link) != Holding.EVERYTHING;
         Map<TopicPartition, Flow.Look> looks = new HashMap<>();
-        Set<TopicPartition> unpaced = new HashSet<>();
+        Set<TopicPartition> uncopied = new HashSet<>();
+        Set<TopicPartition> queued = new HashSet<>();
         List<Ledger> busy = new ArrayList<>();
         for (Ledger ledger : ledgers.all()) {
             Flow.Look look =
                     ledger.linkName().equals(link.name()) ? ledger.bytes.look(ledger.receipt()) : Flow.Look.IDLE;
             TopicPartition name = ledger.partition.topicPartition();
             if (!look.equals(Flow.Look.IDLE) && !Internal.isInternal(name.topic())) {
+                looks.put(name, look);
                 if (degraded && !ledger.isBeingCopied(awakeNanos)) {
-                    unpaced.add(name);
+                    uncopied.add(name);
                 } else {
-                    looks.put(name, look);
                     busy.add(ledger);
+                }
+                if (ledger.isQueued(awakeNanos)) {
+                    queued.add(name);
                 }
             }
         }
-        List<Request> admitted = pushback.review(looks, unpaced, System.nanoTime());
+        List<Request> admitted = pushback.review(
+                new Pushback.Sight<>(looks, uncopied, queued, degraded), System.nanoTime(), System.currentTimeMillis());
         busy.forEach(ledger -> ledger.measured(pushback.isClose(ledger.partition.topicPartition())));
-        if (!isInFirstCopy(broker.view(), link)) {
+        boolean letGo = pushback.hasLetGo();
+        if (!letGo && !isInFirstCopy(broker.view(), link)) {
             busy.forEach(Ledger::pacesWrites);
         }
+        if (letGo && !known.letGo) {
+            LOG.warn("Link {} no longer slows its producers on this broker, since that shrank no backlog", link.name());
+        }
+        known.letGo = letGo;
         tellArrears(link, known);
         return admitted;
     }
@@ -278,7 +293,16 @@ final class PacedWrites {
 
     private void report(Link link, Health.Report report) {
         OfLink known = links.get(link.name());
-        if (known != null && known.slows()) {
+        if (known != null && known.letGo && link.state().protection().degraded() && paces(link)) {
+            report.problems()
+                    .add(
+                            new Problem(
+                                    "not-catching-up",
+                                    false,
+                                    "The standby's backlog did not shrink while producers were held back, so they no longer are."
+                                            + " The link stays degraded, and tries again every five minutes.",
+                                    "Find the partitions that are behind with 'twinlog status', and mend their brokers or the line."));
+        } else if (known != null && known.slows()) {
             report.problems()
                     .add(
                             new Problem(

@@ -8,17 +8,18 @@ import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Done;
 import io.twinlog.core.lease.LeaseRules;
 import io.twinlog.core.link.Arming;
+import io.twinlog.core.link.FirstCopy;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.Phase;
+import io.twinlog.core.link.Protection;
 import io.twinlog.core.producers.Settled;
 import java.util.concurrent.CompletableFuture;
 
 /** The writer's half of ending a degraded period: every broker holds its answers again. {@link Levelling} follows. */
 final class Returning {
-    /** Clients would not wait longer. Each broker also judges whether its own backlog is as small as the line allows. */
+    /** Clients would not wait longer. */
     private static final long NEAR_MS = 30_000;
 
-    /** No broker judges that behind a throttle. */
     private static final long THROTTLED_NEAR_MS = 5000;
 
     private final Job job;
@@ -66,15 +67,31 @@ final class Returning {
                         && standby.phase() == Phase.FOLLOWING
                         && standby.state().ticket().equals(link.state().ticket()),
                 "it is not following");
-        return job.call(Address.peer(link.spec()), new KeptUntil.AskKeptUntil(link.name()), Site.QUICK)
-                .thenCompose(kept -> {
-                    long nearMs = link.spec().throttleBytesPerSecond() > 0 ? THROTTLED_NEAR_MS : NEAR_MS;
-                    require(kept.ageMs() != null && kept.ageMs() <= nearMs, "it is catching up");
-                    return Rounds.askAll(
-                            job.site, new DriverCalls.AskLogs(link.spec().id()), Site.QUICK);
-                })
+        return standbyIsNear()
+                .thenCompose(near -> Rounds.askAll(
+                        job.site, new DriverCalls.AskLogs(link.spec().id()), Site.QUICK))
                 .thenApply(brokers -> {
                     require(brokers.stream().noneMatch(DriverCalls.LogsState::lagging), "some logs are late");
+                    return Done.DONE;
+                });
+    }
+
+    /** Each broker judges its own backlog. It cannot behind a throttle, nor before a new copy's first receipt. */
+    private CompletableFuture<Done> standbyIsNear() {
+        boolean throttled = link.spec().throttleBytesPerSecond() > 0;
+        boolean copiesAnew = link.state().protection().equals(Protection.NONE)
+                || job.site
+                        .cluster
+                        .attachment(link.name(), FirstCopy.KEY, FirstCopy.class)
+                        .filter(copy -> copy.lasts(link))
+                        .isPresent();
+        if (!throttled && !copiesAnew) {
+            return completedFuture(Done.DONE);
+        }
+        return job.call(Address.peer(link.spec()), new KeptUntil.AskKeptUntil(link.name()), Site.QUICK)
+                .thenApply(kept -> {
+                    long nearMs = throttled ? THROTTLED_NEAR_MS : NEAR_MS;
+                    require(kept.ageMs() != null && kept.ageMs() <= nearMs, "it is catching up");
                     return Done.DONE;
                 });
     }

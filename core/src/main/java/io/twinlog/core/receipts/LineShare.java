@@ -2,6 +2,7 @@ package io.twinlog.core.receipts;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -33,23 +34,31 @@ final class LineShare {
         brokers.put(broker, new Heard(arrears, nowNanos));
     }
 
-    /** @param full whether some log of this broker has had no room since the last look */
-    void look(long crossedBytes, boolean full, long passedNanos, long nowNanos) {
+    /** Of all brokers that have any. */
+    Optional<Arrears> arrears() {
+        return brokers.values().stream().map(Heard::arrears).reduce(Arrears::plus);
+    }
+
+    /**
+     * @param full whether most of this broker's logs wait for the line, and some have no room
+     * @param limits false to only measure
+     */
+    void look(long crossedBytes, boolean full, boolean limits, long passedNanos, long nowNanos) {
         brokers.values().removeIf(heard -> nowNanos - heard.nanos() > HEARD_FOR_NANOS);
-        windowNanos += passedNanos;
-        windowBytes += crossedBytes;
-        fullNanos += full ? passedNanos : 0;
+        // A window in which the line was first idle would make it seem narrower.
+        if (full || windowNanos > 0 || lineBytesPerSecond > 0) {
+            windowNanos += passedNanos;
+            windowBytes += crossedBytes;
+            fullNanos += full ? passedNanos : 0;
+        }
         if (brokers.isEmpty() || windowNanos >= WINDOW_NANOS) {
             lineBytesPerSecond = brokers.isEmpty() ? 0 : estimate();
             windowNanos = 0;
             windowBytes = 0;
             fullNanos = 0;
         }
-        bytesPerSecond = brokers.values().stream()
-                .map(Heard::arrears)
-                .reduce(Arrears::plus)
-                .map(all -> all.share() * lineBytesPerSecond)
-                .orElse(0.0);
+        bytesPerSecond =
+                limits ? arrears().map(all -> all.share() * lineBytesPerSecond).orElse(0.0) : 0;
         balance = bytesPerSecond == 0
                 ? 0
                 : Math.min(bytesPerSecond, balance + bytesPerSecond * passedNanos / SECOND_NANOS);
@@ -59,7 +68,9 @@ final class LineShare {
     private double estimate() {
         double measured = (double) windowBytes * SECOND_NANOS / windowNanos;
         if (2 * fullNanos <= windowNanos) {
-            return 2 * measured > bytesPerSecond ? GROWTH * lineBytesPerSecond : lineBytesPerSecond;
+            return bytesPerSecond > 0 && 2 * measured > bytesPerSecond
+                    ? GROWTH * lineBytesPerSecond
+                    : lineBytesPerSecond;
         }
         return lineBytesPerSecond == 0 ? measured : (lineBytesPerSecond + measured) / 2;
     }
@@ -74,7 +85,7 @@ final class LineShare {
         return bytesPerSecond == 0 || balance > 0 || askedBytesPerSecond <= bytesPerSecond;
     }
 
-    void spend(long bytes) {
+    void spend(double bytes) {
         balance -= bytes;
     }
 }

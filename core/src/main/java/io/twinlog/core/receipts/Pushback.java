@@ -13,7 +13,7 @@ import java.util.function.Predicate;
 /**
  * Decides when one broker appends one link's writes, so that what awaits a receipt stays near what crosses in two seconds.
  * A write that does not fit waits its turn. Such writes share a part of what the logs with a backlog get across, so every
- * backlog shrinks under any load, and none stops the writer. See journal/pushing-back.md.
+ * backlog shrinks under any load, and none stops the writer. A degraded link does so only while {@link Slowing} says. See journal/pushing-back.md.
  *
  * @param <L> a log
  * @param <W> a write
@@ -22,6 +22,7 @@ public final class Pushback<L, W> {
     /** What may await a receipt beyond the measured rate. From an idle line, that doubles with each round trip. */
     static final long SPARE_BYTES = 2 << 20;
 
+    private static final int CLOSE_SECONDS = 5;
     private static final int MEMORY_SECONDS = 2;
     private static final double MEMORY_NANOS = TimeUnit.SECONDS.toNanos(MEMORY_SECONDS);
 
@@ -32,7 +33,15 @@ public final class Pushback<L, W> {
     private final Map<W, Map<L, Integer>> waiting = new LinkedHashMap<>();
     private final Amounts all = new Amounts();
     private final LineShare line = new LineShare();
+    private final Slowing slowing;
+
+    /** The logs that share the spare bytes. One that is late by itself takes none from the others. */
+    private final Amounts sharing = new Amounts();
+
     private Set<L> free = Set.of();
+    private long uncopiedBytes;
+    private boolean degraded;
+    private boolean lineIsFull;
 
     /** Each log's part of the spare bytes, which it has however full the others are. */
     private long ownSpare;
@@ -40,7 +49,17 @@ public final class Pushback<L, W> {
     private double credit;
     private long reviewedNanos;
 
+    /**
+     * What a review finds.
+     *
+     * @param looks of the logs that are not idle
+     * @param uncopied those of a degraded link that the standby is not copying, which wait for nothing
+     * @param queued those of which the standby says that they wait for the line
+     */
+    public record Sight<L>(Map<L, Flow.Look> looks, Set<L> uncopied, Set<L> queued, boolean degraded) {}
+
     private static final class Amounts {
+        final Shrinkage shrinkage = new Shrinkage();
         long awaiting;
         double admitted;
 
@@ -49,6 +68,9 @@ public final class Pushback<L, W> {
 
         /** Whether it had no room at the last review. */
         boolean backlog;
+
+        /** Whether it is left out of those that share the spare bytes. */
+        boolean apart;
 
         double room(long spare) {
             return crossed + spare - awaiting - admitted;
@@ -59,12 +81,25 @@ public final class Pushback<L, W> {
         }
 
         boolean isClose() {
-            return awaiting <= 2 * (crossed + SPARE_BYTES);
+            return awaiting <= crossed * CLOSE_SECONDS / MEMORY_SECONDS + 2 * SPARE_BYTES;
+        }
+
+        void clear() {
+            awaiting = 0;
+            admitted = 0;
+            crossed = 0;
+        }
+
+        void add(Amounts log) {
+            awaiting += log.awaiting;
+            admitted += log.admitted;
+            crossed += log.crossed;
         }
     }
 
     public Pushback(long nowNanos) {
         reviewedNanos = nowNanos;
+        slowing = new Slowing(nowNanos);
     }
 
     /** Whether the write may be appended now. Otherwise it waits until a review returns it. */
@@ -77,82 +112,129 @@ public final class Pushback<L, W> {
     }
 
     private boolean tryToAdmit(Map<L, Integer> write) {
-        long unfit = 0;
-        for (var part : write.entrySet()) {
-            unfit += fits(part.getKey(), part.getValue()) ? 0 : part.getValue();
-            if ((unfit > 0 && credit <= 0) || !hasShare(part.getKey(), part.getValue())) {
-                return false;
+        if (slows()) {
+            double unfit = 0;
+            for (var part : write.entrySet()) {
+                if (!free.contains(part.getKey())) {
+                    Amounts log = of(part.getKey());
+                    double bytes = log.shrinkage.stored(part.getValue());
+                    unfit += bytes <= log.room(ownSpare) || hasRoom(log) ? 0 : bytes;
+                    if ((unfit > 0 && credit <= 0) || !hasShare(log, bytes)) {
+                        return false;
+                    }
+                }
             }
+            credit -= unfit;
         }
-        credit -= unfit;
-        write.forEach((log, bytes) -> {
-            if (!free.contains(log)) {
-                of(log).admitted += bytes;
-                all.admitted += bytes;
-                line.spend(bytes);
-            }
-        });
+        write.forEach(this::charge);
         return true;
     }
 
-    private boolean fits(L name, int bytes) {
-        return free.contains(name) || bytes <= of(name).room(ownSpare) || hasRoom(of(name));
+    private void charge(L name, int offered) {
+        if (!free.contains(name)) {
+            Amounts log = of(name);
+            double bytes = log.shrinkage.stored(offered);
+            log.shrinkage.offered(offered);
+            log.admitted += bytes;
+            sharing.admitted += log.apart ? 0 : bytes;
+            line.spend(bytes);
+        }
     }
 
-    private boolean hasShare(L name, int bytes) {
-        if (free.contains(name)) {
-            return true;
-        }
-        Amounts log = of(name);
+    private boolean slows() {
+        return !degraded || slowing.stage() == Slowing.Stage.SLOWING;
+    }
+
+    private boolean hasShare(Amounts log, double bytes) {
         return line.allows((log.crossed + log.awaiting + log.admitted + bytes) * logs.size() / MEMORY_SECONDS);
     }
 
     /** For a write of any size, so that small ones do not keep a large one out. */
     private boolean hasRoom(Amounts log) {
-        return all.room(SPARE_BYTES) >= 0 && log.room(SPARE_BYTES) >= 0;
+        return sharing.room(SPARE_BYTES) >= 0 && log.room(SPARE_BYTES) >= 0;
     }
 
     private Amounts of(L log) {
         return logs.computeIfAbsent(log, first -> new Amounts());
     }
 
-    /**
-     * Returns the waiting writes that may be appended now, the oldest first.
-     *
-     * @param looks of the logs that are not idle
-     * @param unpaced those that wait for nothing now, as on a degraded link whose standby is away
-     */
-    public synchronized List<W> review(Map<L, Flow.Look> looks, Set<L> unpaced, long nowNanos) {
-        free = unpaced;
-        line.look(
-                looks.values().stream().mapToLong(Flow.Look::crossed).sum(),
-                logs.values().stream().anyMatch(log -> log.backlog),
-                nowNanos - reviewedNanos,
-                nowNanos);
-        measure(looks, nowNanos);
-        earn(looks);
+    /** Returns the waiting writes that may be appended now, the oldest first. */
+    public synchronized List<W> review(Sight<L> sight, long nowNanos, long wallMillis) {
+        free = sight.uncopied();
+        degraded = sight.degraded();
+        Tally tally = new Tally();
+        sight.looks()
+                .forEach((name, look) ->
+                        tally.add(look, free.contains(name), sight.queued().contains(name)));
+        uncopiedBytes = tally.uncopiedBytes;
+        lineIsFull = 2 * tally.queued > tally.awaiting;
+        boolean full = lineIsFull && logs.values().stream().anyMatch(log -> log.backlog);
+        line.look(tally.crossedBytes, full, degraded && slows(), nowNanos - reviewedNanos, nowNanos);
+        measure(sight.looks(), nowNanos);
+        earn(sight.looks());
+        if (degraded) {
+            slowing.look(backlog(tally), nowNanos, wallMillis);
+        } else {
+            slowing.restart(nowNanos);
+        }
         List<W> admitted = new ArrayList<>();
         waiting.entrySet().removeIf(write -> tryToAdmit(write.getValue()) && admitted.add(write.getKey()));
         return admitted;
     }
 
+    private static final class Tally {
+        int copied;
+        int uncopied;
+        int awaiting;
+        int queued;
+        long uncopiedBytes;
+        long appendedBytes;
+        long crossedBytes;
+
+        void add(Flow.Look look, boolean isUncopied, boolean isQueued) {
+            if (isUncopied) {
+                uncopied++;
+                uncopiedBytes += look.awaiting();
+            } else {
+                copied++;
+                awaiting += look.awaiting() > 0 ? 1 : 0;
+                queued += look.awaiting() > 0 && isQueued ? 1 : 0;
+                appendedBytes += look.appended();
+                crossedBytes += look.crossed();
+            }
+        }
+    }
+
+    private Slowing.Backlog backlog(Tally tally) {
+        Arrears own = ownArrears();
+        return new Slowing.Backlog(
+                line.arrears().filter(told -> told.bytes() > own.bytes()).orElse(own),
+                own.bytes(),
+                tally.appendedBytes - tally.crossedBytes,
+                tally.uncopied > tally.copied || uncopiedBytes > all.awaiting + SPARE_BYTES,
+                !waiting.isEmpty());
+    }
+
     private void measure(Map<L, Flow.Look> looks, long nowNanos) {
         double remembered = Math.exp((reviewedNanos - nowNanos) / MEMORY_NANOS);
         double expected = Math.exp((reviewedNanos - nowNanos) / APPENDING_NANOS);
+        double unseen = Shrinkage.stillUnseen(nowNanos - reviewedNanos);
         reviewedNanos = nowNanos;
         looks.keySet().forEach(this::of);
         logs.keySet().removeAll(free);
-        all.awaiting = 0;
-        all.admitted = 0;
-        all.crossed = 0;
+        all.clear();
+        sharing.clear();
         logs.forEach((name, log) -> {
             Flow.Look look = looks.getOrDefault(name, Flow.Look.IDLE);
             log.awaiting = look.awaiting();
             log.admitted = Math.max(0, Math.floor(log.admitted * expected) - look.appended());
             log.crossed = Math.floor(log.crossed * remembered) + look.crossed();
-            all.awaiting += log.awaiting;
-            all.admitted += log.admitted;
-            all.crossed += log.crossed;
+            log.shrinkage.look(look.appended(), remembered, unseen);
+            log.apart = !lineIsFull && log.room(SPARE_BYTES) < 0;
+            all.add(log);
+            if (!log.apart) {
+                sharing.add(log);
+            }
         });
         logs.values().removeIf(log -> log.awaiting + log.admitted + log.crossed == 0);
         ownSpare = SPARE_BYTES / (looks.size() + 1);
@@ -177,12 +259,23 @@ public final class Pushback<L, W> {
         credit = behind.backlog ? Math.min(credit + share * gained, behind.crossed + SPARE_BYTES) : 0;
     }
 
-    /** Empty if the standby is close behind every log that it is copying. */
+    /** Empty if the standby is close behind every log. */
     public synchronized Optional<Arrears> arrears() {
-        return all.isClose() && logs.values().stream().allMatch(Amounts::isClose)
+        return all.isClose()
+                        && uncopiedBytes <= 2 * SPARE_BYTES
+                        && logs.values().stream().allMatch(Amounts::isClose)
                 ? Optional.empty()
-                : Optional.of(
-                        new Arrears(all.awaiting, Math.max(all.arrears().bytesPerSecond(), line.lineBytesPerSecond())));
+                : Optional.of(ownArrears());
+    }
+
+    private Arrears ownArrears() {
+        return new Arrears(
+                all.awaiting + uncopiedBytes, Math.max(all.arrears().bytesPerSecond(), line.lineBytesPerSecond()));
+    }
+
+    /** Whether the link is degraded, and slows no producer here although its backlog does not shrink. */
+    public synchronized boolean hasLetGo() {
+        return slowing.stage() == Slowing.Stage.LET_GO;
     }
 
     /** Of any broker of the writer, this one too. It must be repeated every second or two. */
@@ -201,9 +294,12 @@ public final class Pushback<L, W> {
         return !waiting.isEmpty();
     }
 
-    /** Whether the log's backlog is about as small as a full line lets it be, so that its answers may be held again. */
+    /**
+     * Whether the log's backlog is about as small as a full line lets it be, so that its answers may be held again. Not while
+     * that line is still gaining by itself, since every write would wait behind what is left.
+     */
     public synchronized boolean isClose(L name) {
         Amounts log = logs.get(name);
-        return all.isClose() && (log == null || log.isClose());
+        return (slows() || hasLetGo() || !lineIsFull) && all.isClose() && (log == null || log.isClose());
     }
 }

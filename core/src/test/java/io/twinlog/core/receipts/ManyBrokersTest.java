@@ -65,8 +65,9 @@ class ManyBrokersTest {
                     log.end += log.held ? 0 : STEP;
                 }
             }
+            var looks = led.stream().collect(Collectors.toMap(log -> log, Log::step));
             for (Log admitted :
-                    pushback.review(led.stream().collect(Collectors.toMap(log -> log, Log::step)), Set.of(), nanos())) {
+                    pushback.review(new Pushback.Sight<>(looks, Set.of(), Set.of(), degraded), nanos(), now)) {
                 admitted.held = false;
                 admitted.end += STEP;
             }

@@ -21,7 +21,11 @@ class PushbackTest {
     private final List<Log> logs = new ArrayList<>();
     private final List<Producer> producers = new ArrayList<>();
     private long bytesASecond = MB;
+    private boolean degraded;
     private boolean standbyIsAway;
+    private boolean lineIsFull;
+    private int lumpMs = STEP_MS;
+    private int compression = 1;
     private long now;
     private long mostLacked;
 
@@ -30,6 +34,9 @@ class PushbackTest {
         long end;
         long seenEnd;
         long receipt;
+
+        /** By its follower on the standby. */
+        long mostBytesASecond = Integer.MAX_VALUE;
 
         Log(long backlog) {
             end = backlog;
@@ -42,6 +49,8 @@ class PushbackTest {
     /** Sends a write at every step, unless its last one is held. */
     private final class Producer {
         final Map<Log, Integer> write = new HashMap<>();
+        int everyMs = STEP_MS;
+        int waits;
         boolean held;
         long wroteAt;
         long longestWait;
@@ -52,8 +61,9 @@ class PushbackTest {
         }
 
         void send() {
-            if (!held) {
+            if (!held && now % everyMs == 0) {
                 held = !pushback.admits(this, write);
+                waits += held ? 1 : 0;
                 if (!held) {
                     append();
                 }
@@ -62,7 +72,7 @@ class PushbackTest {
         }
 
         void append() {
-            write.forEach((log, bytes) -> log.end += bytes);
+            write.forEach((log, bytes) -> log.end += bytes / compression);
             held = false;
             wroteAt = now;
         }
@@ -78,23 +88,41 @@ class PushbackTest {
                 log.seenEnd = log.end;
             }
             pushback.review(
-                            standbyIsAway ? Map.of() : looks,
-                            standbyIsAway ? Set.copyOf(logs) : Set.of(),
-                            TimeUnit.MILLISECONDS.toNanos(now))
+                            new Pushback.Sight<>(
+                                    looks,
+                                    standbyIsAway ? Set.copyOf(logs) : Set.of(),
+                                    lineIsFull ? Set.copyOf(logs) : Set.of(),
+                                    degraded),
+                            nanos(),
+                            now)
                     .forEach(Producer::append);
+            if (degraded && now % 2000 == 0) {
+                pushback.arrears().ifPresent(arrears -> pushback.heard(1, arrears, nanos()));
+            }
             producers.forEach(Producer::send);
             mostLacked = Math.max(mostLacked, written() - copied());
         }
     }
 
+    private long nanos() {
+        return TimeUnit.MILLISECONDS.toNanos(now);
+    }
+
     private void copy() {
-        long left = bytesASecond * STEP_MS / 1000;
+        if ((now + STEP_MS) % lumpMs != 0) {
+            return;
+        }
+        long left = standbyIsAway ? 0 : bytesASecond * lumpMs / 1000;
+        Map<Log, Long> reach = new HashMap<>();
+        logs.forEach(log -> reach.put(log, Math.min(log.seenEnd, log.receipt + log.mostBytesASecond * lumpMs / 1000)));
+        lineIsFull =
+                logs.stream().mapToLong(log -> reach.get(log) - log.receipt).sum() > left;
         for (int round = 0; round < 3; round++) {
             List<Log> behind =
-                    logs.stream().filter(log -> log.receipt < log.seenEnd).toList();
+                    logs.stream().filter(log -> log.receipt < reach.get(log)).toList();
             long share = left / Math.max(1, behind.size());
             for (Log log : behind) {
-                long bytes = Math.min(share, log.seenEnd - log.receipt);
+                long bytes = Math.min(share, reach.get(log) - log.receipt);
                 log.receipt += bytes;
                 left -= bytes;
             }
@@ -143,6 +171,7 @@ class PushbackTest {
 
     @Test
     void aBrokerThatFillsTheLineLeavesHalfOfItToAnothersBacklog() {
+        degraded = true;
         new Producer(100_000, new Log(0));
         Producer cold = new Producer(500, new Log(0));
         runBesideABacklog(20);
@@ -159,6 +188,7 @@ class PushbackTest {
 
     @Test
     void anothersBacklogSlowsNoBrokerThatHasRoom() {
+        degraded = true;
         Producer modest = new Producer(20_000, new Log(0));
 
         runBesideABacklog(60);
@@ -168,7 +198,7 @@ class PushbackTest {
 
     private void runBesideABacklog(int seconds) {
         for (int second = 0; second < seconds; second++) {
-            pushback.heard(2, new Arrears(30L * MB, MB), TimeUnit.MILLISECONDS.toNanos(now));
+            pushback.heard(2, new Arrears(40L * MB - now * 500, MB), nanos());
             run(1);
         }
     }
@@ -205,13 +235,128 @@ class PushbackTest {
 
     @Test
     void nothingWaitsForAStandbyThatIsAway() {
+        degraded = true;
         Producer producer = new Producer(MB, new Log(60L * MB));
         run(5);
+        assertThat(producer.longestWait).isPositive();
         bytesASecond = 0;
         standbyIsAway = true;
         run(1);
         producer.longestWait = 0;
         run(10);
         assertThat(producer.longestWait).isZero();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, 30", "true, 300", "false, 300"})
+    void aLogWithASlowFollowerSlowsNoOther(boolean isDegraded, int backlogMb) {
+        degraded = isDegraded;
+        bytesASecond = 1000L * MB;
+        Log late = new Log((long) backlogMb * MB);
+        late.mostBytesASecond = 7L * MB;
+        Producer hot = new Producer(250_000, late);
+        List<Producer> others = new ArrayList<>();
+        for (int i = 0; i < 249; i++) {
+            others.add(new Producer(i % 10 == 0 ? 100_000 : 4200, new Log(0)));
+            others.get(i).everyMs = i % 10 == 0 ? 5000 + i * STEP_MS : STEP_MS;
+        }
+        run(10);
+        others.forEach(other -> other.waits = 0);
+
+        run(50);
+
+        assertThat(hot.waits).isPositive();
+        assertThat(others).allMatch(other -> other.waits == 0);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"25, 100", "2000, 100", "10000, 100", "1000, 10"})
+    void aReturnSlowsNobodyWhoLeavesTheLineRoomAndEndsOnlyOnceItHasCaughtUp(int answerMs, int awaySeconds) {
+        degraded = true;
+        bytesASecond = 770_000;
+        for (int i = 0; i < 8; i++) {
+            new Producer(1560, new Log(0));
+        }
+        standbyIsAway = true;
+        run(awaySeconds);
+        standbyIsAway = false;
+        lumpMs = answerMs;
+        run(1 + answerMs / 1000);
+
+        for (int second = 0; second < 200 && !logs.stream().allMatch(pushback::isClose); second++) {
+            run(1);
+        }
+
+        assertThat(producers).allMatch(producer -> producer.waits == 0);
+        assertThat(written() - copied()).isLessThan(bytesASecond * Math.max(answerMs, 1000) / 1000);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"26000, 40, 120", "1000000, 40, 120", "1000000, 200, 2200"})
+    void aBacklogThatDoesNotShrinkByItselfIsShrunk(int bytes, int backlogMb, int seconds) {
+        degraded = true;
+        Log log = new Log((long) backlogMb * MB);
+        new Producer(bytes, log);
+
+        for (int second = 0; second < seconds; second++) {
+            run(1);
+            assertThat(pushback.hasLetGo() && !pushback.isClose(log)).isFalse();
+            degraded &= second < 5 || !pushback.isClose(log);
+        }
+
+        assertThat(degraded).isFalse();
+    }
+
+    @Test
+    void slowingThatShrinksNothingEndsAndIsTriedAgainLater() {
+        degraded = true;
+        Producer producer = new Producer(50_000, new Log(0));
+        runBesideABacklogThatStays(30);
+        assertThat(producer.waits).isPositive();
+        runBesideABacklogThatStays(10);
+        assertThat(pushback.hasLetGo()).isTrue();
+
+        producer.waits = 0;
+        runBesideABacklogThatStays(259);
+        assertThat(producer.waits).isZero();
+
+        runBesideABacklogThatStays(70);
+        assertThat(producer.waits).isPositive();
+    }
+
+    private void runBesideABacklogThatStays(int seconds) {
+        for (int second = 0; second < seconds; second++) {
+            pushback.heard(2, new Arrears(30L * MB + now * 200, MB), nanos());
+            run(1);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"20, 1000000", "100, 5000000"})
+    void aBrokersOwnCompressionIsNoBacklog(int ratio, int bytes) {
+        compression = ratio;
+        bytesASecond = 100L * MB;
+        Producer producer = new Producer(bytes, new Log(0));
+        run(5);
+        producer.waits = 0;
+
+        run(20);
+
+        assertThat(producer.waits).isZero();
+    }
+
+    @Test
+    void writesThatWereRefusedLetInNoFlood() {
+        Log log = new Log(0);
+        for (int i = 0; i < 100; i++) {
+            new Producer(MB, log);
+        }
+        compression = Integer.MAX_VALUE;
+        run(1);
+        compression = 1;
+
+        run(10);
+
+        assertThat(mostLacked).isLessThan(20L * MB);
     }
 }
