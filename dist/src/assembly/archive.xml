@@ -5,5 +5,13 @@
       <directory>${project.build.directory}/twinlog</directory>
       <outputDirectory>.</outputDirectory>
     </fileSet>
+    <!-- The manual links to it. The folder does without, since each sandbox copies that. -->
+    <fileSet>
+      <directory>${project.basedir}/..</directory>
+      <outputDirectory>.</outputDirectory>
+      <includes>
+        <include>journal/**</include>
+      </includes>
+    </fileSet>
   </fileSets>
 </assembly>

@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Predicate;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
@@ -18,6 +19,7 @@ class ManualTest {
     private static final Pattern CODE_BLOCK = Pattern.compile("```.*?```", Pattern.DOTALL);
     private static final Pattern CODE_SPAN = Pattern.compile("`[^`\n]*`");
     private static final Pattern RELATIVE_LINK = Pattern.compile("]\\(([^)#:\\s]*)(?:#([^)\\s]+))?\\)");
+    private static final Pattern INCLUDED = Pattern.compile("<include>([^/<]+)");
     private static final Pattern HEADING = Pattern.compile("^#+ (.+)$", Pattern.MULTILINE);
 
     @Test
@@ -26,6 +28,21 @@ class ManualTest {
 
         assertThat(pages(root)).contains(root.resolve("docs/runbooks.md"), root.resolve("journal/README.md"));
         assertThat(brokenLinks(root)).isEmpty();
+    }
+
+    @Test
+    void noLinkLeadsOutOfTheArchive() throws IOException {
+        Path root = Path.of("..");
+        List<Path> shipped = new ArrayList<>();
+        for (String assembly : List.of("release.xml", "archive.xml")) {
+            INCLUDED.matcher(Files.readString(root.resolve("dist/src/assembly").resolve(assembly)))
+                    .results()
+                    .forEach(included -> shipped.add(root.resolve(included.group(1))));
+        }
+
+        assertThat(shipped).contains(root.resolve("README.md"), root.resolve("docs"));
+        assertThat(brokenLinks(root, file -> shipped.stream().anyMatch(file.normalize()::startsWith)))
+                .isEmpty();
     }
 
     @Test
@@ -39,13 +56,19 @@ class ManualTest {
     }
 
     private static List<String> brokenLinks(Path root) throws IOException {
+        return brokenLinks(root, any -> true);
+    }
+
+    private static List<String> brokenLinks(Path root, Predicate<Path> present) throws IOException {
         List<String> broken = new ArrayList<>();
-        for (Path page : pages(root)) {
+        for (Path page : pages(root).stream().filter(present).toList()) {
             String text = CODE_SPAN.matcher(prose(page)).replaceAll("");
             for (MatchResult link : RELATIVE_LINK.matcher(text).results().toList()) {
                 Path target = link.group(1).isEmpty() ? page : page.resolveSibling(link.group(1));
                 String anchor = link.group(2);
-                if (!Files.exists(target) || (anchor != null && !anchors(target).contains(anchor))) {
+                if (!Files.exists(target)
+                        || !present.test(target)
+                        || (anchor != null && !anchors(target).contains(anchor))) {
                     broken.add(root.relativize(page) + ": " + link.group());
                 }
             }

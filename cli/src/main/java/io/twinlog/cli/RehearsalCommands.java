@@ -71,6 +71,7 @@ final class RehearsalCommands {
                 names = "--heap",
                 paramLabel = "SIZE",
                 defaultValue = "2g",
+                converter = Units.Heap.class,
                 description = "Each node's largest heap. Default: ${DEFAULT-VALUE}.")
         String heap;
 

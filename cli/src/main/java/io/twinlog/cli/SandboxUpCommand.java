@@ -48,7 +48,11 @@ final class SandboxUpCommand extends BaseCommand {
         options.logDirs(count);
     }
 
-    @Option(names = "--heap", paramLabel = "SIZE", description = "The largest heap of each node (768m).")
+    @Option(
+            names = "--heap",
+            paramLabel = "SIZE",
+            converter = Units.Heap.class,
+            description = "The largest heap of each node (768m).")
     void heap(String size) {
         options.heap(size);
     }

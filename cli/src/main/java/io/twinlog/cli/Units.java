@@ -1,6 +1,7 @@
 package io.twinlog.cli;
 
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.regex.Matcher;
@@ -14,6 +15,9 @@ final class Units {
     private static final Map<String, Long> MILLISECONDS =
             Map.of("ms", 1L, "", 1000L, "s", 1000L, "m", 60_000L, "h", 3_600_000L);
     private static final Map<String, Long> BYTES = Map.of("", 1L, "kb", 1000L, "mb", 1_000_000L, "gb", 1_000_000_000L);
+
+    private static final Map<String, Long> JVM_BYTES = Map.of("k", 1L << 10, "m", 1L << 20, "g", 1L << 30);
+    private static final long LEAST_HEAP_MIB = 16;
 
     private Units() {}
 
@@ -31,6 +35,21 @@ final class Units {
         @Override
         public Long convert(String text) {
             return parse(text, BYTES, "a number of bytes, such as 500KB or 20MB");
+        }
+    }
+
+    /** Takes a size as other flags or as the JVM write it, and gives it as the JVM does. */
+    static final class Heap implements ITypeConverter<String> {
+        @Override
+        public String convert(String text) {
+            String expected = "a heap size, such as 768m, 400MB or 2g";
+            Map<String, Long> units = new HashMap<>(BYTES);
+            units.putAll(JVM_BYTES);
+            long mib = parse(text, units, expected) >> 20;
+            if (mib < LEAST_HEAP_MIB) {
+                throw new TypeConversionException("'" + text + "' is not " + expected);
+            }
+            return mib + "m";
         }
     }
 

@@ -35,6 +35,7 @@ class UsageTest {
             link alter --bootstrap-server a:1 --mode fast | --mode
             link alter --bootstrap-server a:1 --degrade-after soon | 'soon' is not a time
             failback --bootstrap-server a:1 | 'twinlog rejoin', then 'twinlog switchover'
+            rehearsal serve --bootstrap-server a:1 --heap 400 | '400' is not a heap size
             link | see 'twinlog link --help'
             sandbox up --dir d --brokers 0 | choose from 1 to 64
             """)
@@ -47,6 +48,14 @@ class UsageTest {
                 .doesNotContain("Exception", "Refusal", ".;")
                 .hasLineCount(1);
         assertThat(run.out).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"400MB,381m", "2g,2048m", "768M,768m", "1.5 GB,1430m"})
+    void aHeapIsWrittenAsTheJvmNeedsIt(String typed, String given) {
+        var serve = Twinlog.parsed(new RehearsalCommands.Serve(), List.of("--bootstrap-server=a:1", "--heap=" + typed));
+
+        assertThat(serve.heap).isEqualTo(given);
     }
 
     @Test
