@@ -21,6 +21,13 @@ import java.util.stream.Stream;
 final class SimWitness {
     private static final UUID SAME_BOOT = new UUID(0, 0);
 
+    /** A new boot gets a new pin, which would make up for these. */
+    private static final List<Weakening> NEED_THE_PIN_KEPT = List.of(
+            Weakening.STALE_HELLO,
+            Weakening.WITNESS_SEALED_FIRST,
+            Weakening.WITNESS_FORGETS_GRANTS,
+            Weakening.WITNESS_FORGETS_DEGRADING);
+
     final String url;
     long downUntil;
     long slowMillis;
@@ -46,7 +53,7 @@ final class SimWitness {
 
     void restart(long downMillis) {
         ledger = new WitnessLedger(
-                world.weakened(Weakening.WITNESS_FORGETS_DEGRADING) ? () -> SAME_BOOT : world::randomId,
+                NEED_THE_PIN_KEPT.stream().anyMatch(world::weakened) ? () -> SAME_BOOT : world::randomId,
                 new NodeClock(world)::nanos);
         downUntil = world.clock.millis() + downMillis;
         hasGranted = false;
