@@ -59,7 +59,7 @@ final class Disasters {
                 sandbox.heal(writer.other().toString());
             }
             case FAILOVER_UNCLEAN -> {
-                electUncleanly(writer, 2, true);
+                electUncleanly(writer, 2, true, this::order);
                 Faults.sleep(WRITING_MS);
                 if (random.nextBoolean()) {
                     sandbox.heal(writer.toString());
@@ -150,18 +150,29 @@ final class Disasters {
     }
 
     void electUncleanly(Site writer) {
-        electUncleanly(writer, 2, false);
+        electUncleanly(writer, 2, false, this::order);
+    }
+
+    /** Kafka elects as it fences the dead or admits the living, whichever comes last. */
+    void letKafkaElectUncleanly(Site writer) {
+        Topics.allowUncleanElections(addresses, addresses.direct(writer), true);
+        // Those that return next have missed nothing, so they must not be elected uncleanly too.
+        electUncleanly(writer, 2, false, survivors -> Topics.allowUncleanElections(addresses, survivors, false));
+    }
+
+    private void order(String survivors) {
+        Topics.electUncleanly(layout, addresses, survivors);
     }
 
     /** The standby has the first history, and next hears of the third. */
     void electUncleanlyTwice(Site writer) {
-        electUncleanly(writer, 2, true);
-        electUncleanly(writer, 1, true);
+        electUncleanly(writer, 2, true, this::order);
+        electUncleanly(writer, 1, true, this::order);
         sandbox.heal(writer.toString());
     }
 
-    /** Lets some brokers miss writes, then makes them lead. */
-    private void electUncleanly(Site writer, int third, boolean unheard) {
+    /** Lets some brokers miss writes, and leaves only those. The last step gets their addresses, and makes them lead. */
+    private void electUncleanly(Site writer, int third, boolean unheard, Consumer<String> onceAlone) {
         long startUs = Clock.nowUs();
         List<Node> behind = everyThirdBroker(writer, third);
         List<Node> ahead = sandbox.cluster(writer.toString()).brokers().stream()
@@ -177,11 +188,9 @@ final class Disasters {
         Map<Integer, Tear> tears = ReplicaLog.tears(layout, folders(behind), folders(ahead));
         behind.forEach(broker -> sandbox.launch(broker.name()));
         behind.forEach(broker -> sandbox.start(broker.name()));
-        Topics.electUncleanly(
-                layout,
-                addresses,
-                behind.stream().map(broker -> broker.address(Node.DIRECT)).collect(Collectors.joining(",")),
-                behind.size());
+        String survivors = behind.stream().map(broker -> broker.address(Node.DIRECT)).collect(Collectors.joining(","));
+        Topics.awaitOnly(addresses, survivors, behind.size());
+        onceAlone.accept(survivors);
         long electedUs = Clock.nowUs();
         sandbox.start(writer.toString());
         Topics.awaitInSync(layout, addresses, writer);

@@ -85,7 +85,7 @@ final class Scenario {
         switch (step) {
             case REJOIN -> rejoin();
             case FAULT -> cause(faults.draw(running()), running());
-            case UNCLEAN_ELECTION, UNCLEAN_ELECTIONS -> electUncleanly(step);
+            case UNCLEAN_ELECTION, UNCLEAN_ELECTIONS, UNCLEAN_ALLOWED -> electUncleanly(step);
             case REBUILD_STANDBY, RESTORE_STANDBY -> replaceStandby(step);
             case ELECTIONS -> {
                 narrator.accept("Passing the lead of every partition of " + operator.writer() + " round its replicas.");
@@ -180,6 +180,9 @@ final class Scenario {
         if (step == Step.UNCLEAN_ELECTION) {
             narrator.accept("Making " + writer + " elect replicas that are behind.");
             disasters.electUncleanly(writer);
+        } else if (step == Step.UNCLEAN_ALLOWED) {
+            narrator.accept("Leaving " + writer + " only replicas that are behind, which Kafka may elect by itself.");
+            disasters.letKafkaElectUncleanly(writer);
         } else {
             narrator.accept("Making " + writer + " elect replicas that are behind, twice, with the standby cut off.");
             disasters.electUncleanlyTwice(writer);

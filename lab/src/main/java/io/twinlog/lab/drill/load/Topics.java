@@ -7,6 +7,7 @@ import io.twinlog.lab.sandbox.Await;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +20,8 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsSpec;
 import org.apache.kafka.clients.admin.ListTopicsOptions;
 import org.apache.kafka.clients.admin.NewTopic;
@@ -27,6 +30,8 @@ import org.apache.kafka.common.ElectionType;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 
 /** The drill's use of Kafka's admin client. */
@@ -138,8 +143,8 @@ public final class Topics {
         return leaders;
     }
 
-    /** Once the controller has given up on the dead brokers, elects whoever is left. */
-    public static void electUncleanly(Layout layout, Bootstraps addresses, String survivors, int survivorCount) {
+    /** Returns once the controller has given up on the dead brokers. */
+    public static void awaitOnly(Bootstraps addresses, String survivors, int survivorCount) {
         try (Admin admin = Admin.create(addresses.settingsFor(survivors))) {
             Await.until(
                     LIMIT,
@@ -147,6 +152,27 @@ public final class Topics {
                             .filter(nodes -> nodes.size() == survivorCount)
                             .isPresent(),
                     () -> "The controller never fenced the killed brokers; see its log.");
+        }
+    }
+
+    /** Sets the default for all of a cluster's topics. */
+    public static void allowUncleanElections(Bootstraps addresses, String brokers, boolean allowed) {
+        var change = Map.<ConfigResource, Collection<AlterConfigOp>>of(
+                new ConfigResource(ConfigResource.Type.BROKER, ""),
+                List.of(new AlterConfigOp(
+                        new ConfigEntry(TopicConfig.UNCLEAN_LEADER_ELECTION_ENABLE_CONFIG, String.valueOf(allowed)),
+                        AlterConfigOp.OpType.SET)));
+        try (Admin admin = Admin.create(addresses.settingsFor(brokers))) {
+            Await.until(
+                    LIMIT,
+                    () -> answer(admin.incrementalAlterConfigs(change).all().thenApply(done -> true)).isPresent(),
+                    () -> "The controller did not change unclean.leader.election.enable; see its log.");
+        }
+    }
+
+    /** Elects whoever is left. */
+    public static void electUncleanly(Layout layout, Bootstraps addresses, String survivors) {
+        try (Admin admin = Admin.create(addresses.settingsFor(survivors))) {
             int all = layout.profile().partitions();
             for (int from = 0; from < all; from += PARTITIONS_A_REQUEST) {
                 Set<TopicPartition> partitions = IntStream.range(from, Math.min(all, from + PARTITIONS_A_REQUEST))

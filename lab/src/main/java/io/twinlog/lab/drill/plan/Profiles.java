@@ -36,6 +36,7 @@ public final class Profiles {
             "reference",
             "reference-wide",
             "wide",
+            "dozen",
             "kestrel-local",
             "kestrel",
             "kestrel-unclean",

@@ -33,6 +33,8 @@ public enum Step {
     UNCLEAN_ELECTION,
     /** Two of those back to back, while the standby is cut off. */
     UNCLEAN_ELECTIONS,
+    /** The same loss of replicas where unclean elections are allowed, so that Kafka elects by itself. */
+    UNCLEAN_ALLOWED,
     /** One fault drawn from the seed, then its repair. */
     FAULT;
 

@@ -15,6 +15,6 @@ transaction_ms = 500
 rate_mb_s = 20
 records_per_s = 5,000
 warmup_s = 15
-steps = switchover, rebuild-standby|restore-standby, fault, failover-isolated, rejoin, unclean-election|unclean-elections, failover-silent, rejoin, failover-lagging|failover-unclean|failover-power-loss, rejoin, switchover
+steps = switchover, rebuild-standby|restore-standby, fault, failover-isolated, rejoin, unclean-election|unclean-elections|unclean-allowed, failover-silent, rejoin, failover-lagging|failover-unclean|failover-power-loss, rejoin, switchover
 faults_in_flips = true
 compacted = true

@@ -1,5 +1,6 @@
 # Kestrel's partitions and clients on one 32-core machine.
 base = wide
+mode = sync
 brokers = 10
 heap = 3g
 rtt_ms = 60

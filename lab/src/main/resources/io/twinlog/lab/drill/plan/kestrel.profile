@@ -4,5 +4,6 @@ brokers = 48
 controllers = 3
 rate_mb_s = 2,000
 records_per_s = 400,000
-retention_s = 45
+# A lost region needs half a minute to start again, and its rejoin must end before retention overtakes it.
+retention_s = 90
 away_s = 15

@@ -19,6 +19,10 @@ class ProfilesTest {
                 .extracting(
                         Profile::brokers, Profile::partitions, Profile::producers, Profile::groups, Profile::rateMbS)
                 .containsExactly(48, 12_000, 20_000, 3_000, 2_000);
+        assertThat(Profiles.NAMES)
+                .filteredOn(name -> name.startsWith("kestrel") || name.equals("dozen"))
+                .hasSize(7)
+                .allMatch(name -> Profiles.load(name).sync());
     }
 
     @Test
@@ -37,7 +41,7 @@ class ProfilesTest {
         assertThat(LongStream.range(0, 300)
                         .mapToObj(seed -> Profiles.load("chaos", seed).steps())
                         .distinct())
-                .hasSize(12);
+                .hasSize(18);
         assertThat(Profiles.load("fifty-flips").steps())
                 .filteredOn(step -> step != Step.REJOIN)
                 .hasSize(50);
