@@ -22,6 +22,8 @@ class DrillIT {
 
         assertThat(run.exitCode()).as(run.stderr() + run.stdout()).isZero();
         assertThat(run.json().required("violations")).isEmpty();
+        assertThat(run.json().required("time_table").asText())
+                .contains("The switchover to west", "west begins `", "The link changed", "A probe");
         assertThat(run.json().required("figures").fieldNames())
                 .toIterable()
                 .contains(

@@ -23,9 +23,11 @@ import picocli.CommandLine.Option;
         subcommands = {
             DrillSteps.Prepare.class,
             DrillSteps.RunLoad.class,
+            DrillSteps.Sample.class,
             DrillSteps.RunFlip.class,
             DrillSteps.NoteFault.class,
             DrillSteps.RunCheck.class,
+            DrillSteps.Time.class,
             DrillSteps.Plot.class
         })
 final class DrillCommand extends Narrated {
@@ -49,7 +51,7 @@ final class DrillCommand extends Narrated {
         Profile profile = choice.profile();
         Path folder = dir == null ? Files.createTempDirectory("twinlog-drill") : dir;
         Report report = new Drill(profile, choice.seed, folder, basePort, keep, this::narrate).run();
-        output.result(report, report::text);
+        output.result(report, () -> report.timeTable() + report.text());
         failIf(!report.passed());
     }
 

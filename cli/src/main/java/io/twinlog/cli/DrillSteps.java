@@ -219,8 +219,55 @@ final class DrillSteps {
         @Override
         void perform() throws IOException {
             Report report = drill().check(choice.seed, logs);
-            output.result(report, report::text);
+            output.result(report, () -> report.timeTable() + report.text());
             failIf(!report.passed());
+        }
+    }
+
+    @Command(
+            name = "sample",
+            description = "Record what this machine and its main program spend their time on. Needs Linux.",
+            footer = "  twinlog drill sample east/7 --dir d --pid-file kafka.pid --jmx 127.0.0.1:9999 --until stop")
+    static final class Sample extends Narrated {
+        @Parameters(paramLabel = "GROUP/NAME", description = "This machine, such as east/7 or load/0.")
+        String name;
+
+        @Option(names = "--dir", required = true, description = "The folder for this machine's evidence.")
+        Path dir;
+
+        @Option(
+                names = "--pid-file",
+                required = true,
+                paramLabel = "FILE",
+                description = "Holds the program's process ID, also after a restart.")
+        Path pidFile;
+
+        @Option(names = "--jmx", paramLabel = "HOST:PORT", description = "A broker's JMX, for its requests' times.")
+        @Nullable
+        String jmx;
+
+        @Option(names = "--until", required = true, paramLabel = "FILE", description = "Stop once this file exists.")
+        Path until;
+
+        @Override
+        void perform() throws IOException {
+            ManualDrill.sample(dir, name, pidFile, Optional.ofNullable(jmx), until);
+            output.result(Map.of("evidence", dir.toString()), () -> "The samples are in " + dir + ".");
+        }
+    }
+
+    @Command(
+            name = "time",
+            description = "Say where the time went, without checking the promises. The load may have been killed as it ended.",
+            footer = "  twinlog drill time --profile kestrel --dir d d/machines/*/*/node.log")
+    static final class Time extends InFolder {
+        @Parameters(paramLabel = "LOG", description = "Node logs, each in a folder GROUP/NAME.")
+        List<Path> logs = new ArrayList<>();
+
+        @Override
+        void perform() throws IOException {
+            String table = drill().timeTable(logs);
+            output.result(Map.of("time_table", table), table::strip);
         }
     }
 

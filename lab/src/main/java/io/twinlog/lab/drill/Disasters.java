@@ -155,9 +155,9 @@ final class Disasters {
 
     /** Kafka elects as it fences the dead or admits the living, whichever comes last. */
     void letKafkaElectUncleanly(Site writer) {
-        Topics.allowUncleanElections(addresses, addresses.direct(writer), true);
+        Topics.allowUncleanElections(layout, addresses, addresses.direct(writer), true);
         // Those that return next have missed nothing, so they must not be elected uncleanly too.
-        electUncleanly(writer, 2, false, survivors -> Topics.allowUncleanElections(addresses, survivors, false));
+        electUncleanly(writer, 2, false, survivors -> Topics.allowUncleanElections(layout, addresses, survivors, false));
     }
 
     private void order(String survivors) {

@@ -21,6 +21,7 @@ import io.twinlog.lab.drill.plan.Site;
 import io.twinlog.lab.drill.record.Clock;
 import io.twinlog.lab.drill.record.RecordingFiles;
 import io.twinlog.lab.drill.record.Timeline;
+import io.twinlog.lab.drill.sample.Sampler;
 import io.twinlog.lab.sandbox.Await;
 import io.twinlog.lab.sandbox.Node;
 import io.twinlog.lab.sandbox.Sandbox;
@@ -60,7 +61,11 @@ public record Drill(Profile profile, long seed, Path dir, int basePort, boolean 
         Sandbox sandbox = Sandbox.up(dir.resolve("sandbox"), options());
         Thread cleanup = new Thread(keep ? sandbox::down : sandbox::delete, "drill-cleanup");
         Runtime.getRuntime().addShutdownHook(cleanup);
-        try (sandbox) {
+        try (sandbox;
+                Sampler sampler = new Sampler()) {
+            for (Node broker : nodes(sandbox).filter(Node::hasBroker).toList()) {
+                sampler.watch(workspace.machines().resolve(broker.name()), () -> sandbox.pid(broker.name()));
+            }
             exercise(layout, workspace, sandbox, further);
         } finally {
             Runtime.getRuntime().removeShutdownHook(cleanup);
@@ -78,7 +83,7 @@ public record Drill(Profile profile, long seed, Path dir, int basePort, boolean 
         }
         verdict = further.stream().reduce(verdict, Verdict::and);
         boolean kept = keep || !verdict.violations().isEmpty();
-        Report report = Report.of(profile, seed, timeline, verdict, kept ? dir : null);
+        Report report = Report.of(profile, seed, timeline, verdict, workspace.saveTimeTable(profile, verdict, logs), kept ? dir : null);
         if (kept) {
             workspace.save(dir.resolve("report.json"), Json.write(report));
         } else {

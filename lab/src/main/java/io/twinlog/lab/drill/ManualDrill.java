@@ -16,6 +16,8 @@ import io.twinlog.lab.drill.record.Timeline;
 import io.twinlog.lab.drill.record.Timeline.Fault;
 import io.twinlog.lab.drill.record.Timeline.Flip;
 import io.twinlog.lab.drill.record.Timeline.Rejoin;
+import io.twinlog.lab.drill.sample.Sampler;
+import io.twinlog.lab.sandbox.Await;
 import io.twinlog.lab.sandbox.CommandRun;
 import io.twinlog.lab.sandbox.Installation;
 import java.io.IOException;
@@ -26,6 +28,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -36,6 +39,8 @@ import java.util.stream.Stream;
  * the faults. All machines need the same profile, and clocks that agree within a few milliseconds.
  */
 public final class ManualDrill {
+    private static final Duration LONGEST_SAMPLING = Duration.ofDays(1);
+
     private final Layout layout;
     private final Workspace workspace;
 
@@ -76,10 +81,9 @@ public final class ManualDrill {
             while (Clock.nowUs() < limitUs && until.filter(Files::exists).isEmpty()) {
                 Clock.sleepUntil(Math.min(limitUs, Clock.nowUs() + Clock.SECOND_US));
             }
-            long endUs = Clock.nowUs();
+            workspace.saveSpan(shard, startUs, Clock.nowUs());
             narrator.accept("Stopping the load and reading both clusters to the end.");
             load.finish();
-            workspace.saveSpan(shard, startUs, endUs);
         }
     }
 
@@ -160,6 +164,41 @@ public final class ManualDrill {
     public Report check(long seed, List<Path> nodeLogs) throws IOException {
         Timeline timeline = workspace.timeline();
         Verdict verdict = Checker.check(layout, timeline, new RecordingFiles(workspace.records()), nodeLogs);
-        return Report.of(layout.profile(), seed, timeline, verdict, workspace.dir());
+        String table = workspace.saveTimeTable(layout.profile(), verdict, nodeLogs);
+        return Report.of(layout.profile(), seed, timeline, verdict, table, workspace.dir());
+    }
+
+    /** Says where the time went, and checks nothing. */
+    public String timeTable(List<Path> nodeLogs) throws IOException {
+        Verdict times = Checker.time(layout, workspace.timeline(), RecordingFiles.soFar(workspace.records()));
+        return workspace.saveTimeTable(layout.profile(), times, nodeLogs);
+    }
+
+    /**
+     * Samples this machine until a file exists.
+     *
+     * @param pidFile holds the process ID of its main program, whenever that runs
+     * @param jmx where that program offers JMX, if it is a broker
+     */
+    public static void sample(Path dir, String name, Path pidFile, Optional<String> jmx, Path until) throws IOException {
+        if (!name.matches("\\w[\\w.-]*/\\w[\\w.-]*")) {
+            throw new Refusal("'" + name + "' cannot name a machine; give its group and its own name, as in east/7.");
+        }
+        Path folder = new Workspace(dir).machines().resolve(name);
+        try (Sampler sampler = new Sampler()) {
+            sampler.watch(folder, () -> pidIn(pidFile));
+            if (jmx.isPresent()) {
+                sampler.watchRequests(folder, jmx.get());
+            }
+            Await.within(LONGEST_SAMPLING, () -> Files.exists(until));
+        }
+    }
+
+    private static OptionalLong pidIn(Path file) {
+        try {
+            return OptionalLong.of(Long.parseLong(Files.readString(file).strip()));
+        } catch (IOException | NumberFormatException notStarted) {
+            return OptionalLong.empty();
+        }
     }
 }

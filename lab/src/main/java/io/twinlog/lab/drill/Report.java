@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * The outcome of a drill.
  *
  * @param clients how many of each kind ran
+ * @param timeTable where the time went, in Markdown
  * @param evidence where the recording and the logs were kept, if they were
  */
 public record Report(
@@ -26,9 +27,10 @@ public record Report(
         List<FlipFigures> flips,
         Map<String, Integer> clients,
         List<String> faults,
+        String timeTable,
         @Nullable String evidence) {
 
-    static Report of(Profile profile, long seed, Timeline timeline, Verdict verdict, @Nullable Path evidence) {
+    static Report of(Profile profile, long seed, Timeline timeline, Verdict verdict, String timeTable, @Nullable Path evidence) {
         Map<String, Integer> clients = new LinkedHashMap<>();
         clients.put("stock_producers", profile.stockProducers());
         clients.put("light_producers", profile.producers() - profile.stockProducers());
@@ -42,6 +44,7 @@ public record Report(
                 verdict.flips(),
                 clients,
                 timeline.faults().stream().map(Fault::what).toList(),
+                timeTable,
                 evidence == null ? null : evidence.toString());
     }
 

@@ -2,8 +2,12 @@ package io.twinlog.lab.drill;
 
 import io.twinlog.core.Refusal;
 import io.twinlog.core.store.Json;
+import io.twinlog.lab.drill.check.Verdict;
 import io.twinlog.lab.drill.load.Shard;
+import io.twinlog.lab.drill.plan.Profile;
 import io.twinlog.lab.drill.record.Timeline;
+import io.twinlog.lab.drill.sample.Machine;
+import io.twinlog.lab.drill.table.TimeTable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -23,6 +27,17 @@ record Workspace(Path dir) {
 
     Path shard(Shard shard) {
         return records().resolve("shard-" + shard.index());
+    }
+
+    Path machines() {
+        return dir.resolve("machines");
+    }
+
+    /** Says where the time went, and keeps that with the evidence. */
+    String saveTimeTable(Profile profile, Verdict verdict, List<Path> nodeLogs) throws IOException {
+        String table = TimeTable.of(profile, verdict, Machine.readAll(machines()), nodeLogs);
+        save(dir.resolve("time.md"), table);
+        return table;
     }
 
     Path books(String name) {

@@ -35,6 +35,7 @@ public final class Checker {
         BooksCheck books = new BooksCheck(evidence);
         LosslessCheck lossless = new LosslessCheck(evidence, transactions);
         BookmarkCheck bookmarks = new BookmarkCheck(evidence);
+        Periods periods = new Periods(evidence);
         List<Check> checks = List.of(
                 new WriteCheck(evidence),
                 new CopyCheck(evidence),
@@ -53,6 +54,7 @@ public final class Checker {
                 bookmarks,
                 flipTimes,
                 recovery,
+                periods,
                 steady);
         LongAdder unread = new LongAdder();
         recording.forEachPartition(layout.profile().partitions(), (number, events) -> {
@@ -86,7 +88,21 @@ public final class Checker {
         lossless.addTo(figures);
         bookmarks.addTo(figures);
         figures.putAll(excused);
-        return new Verdict(findings.violations(), figures, flips);
+        return new Verdict(findings.violations(), figures, flips, periods.all());
+    }
+
+    /** Only times the clients, and so also serves for stock Kafka and for a load that never ended. */
+    public static Verdict time(Layout layout, Timeline timeline, Recording recording) {
+        Evidence evidence = Evidence.of(layout, timeline, recording.general(), new Findings());
+        FlipTimes flipTimes = new FlipTimes(evidence);
+        Periods periods = new Periods(evidence);
+        recording.forEachPartition(layout.profile().partitions(), (number, events) -> {
+            PartitionHistory partition = new PartitionHistory(evidence, number, events);
+            flipTimes.examine(partition);
+            periods.examine(partition);
+        });
+        periods.conclude();
+        return new Verdict(List.of(), Map.of(), flipTimes.figures(), periods.all());
     }
 
     /** Reports the fatal errors that nothing explains, and returns figures that count the others. */

@@ -29,8 +29,8 @@ public record FlipFigures(
         long metadataRequests,
         String busiestClient) {
 
-    /** Who was the last to get across and when, beside the time by which half had. */
-    public record Last(String who, double seconds, double medianSeconds) {
+    /** Who was the last to get across and when, beside the times by which half and 90% had. */
+    public record Last(String who, double seconds, double medianSeconds, double p90Seconds) {
         @Override
         public String toString() {
             return "%.2f s (median %.2f), %s".formatted(seconds, medianSeconds, who);

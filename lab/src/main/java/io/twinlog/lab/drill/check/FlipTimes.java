@@ -228,12 +228,13 @@ final class FlipTimes implements Check {
         var inOrder =
                 timesUs.entrySet().stream().sorted(Map.Entry.comparingByValue()).toList();
         if (inOrder.isEmpty()) {
-            return new Last("nobody", 0, 0);
+            return new Last("nobody", 0, 0, 0);
         }
         var last = inOrder.get(inOrder.size() - 1);
         return new Last(
                 name.apply(last.getKey()),
                 Clock.seconds(last.getValue() - fromUs),
-                Clock.seconds(inOrder.get(inOrder.size() / 2).getValue() - fromUs));
+                Clock.seconds(inOrder.get(inOrder.size() / 2).getValue() - fromUs),
+ Clock.seconds(inOrder.get(inOrder.size() * 9 / 10).getValue() - fromUs));
     }
 }

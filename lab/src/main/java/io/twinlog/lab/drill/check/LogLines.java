@@ -13,7 +13,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** Reads a node's log in Kafka's default layout. */
-final class LogLines {
+public final class LogLines {
     static final String TIME = "^\\[([-\\d]+ [:\\d]+,\\d+)\\] ";
     static final DateTimeFormatter TIME_FORMAT = DateTimeFormatter.ofPattern("yyyy-MM-dd HH:mm:ss,SSS");
 
@@ -21,7 +21,7 @@ final class LogLines {
 
     private LogLines() {}
 
-    static Stream<String> of(Path log) {
+    public static Stream<String> of(Path log) {
         try {
             return Files.lines(log, StandardCharsets.ISO_8859_1);
         } catch (IOException e) {
@@ -30,7 +30,7 @@ final class LogLines {
     }
 
     /** A sandbox's nodes log in this machine's time zone. */
-    static Optional<Long> timeUs(String line) {
+    public static Optional<Long> timeUs(String line) {
         return STAMP.matcher(line)
                 .results()
                 .findFirst()

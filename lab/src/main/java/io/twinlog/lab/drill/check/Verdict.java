@@ -10,12 +10,16 @@ import java.util.stream.Stream;
  *
  * @param figures the worst value of each figure that the run had occasion to measure
  */
-public record Verdict(List<Violation> violations, Map<String, Number> figures, List<FlipFigures> flips) {
+public record Verdict(List<Violation> violations, Map<String, Number> figures, List<FlipFigures> flips, List<Period> periods) {
+    public Verdict(List<Violation> violations, Map<String, Number> figures, List<FlipFigures> flips) {
+        this(violations, figures, flips, List.of());
+    }
+
     /** With the violations and figures of a further check. */
     public Verdict and(Verdict more) {
         Map<String, Number> all = new LinkedHashMap<>(figures);
         all.putAll(more.figures);
         return new Verdict(
-                Stream.concat(violations.stream(), more.violations.stream()).toList(), all, flips);
+                Stream.concat(violations.stream(), more.violations.stream()).toList(), all, flips, periods);
     }
 }

@@ -155,13 +155,13 @@ public final class Topics {
         }
     }
 
-    /** Sets the default for all of a cluster's topics. */
-    public static void allowUncleanElections(Bootstraps addresses, String brokers, boolean allowed) {
-        var change = Map.<ConfigResource, Collection<AlterConfigOp>>of(
-                new ConfigResource(ConfigResource.Type.BROKER, ""),
-                List.of(new AlterConfigOp(
-                        new ConfigEntry(TopicConfig.UNCLEAN_LEADER_ELECTION_ENABLE_CONFIG, String.valueOf(allowed)),
-                        AlterConfigOp.OpType.SET)));
+    /** For the drill's topics alone, since Kafka's own would lose offsets and transactions. */
+    public static void allowUncleanElections(Layout layout, Bootstraps addresses, String brokers, boolean allowed) {
+        Collection<AlterConfigOp> setting = List.of(new AlterConfigOp(
+                new ConfigEntry(TopicConfig.UNCLEAN_LEADER_ELECTION_ENABLE_CONFIG, String.valueOf(allowed)),
+                AlterConfigOp.OpType.SET));
+        var change = layout.topicNames().stream()
+                .collect(Collectors.toMap(name -> new ConfigResource(ConfigResource.Type.TOPIC, name), name -> setting));
         try (Admin admin = Admin.create(addresses.settingsFor(brokers))) {
             Await.until(
                     LIMIT,

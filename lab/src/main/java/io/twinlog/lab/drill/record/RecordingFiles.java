@@ -3,6 +3,7 @@ package io.twinlog.lab.drill.record;
 import io.twinlog.core.Refusal;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
+import java.io.EOFException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -20,8 +21,19 @@ public final class RecordingFiles implements Recording {
     private static final int HEAP_BYTES_A_FILE_BYTE = 16;
 
     private final List<Path> shards;
+    private final boolean whole;
 
     public RecordingFiles(Path directory) throws IOException {
+        this(directory, true);
+    }
+
+    /** As much as was written, even by a load that was killed. No promise can be checked by that. */
+    public static RecordingFiles soFar(Path directory) throws IOException {
+        return new RecordingFiles(directory, false);
+    }
+
+    private RecordingFiles(Path directory, boolean whole) throws IOException {
+        this.whole = whole;
         String general = Recorder.fileName(Recorder.GENERAL_BUCKET);
         try (Stream<Path> files = Files.walk(directory)) {
             shards = files.filter(file -> file.endsWith(general))
@@ -72,6 +84,9 @@ public final class RecordingFiles implements Recording {
                     events.add(EventCodec.read(kind, in));
                 }
             } catch (IOException | IllegalArgumentException e) {
+                if (!whole && e instanceof EOFException) {
+                    continue;
+                }
                 throw new Refusal("The recording " + file + " is damaged or unfinished (" + e
                         + "); let the load end and copy its whole directory.");
             }

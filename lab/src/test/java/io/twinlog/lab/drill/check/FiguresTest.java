@@ -5,12 +5,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.lab.drill.plan.Step;
 import io.twinlog.lab.drill.record.Timeline.Fault;
+import io.twinlog.lab.drill.sample.Linux;
+import io.twinlog.lab.drill.sample.Machine;
+import io.twinlog.lab.drill.sample.Sample;
+import io.twinlog.lab.drill.table.TimeTable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.ZoneId;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -59,6 +65,30 @@ class FiguresTest {
         assertThat(story.check().figures())
                 .containsEntry("unclean_truncated_s", 3.0)
                 .containsEntry("promotable_again_s", 2.0);
+    }
+
+    @Test
+    void theTableOfTimesSaysWhoWasLastAndWhy(@TempDir Path folder) throws IOException {
+        List<Machine> machines = new ArrayList<>();
+        for (long broker = 1; broker <= 3; broker++) {
+            long stolen = broker == 3 ? 120 : 0;
+            Map<String, Long> ticks = Map.of(
+                    Linux.BUSY, 8_000L, Linux.PROGRAM, 6_000L, Linux.STOLEN, stolen * 100, Linux.IDLE, 12_000 - stolen * 100);
+            machines.add(new Machine("west/" + broker, List.of(new Sample(0, us(100), ticks)), List.of(), List.of()));
+            story.logs.add(Files.write(
+                    Files.createDirectories(folder.resolve("west/" + broker)).resolve("node.log"),
+                    List.of(at(40 + broker, "Synced the logs of link main"))));
+        }
+
+        assertThat(TimeTable.of(story.layout.profile(), story.check(), machines, story.logs))
+                .containsSubsequence(
+                        "## Steady running",
+                        "| west (3) | 0.60 | 30 | 10 | 0 | 0 | 60 |",
+                        "## The failover to west",
+                        "It took 11.0 s",
+                        "has synced its logs | 2.00 | 3.00 | 3.00 | west/3: its host took 60%",
+                        "| A partition acknowledges a write | 6.0",
+                        "## The rejoin of east");
     }
 
     private static String at(long second, String text) {
