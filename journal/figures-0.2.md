@@ -42,7 +42,7 @@ clients. Their cores differ in speed by up to two times, and their network runs 
 | Failover | Command's start and checks 344, seal 64, lease wait 3,416 (cut 669 and settle 76 within it), open 120 |
 | Rejoin | Epochs 283, transactions 1,362, topics 308, partitions 26,548, catching up 61,414 |
 
-To repeat a run, start each node with `bench/node` and follow [the steps for separate machines](../docs/contributing/drill.md#on-separate-machines). The first
+To repeat a run, start each node with `bench/node` and follow [the steps for separate machines](../docs/contributing/separate-machines.md). The first
 column's profile is:
 
 ```
