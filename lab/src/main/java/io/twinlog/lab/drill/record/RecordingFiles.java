@@ -84,7 +84,8 @@ public final class RecordingFiles implements Recording {
                     events.add(EventCodec.read(kind, in));
                 }
             } catch (IOException | IllegalArgumentException e) {
-                if (!whole && e instanceof EOFException) {
+                // Kafka's reader takes the end of a file for a number that is too long.
+                if (!whole && (e instanceof EOFException || e instanceof IllegalArgumentException)) {
                     continue;
                 }
                 throw new Refusal("The recording " + file + " is damaged or unfinished (" + e

@@ -66,6 +66,15 @@ class RecorderTest {
         assertThatThrownBy(() -> new RecordingFiles(dir).general())
                 .isInstanceOf(Refusal.class)
                 .hasMessageContaining("unfinished");
+
+        record("a", GENERAL);
+        byte[] whole = Files.readAllBytes(file);
+        for (int length = 0; length < whole.length; length++) {
+            Files.write(file, Arrays.copyOf(whole, length));
+            List<Event> soFar = RecordingFiles.soFar(dir).general();
+            assertThat(soFar).isEqualTo(GENERAL.subList(0, soFar.size()));
+        }
+        assertThat(RecordingFiles.soFar(dir).general()).isEqualTo(GENERAL);
     }
 
     private void record(String shard, List<Event> events) throws IOException {
