@@ -64,7 +64,8 @@ public final class StaticLoggerBinder {
         if (method.startsWith("is")) {
             return !method.equals("isTraceEnabled") && TRACED.get();
         }
-        if (arguments != null && arguments[0] instanceof String format && !method.equals("trace") && TRACED.get()) {
+        if (arguments != null && arguments[0] instanceof String format && !method.equals("trace") && TRACED.get()
+                && !format.contains("Updating last seen epoch")) {
             Object[] values = arguments.length == 2 && arguments[1] instanceof Object[] many
                     ? many
                     : Arrays.copyOfRange(arguments, 1, arguments.length);

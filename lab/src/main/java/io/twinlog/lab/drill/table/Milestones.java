@@ -19,7 +19,7 @@ final class Milestones {
     private static final Pattern STEP = Pattern.compile("Flip step: .* step=(\\w+)");
     private static final Pattern COPIES = Pattern.compile("Mirror times: .* reachedMs=\\{(.*)}");
     private static final Pattern TIME = Pattern.compile("(\\w+)=(\\d+)");
-    private static final String SYNCED = "Synced the logs of link";
+    private static final Pattern SYNCED = Pattern.compile("Synced (the logs of link|\\d+ logs ahead)");
 
     /** @param ownMs the time from when that node began, or -1 if {@code atUs} says when it was done */
     record Passed(String phase, String machine, long atUs, long ownMs) {}
@@ -49,7 +49,7 @@ final class Milestones {
             changes.add(new Change(machine, us, change.group(1), change.group(2), change.group(3)));
         } else if (step.find()) {
             passed.add(new Passed(group + " begins `" + step.group(1) + "`", machine, us, -1));
-        } else if (line.contains(SYNCED)) {
+        } else if (SYNCED.matcher(line).find()) {
             passed.add(new Passed("A broker of " + group + " has synced its logs", machine, us, -1));
         } else if (copies.find()) {
             TIME.matcher(copies.group(1))
