@@ -258,7 +258,8 @@ final class DrillSteps {
 
     @Command(
             name = "time",
-            description = "Say where the time went, without checking the promises. The load may have been killed as it ended.",
+            description =
+                    "Say where the time went, without checking the promises. The load may have been killed as it ended.",
             footer = "  twinlog drill time --profile kestrel --dir d d/machines/*/*/node.log")
     static final class Time extends InFolder {
         @Parameters(paramLabel = "LOG", description = "Node logs, each in a folder GROUP/NAME.")

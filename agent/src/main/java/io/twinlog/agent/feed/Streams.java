@@ -92,6 +92,8 @@ public final class Streams implements Component {
         } else if (fetch.metadata().sessionId() != SESSION_ID) {
             return false;
         }
+        // Or Kafka's metrics would count the fetch's whole wait for records as its handler's work.
+        request.apiLocalCompleteTimeNanos(System.nanoTime());
         ServedStream stream = byConnection.get(connection);
         if (stream == null || !stream.take(request)) {
             return refuse(request, Errors.FETCH_SESSION_ID_NOT_FOUND);

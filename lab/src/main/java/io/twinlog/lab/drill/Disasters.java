@@ -157,7 +157,8 @@ final class Disasters {
     void letKafkaElectUncleanly(Site writer) {
         Topics.allowUncleanElections(layout, addresses, addresses.direct(writer), true);
         // Those that return next have missed nothing, so they must not be elected uncleanly too.
-        electUncleanly(writer, 2, false, survivors -> Topics.allowUncleanElections(layout, addresses, survivors, false));
+        electUncleanly(
+                writer, 2, false, survivors -> Topics.allowUncleanElections(layout, addresses, survivors, false));
     }
 
     private void order(String survivors) {
@@ -188,7 +189,8 @@ final class Disasters {
         Map<Integer, Tear> tears = ReplicaLog.tears(layout, folders(behind), folders(ahead));
         behind.forEach(broker -> sandbox.launch(broker.name()));
         behind.forEach(broker -> sandbox.start(broker.name()));
-        String survivors = behind.stream().map(broker -> broker.address(Node.DIRECT)).collect(Collectors.joining(","));
+        String survivors =
+                behind.stream().map(broker -> broker.address(Node.DIRECT)).collect(Collectors.joining(","));
         Topics.awaitOnly(addresses, survivors, behind.size());
         onceAlone.accept(survivors);
         long electedUs = Clock.nowUs();

@@ -83,7 +83,8 @@ public record Drill(Profile profile, long seed, Path dir, int basePort, boolean 
         }
         verdict = further.stream().reduce(verdict, Verdict::and);
         boolean kept = keep || !verdict.violations().isEmpty();
-        Report report = Report.of(profile, seed, timeline, verdict, workspace.saveTimeTable(profile, verdict, logs), kept ? dir : null);
+        Report report = Report.of(
+                profile, seed, timeline, verdict, workspace.saveTimeTable(profile, verdict, logs), kept ? dir : null);
         if (kept) {
             workspace.save(dir.resolve("report.json"), Json.write(report));
         } else {

@@ -180,7 +180,8 @@ public final class ManualDrill {
      * @param pidFile holds the process ID of its main program, whenever that runs
      * @param jmx where that program offers JMX, if it is a broker
      */
-    public static void sample(Path dir, String name, Path pidFile, Optional<String> jmx, Path until) throws IOException {
+    public static void sample(Path dir, String name, Path pidFile, Optional<String> jmx, Path until)
+            throws IOException {
         if (!name.matches("\\w[\\w.-]*/\\w[\\w.-]*")) {
             throw new Refusal("'" + name + "' cannot name a machine; give its group and its own name, as in east/7.");
         }

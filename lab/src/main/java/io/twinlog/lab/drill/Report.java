@@ -30,7 +30,8 @@ public record Report(
         String timeTable,
         @Nullable String evidence) {
 
-    static Report of(Profile profile, long seed, Timeline timeline, Verdict verdict, String timeTable, @Nullable Path evidence) {
+    static Report of(
+            Profile profile, long seed, Timeline timeline, Verdict verdict, String timeTable, @Nullable Path evidence) {
         Map<String, Integer> clients = new LinkedHashMap<>();
         clients.put("stock_producers", profile.stockProducers());
         clients.put("light_producers", profile.producers() - profile.stockProducers());

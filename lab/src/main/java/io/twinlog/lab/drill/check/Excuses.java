@@ -40,7 +40,8 @@ final class Excuses {
     /** A member leaves a dead region, hears of its dismissal at a heartbeat, and may have paused the partition. */
     private static final long DISMISSAL_US = 30 * SECOND_US;
 
-    private static final Pattern UNNOTICED = Pattern.compile("(pause|wipe the) witness|(slow|flap|cut) the line|stall one connection");
+    private static final Pattern UNNOTICED =
+            Pattern.compile("(pause|wipe the) witness|(slow|flap|cut) the line|stall one connection");
 
     /** A stretch of time, both ends included. */
     record Span(long startUs, long endUs) {

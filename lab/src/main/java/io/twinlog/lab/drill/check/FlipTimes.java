@@ -235,6 +235,6 @@ final class FlipTimes implements Check {
                 name.apply(last.getKey()),
                 Clock.seconds(last.getValue() - fromUs),
                 Clock.seconds(inOrder.get(inOrder.size() / 2).getValue() - fromUs),
- Clock.seconds(inOrder.get(inOrder.size() * 9 / 10).getValue() - fromUs));
+                Clock.seconds(inOrder.get(inOrder.size() * 9 / 10).getValue() - fromUs));
     }
 }

@@ -11,6 +11,7 @@ import java.util.List;
  * @param waits how long each kind of request took that was begun in it
  * @param flip its place among the flips, or -1
  */
-public record Period(String what, long startUs, long endUs, Site writer, double carriedMbS, List<Wait> waits, int flip) {
+public record Period(
+        String what, long startUs, long endUs, Site writer, double carriedMbS, List<Wait> waits, int flip) {
     public record Wait(String what, long count, double medianMs, double p90Ms, double p99Ms, double mostMs) {}
 }

@@ -98,9 +98,10 @@ final class Periods implements Check {
     }
 
     private void note(Kind kind, long fromUs, long untilUs) {
-        at(fromUs).ifPresent(tally -> tally.waitsUs()
-                .computeIfAbsent(kind, any -> new ConcurrentHistogram(2))
-                .recordValue(Math.max(0, untilUs - fromUs)));
+        at(fromUs)
+                .ifPresent(tally -> tally.waitsUs()
+                        .computeIfAbsent(kind, any -> new ConcurrentHistogram(2))
+                        .recordValue(Math.max(0, untilUs - fromUs)));
     }
 
     private Optional<Tally> at(long us) {
@@ -114,13 +115,14 @@ final class Periods implements Check {
             long endUs = Objects.requireNonNullElse(
                     byStartUs.higherKey(startUs), evidence.timeline().endUs());
             List<Wait> waits = new ArrayList<>();
-            tally.waitsUs().forEach((kind, us) -> waits.add(new Wait(
-                    kind.label,
-                    us.getTotalCount(),
-                    us.getValueAtPercentile(50) / 1e3,
-                    us.getValueAtPercentile(90) / 1e3,
-                    us.getValueAtPercentile(99) / 1e3,
-                    us.getMaxValue() / 1e3)));
+            tally.waitsUs()
+                    .forEach((kind, us) -> waits.add(new Wait(
+                            kind.label,
+                            us.getTotalCount(),
+                            us.getValueAtPercentile(50) / 1e3,
+                            us.getValueAtPercentile(90) / 1e3,
+                            us.getValueAtPercentile(99) / 1e3,
+                            us.getMaxValue() / 1e3)));
             periods.add(new Period(
                     tally.what(),
                     startUs,

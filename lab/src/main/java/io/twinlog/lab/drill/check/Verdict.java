@@ -10,7 +10,8 @@ import java.util.stream.Stream;
  *
  * @param figures the worst value of each figure that the run had occasion to measure
  */
-public record Verdict(List<Violation> violations, Map<String, Number> figures, List<FlipFigures> flips, List<Period> periods) {
+public record Verdict(
+        List<Violation> violations, Map<String, Number> figures, List<FlipFigures> flips, List<Period> periods) {
     public Verdict(List<Violation> violations, Map<String, Number> figures, List<FlipFigures> flips) {
         this(violations, figures, flips, List.of());
     }

@@ -161,11 +161,13 @@ public final class Topics {
                 new ConfigEntry(TopicConfig.UNCLEAN_LEADER_ELECTION_ENABLE_CONFIG, String.valueOf(allowed)),
                 AlterConfigOp.OpType.SET));
         var change = layout.topicNames().stream()
-                .collect(Collectors.toMap(name -> new ConfigResource(ConfigResource.Type.TOPIC, name), name -> setting));
+                .collect(
+                        Collectors.toMap(name -> new ConfigResource(ConfigResource.Type.TOPIC, name), name -> setting));
         try (Admin admin = Admin.create(addresses.settingsFor(brokers))) {
             Await.until(
                     LIMIT,
-                    () -> answer(admin.incrementalAlterConfigs(change).all().thenApply(done -> true)).isPresent(),
+                    () -> answer(admin.incrementalAlterConfigs(change).all().thenApply(done -> true))
+                            .isPresent(),
                     () -> "The controller did not change unclean.leader.election.enable; see its log.");
         }
     }

@@ -84,7 +84,9 @@ public final class Linux {
         int nameEnd = stat.lastIndexOf(')');
         String[] fields = stat.substring(nameEnd + 2).split(" ", 14);
         String name = thread
-                ? THREAD + NUMBERS.matcher(stat.substring(stat.indexOf('(') + 1, nameEnd)).replaceAll("")
+                ? THREAD
+                        + NUMBERS.matcher(stat.substring(stat.indexOf('(') + 1, nameEnd))
+                                .replaceAll("")
                 : PROGRAM;
         counters.put(name + Sample.OF + folder.getFileName(), Long.parseLong(fields[11]) + Long.parseLong(fields[12]));
     }
@@ -100,6 +102,8 @@ public final class Linux {
     }
 
     private static long[] numbers(String text) {
-        return Arrays.stream(text.strip().split(" +")).mapToLong(Long::parseLong).toArray();
+        return Arrays.stream(text.strip().split(" +"))
+                .mapToLong(Long::parseLong)
+                .toArray();
     }
 }

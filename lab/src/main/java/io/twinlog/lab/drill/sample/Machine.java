@@ -20,7 +20,8 @@ public record Machine(String name, List<Sample> machine, List<Sample> threads, L
         }
         List<Machine> machines = new ArrayList<>();
         try (Stream<Path> files = Files.walk(root)) {
-            for (Path file : files.filter(one -> one.endsWith(Sampler.MACHINE)).sorted().toList()) {
+            for (Path file :
+                    files.filter(one -> one.endsWith(Sampler.MACHINE)).sorted().toList()) {
                 machines.add(new Machine(
                         nameOf(file),
                         read(file),
@@ -35,7 +36,9 @@ public record Machine(String name, List<Sample> machine, List<Sample> threads, L
     public static String nameOf(Path file) {
         Path whole = file.toAbsolutePath();
         int depth = whole.getNameCount();
-        return depth < 3 ? whole.toString() : whole.subpath(depth - 3, depth - 1).toString();
+        return depth < 3
+                ? whole.toString()
+                : whole.subpath(depth - 3, depth - 1).toString();
     }
 
     /** A file may have been copied in the middle of its last line. */

@@ -24,7 +24,8 @@ public final class Requests implements Counters {
             "WriteTxnMarkers",
             "OffsetCommit",
             "Metadata");
-    public static final List<String> STAGES = List.of("RequestQueue", "Local", "Remote", "ResponseQueue", "ResponseSend");
+    public static final List<String> STAGES =
+            List.of("RequestQueue", "Local", "Remote", "ResponseQueue", "ResponseSend");
 
     private final JMXServiceURL address;
     private @Nullable JMXConnector connection;
@@ -64,7 +65,8 @@ public final class Requests implements Counters {
     private static void add(MBeanServerConnection broker, String kind, String stage, Map<String, Long> counters)
             throws JMException, IOException {
         var name = new ObjectName("kafka.network:type=RequestMetrics,name=" + stage + "TimeMs,request=" + kind);
-        List<Attribute> values = broker.getAttributes(name, new String[] {"Count", "Mean"}).asList();
+        List<Attribute> values =
+                broker.getAttributes(name, new String[] {"Count", "Mean"}).asList();
         long count = (Long) values.get(0).getValue();
         counters.put(count(kind), count);
         counters.put(ms(kind, stage), Math.round(count * (Double) values.get(1).getValue()));

@@ -71,15 +71,18 @@ record MachineTables(List<Machine> machines, long fromUs, long untilUs) {
 
     Table threads() {
         Table table = new Table("The mean machine", "Its busiest kinds of thread, in cores");
-        groups(Machine::threads).forEach((group, uses) -> table.add(
-                group,
-                mean(uses).rates().entrySet().stream()
-                        .sorted(Map.Entry.<String, Double>comparingByValue().reversed())
-                        .limit(KINDS_OF_THREAD)
-                        .map(kind -> "`%s` %s".formatted(
-                                kind.getKey().substring(Linux.THREAD.length()),
-                                Table.figure(kind.getValue() / Linux.TICKS_A_SECOND)))
-                        .collect(joining(", "))));
+        groups(Machine::threads)
+                .forEach((group, uses) -> table.add(
+                        group,
+                        mean(uses).rates().entrySet().stream()
+                                .sorted(Map.Entry.<String, Double>comparingByValue()
+                                        .reversed())
+                                .limit(KINDS_OF_THREAD)
+                                .map(kind -> "`%s` %s"
+                                        .formatted(
+                                                kind.getKey().substring(Linux.THREAD.length()),
+                                                Table.figure(kind.getValue() / Linux.TICKS_A_SECOND)))
+                                .collect(joining(", "))));
         return table;
     }
 
@@ -111,15 +114,16 @@ record MachineTables(List<Machine> machines, long fromUs, long untilUs) {
         return groups(Machine::machine).values().stream()
                 .flatMap(uses -> uses.stream()
                         .filter(use -> use.machine().equals(machine))
-                        .map(use -> "%s: its host took %.0f%%, its disk %.0f%%, and it used %s cores; its group's median %.0f%%, %.0f%% and %s"
-                                .formatted(
-                                        machine,
-                                        use.percent(Linux.STOLEN),
-                                        use.percent(Linux.DISK),
-                                        Table.figure(use.cores()),
-                                        median(uses, other -> other.percent(Linux.STOLEN)),
-                                        median(uses, other -> other.percent(Linux.DISK)),
-                                        Table.figure(median(uses, Use::cores)))))
+                        .map(use ->
+                                "%s: its host took %.0f%%, its disk %.0f%%, and it used %s cores; its group's median %.0f%%, %.0f%% and %s"
+                                        .formatted(
+                                                machine,
+                                                use.percent(Linux.STOLEN),
+                                                use.percent(Linux.DISK),
+                                                Table.figure(use.cores()),
+                                                median(uses, other -> other.percent(Linux.STOLEN)),
+                                                median(uses, other -> other.percent(Linux.DISK)),
+                                                Table.figure(median(uses, Use::cores)))))
                 .findAny()
                 .orElse(machine);
     }

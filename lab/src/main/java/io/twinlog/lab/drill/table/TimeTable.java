@@ -37,18 +37,20 @@ public final class TimeTable {
 
     public static String of(Profile profile, Verdict verdict, List<Machine> machines, List<Path> logs) {
         TimeTable table = new TimeTable(profile, verdict, machines, logs);
-        return "# Where the time went\n\n" + verdict.periods().stream().map(table::section).collect(Collectors.joining());
+        return "# Where the time went\n\n"
+                + verdict.periods().stream().map(table::section).collect(Collectors.joining());
     }
 
     private String section(Period period) {
-        String text = "## %s%s\n\nFrom %s, for %s s, with %s writing. It carried %s of %d MB/s.\n".formatted(
-                Character.toUpperCase(period.what().charAt(0)),
-                period.what().substring(1),
-                Clock.format(period.startUs()),
-                Table.figure(Clock.seconds(period.endUs() - period.startUs())),
-                period.writer(),
-                Table.figure(period.carriedMbS()),
-                profile.rateMbS());
+        String text = "## %s%s\n\nFrom %s, for %s s, with %s writing. It carried %s of %d MB/s.\n"
+                .formatted(
+                        Character.toUpperCase(period.what().charAt(0)),
+                        period.what().substring(1),
+                        Clock.format(period.startUs()),
+                        Table.figure(Clock.seconds(period.endUs() - period.startUs())),
+                        period.writer(),
+                        Table.figure(period.carriedMbS()),
+                        profile.rateMbS());
         Table phases = phases(period);
         long untilUs = period.endUs();
         if (period.flip() >= 0) {
@@ -58,17 +60,19 @@ public final class TimeTable {
                     .max()
                     .orElseThrow();
             untilUs = period.startUs() + (long) (mostS * Clock.SECOND_US);
-            text += limit(flip) + " Machines are shown until 90%% of each kind of client were across, at %s s."
-                    .formatted(Table.figure(mostS));
+            text += limit(flip)
+                    + " Machines are shown until 90%% of each kind of client were across, at %s s."
+                            .formatted(Table.figure(mostS));
             add(phases, "A partition acknowledges a write", flip.lastWrite());
             add(phases, "A group reads", flip.lastRead());
             add(phases, "A transactional producer is across", flip.lastTransaction());
         } else {
-            text += "A write's limit is stock Kafka's time%s.".formatted(
-                    profile.sync() ? " and one round trip, of " + profile.rttMs() + " ms" : "");
+            text += "A write's limit is stock Kafka's time%s."
+                    .formatted(profile.sync() ? " and one round trip, of " + profile.rttMs() + " ms" : "");
         }
         MachineTables used = new MachineTables(machines, period.startUs(), untilUs);
-        return text + "\n\n" + phases + changes(period) + waits(period) + used.time() + used.threads() + used.requests();
+        return text + "\n\n" + phases + changes(period) + waits(period) + used.time() + used.threads()
+                + used.requests();
     }
 
     private String limit(FlipFigures flip) {
@@ -93,8 +97,9 @@ public final class TimeTable {
         Table table = new Table("Phase, s", "Half", "90%", "The last", "Who was last");
         ToLongFunction<Passed> tookUs = one -> one.ownMs() < 0 ? one.atUs() - period.startUs() : one.ownMs() * 1_000;
         milestones.phases(period.startUs(), period.endUs()).forEach((phase, nodes) -> {
-            List<Passed> inOrder =
-                    nodes.values().stream().sorted(Comparator.comparingLong(tookUs)).toList();
+            List<Passed> inOrder = nodes.values().stream()
+                    .sorted(Comparator.comparingLong(tookUs))
+                    .toList();
             Passed last = Table.quantile(inOrder, 1);
             if (inOrder.size() == 1) {
                 table.add(phase, "", "", Clock.seconds(tookUs.applyAsLong(last)), last.machine());
@@ -112,19 +117,22 @@ public final class TimeTable {
 
     private Table changes(Period period) {
         Table table = new Table("The link changed, s", "On", "Phase", "Protection", "Why");
-        milestones.changes(period.startUs(), period.endUs()).forEach(change -> table.add(
-                Clock.seconds(change.atUs() - period.startUs()),
-                change.machine(),
-                change.phase(),
-                change.protection(),
-                change.reason()));
+        milestones
+                .changes(period.startUs(), period.endUs())
+                .forEach(change -> table.add(
+                        Clock.seconds(change.atUs() - period.startUs()),
+                        change.machine(),
+                        change.phase(),
+                        change.protection(),
+                        change.reason()));
         return table;
     }
 
     private static Table waits(Period period) {
         Table table = new Table("Clients waited, ms", "Count", "Typical", "90%", "99%", "The longest");
-        period.waits().forEach(wait ->
-                table.add(wait.what(), wait.count(), wait.medianMs(), wait.p90Ms(), wait.p99Ms(), wait.mostMs()));
+        period.waits()
+                .forEach(wait -> table.add(
+                        wait.what(), wait.count(), wait.medianMs(), wait.p90Ms(), wait.p99Ms(), wait.mostMs()));
         return table;
     }
 }

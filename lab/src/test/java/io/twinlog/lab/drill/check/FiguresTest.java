@@ -73,7 +73,14 @@ class FiguresTest {
         for (long broker = 1; broker <= 3; broker++) {
             long stolen = broker == 3 ? 120 : 0;
             Map<String, Long> ticks = Map.of(
-                    Linux.BUSY, 8_000L, Linux.PROGRAM, 6_000L, Linux.STOLEN, stolen * 100, Linux.IDLE, 12_000 - stolen * 100);
+                    Linux.BUSY,
+                    8_000L,
+                    Linux.PROGRAM,
+                    6_000L,
+                    Linux.STOLEN,
+                    stolen * 100,
+                    Linux.IDLE,
+                    12_000 - stolen * 100);
             machines.add(new Machine("west/" + broker, List.of(new Sample(0, us(100), ticks)), List.of(), List.of()));
             story.logs.add(Files.write(
                     Files.createDirectories(folder.resolve("west/" + broker)).resolve("node.log"),

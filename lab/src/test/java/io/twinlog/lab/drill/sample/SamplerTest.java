@@ -17,16 +17,16 @@ import org.junit.jupiter.api.io.TempDir;
 class SamplerTest {
     @Test
     void threadsThatComeAndGoAddUpByKind() {
-        Sample sample = Sample.between(
-                0, Map.of("a#1", 5L, "a#2", 9L, "b#3", 1L), 1, Map.of("a#1", 7L, "a#4", 3L, "b#3", 1L));
+        Sample sample =
+                Sample.between(0, Map.of("a#1", 5L, "a#2", 9L, "b#3", 1L), 1, Map.of("a#1", 7L, "a#4", 3L, "b#3", 1L));
 
         assertThat(sample.grown()).isEqualTo(Map.of("a", 5L));
     }
 
     @Test
     void aRateCountsOnlyTheSampledPartOfItsTime() {
-        List<Sample> samples = List.of(
-                new Sample(0, 2_000_000, Map.of("a", 20L)), new Sample(5_000_000, 6_000_000, Map.of("a", 30L)));
+        List<Sample> samples =
+                List.of(new Sample(0, 2_000_000, Map.of("a", 20L)), new Sample(5_000_000, 6_000_000, Map.of("a", 30L)));
 
         assertThat(Machine.rates(samples, 1_000_000, 9_000_000)).isEqualTo(Map.of("a", 20.0));
         assertThat(Machine.rates(samples, 3_000_000, 4_000_000)).isEmpty();
