@@ -220,7 +220,7 @@ final class SimBroker implements LocalCluster, Loop, Driver.Archive, Driver.Logs
 
     @Override
     public Hearing hearing(Link link) {
-        return link == null ? Hearing.NOBODY : world.receipts.hearing(this);
+        return view.link() == null ? Hearing.NOBODY : world.receipts.hearing(this);
     }
 
     @Override
