@@ -1,7 +1,7 @@
 # One cluster's administrator got the other's password
 
 IDs: field-4, 0.5.0 K162, guards-1, guards-2, guards-3
-State: fixed for ACLs; a deleted user is named, and a new password is not
+State: fixed for ACLs on linked names. A user, a password or a right on the cluster stays on the standby, and `check` fails until it is changed there
 Found by: a model testing permissions and following listeners
 
 ## How it showed
@@ -37,13 +37,26 @@ And a grant that the writer deleted and made again, as tools do, stayed away fro
 
 At first the new driver also confirmed the revocation that it had put off. The same case holds the writer's first call back with a proxy, and fails once that mend is taken out.
 
+## Its password, and its rights on the cluster
+
+These are each cluster's own, and nothing compared them. So a password that was replaced because it had leaked went on working on the standby, with no word.
+
+Two clusters salt the same password differently, so only the times can be compared. Each controller now dates such changes (`OwnChanges`), and `check` fails with `access-outdated` where the writer's has no counterpart.
+That covers every right on the cluster, such as `Alter`, of any principal that the link selects. It lasts through a flip, when the old password works on the new writer.
+
+This had been rejected, since it would accuse an operator who changes the standby first, as following clients need. The standby's change now counts for 15 minutes, and setting the password again always ends the problem.
+The dates are apart from the stamp's history. In it, a standby's own password would have won over the writer's once the principal lost `All`.
+
 ## Left
 
-Its password and its rights on the cluster are each cluster's own, and nothing compares them. `revocation_of_a_mighty_user.py` ends as the expected failure for the password. Neither cure was built:
+The old password still works until an operator acts. None of these was built:
 
 | Option | Why not |
 |---|---|
-| Let them cross | The manual promises that they do not, and it is this file's first bug again |
-| Have `check` name a newer password | Two clusters salt the same password differently, so only the times can be compared. They would accuse an operator who changed the standby first, as following clients need |
+| Let passwords cross | The manual promises that they do not, and it is this file's first bug again |
+| Delete the standby's credential, or mirror the revoked right | The same name may be the standby's own brokers, or its only administrator. A routine change on the writer would then stop the standby, with nobody left who can mend it |
+| Count the link as degraded meanwhile | A forgotten password would make a failover lossy |
+
+A second change on the writer within those 15 minutes is missed. So are changes from before 0.6.0, and those of super users and of brokers' logins.
 
 A revocation from 0.5.0 looks the same whether the standby's grant came before or after it, since that has no stamp. `check` fails until an operator decides, and `MergePlanTest` expects it.

@@ -4,7 +4,6 @@ gains must have their permissions on the standby whenever it counts as level.
 A standby that must put a revocation off, since the writer has yet to call it, must not confirm that."""
 
 import re
-import time
 from pathlib import Path
 
 from confluent_kafka import KafkaException
@@ -69,16 +68,31 @@ def waits_for_the_standby(p, east):
     return grant not in acls(west)
 
 
-def new_password_is_heeded(p, east, west):
-    named = checked(p.west)[1]
-    finish(
-        east.alter_user_scram_credentials(
-            [UserScramCredentialUpsertion("mighty", ScramCredentialInfo(SHA, 8192), b"new")]
-        )
+def set_password(client, password):
+    upsertion = UserScramCredentialUpsertion("mighty", ScramCredentialInfo(SHA, 4096), password)
+    finish(client.alter_user_scram_credentials([upsertion]))
+
+
+def outdated(p):
+    return [problem for problem in checked(p.west)[1].split(" | ") if problem.startswith("access-outdated")]
+
+
+def check_what_stays_behind(p, east, west):
+    """Neither a password nor a right on the cluster crosses, so `check` must fail until both are changed on the standby."""
+    right = "allow mighty alter cluster kafka-cluster"
+    for client in west, east:
+        finish(client.create_acls([acl(right)]))
+    need(not outdated(p), "what both clusters were given alike is named")
+    set_password(east, b"new")
+    revoke(east, right)
+    need(
+        soon(lambda: any("SCRAM(mighty" in each and "ALTER CLUSTER" in each for each in outdated(p))),
+        "the standby keeps an old password or right, and nothing says so",
     )
-    time.sleep(2)
-    theirs = west.describe_user_scram_credentials(["mighty"])["mighty"].result(30).scram_credential_infos[0]
-    return theirs.iterations == 8192 or checked(p.west)[1].count("SCRAM") > named.count("SCRAM")
+    need(checked(p.west)[0], "check passes with an old password")
+    set_password(west, b"new")
+    revoke(west, right)
+    need(soon(lambda: not outdated(p)), "the standby's own changes do not end the problem")
 
 
 def check():
@@ -86,10 +100,9 @@ def check():
         east, west = admin(p.east), admin(p.west)
         for client in west, east:
             finish(client.create_acls([acl(text) for text in {*RIGHTS, *GRANTS, PRUNED}]))
-            password = UserScramCredentialUpsertion("mighty", ScramCredentialInfo(SHA, 4096), b"secret")
-            finish(client.alter_user_scram_credentials([password]))
+            set_password(client, b"secret")
         await_zero_loss(p)
-        heeded = new_password_is_heeded(p, east, west)
+        check_what_stays_behind(p, east, west)
         revoke(west, PRUNED)
         revoke(east, *GRANTS)
         finish(east.create_acls([acl(NEW), acl(DENIAL)]))
@@ -123,8 +136,7 @@ def check():
         checks["the standby lacks a new principal's grant"] = "allow late read topic pay" in acls(west)
         checks["a revocation was confirmed while the standby put it off"] = waits_for_the_standby(p, east)
         need_all(checks)
-        need(heeded, "the standby keeps an old password, and nothing says so")
         return "only revocations crossed, and a new principal's grant did in time"
 
 
-main(check, known="^the standby keeps an old password, and nothing says so$")
+main(check)

@@ -4,6 +4,7 @@ import io.twinlog.core.Futures;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkSpec;
 import io.twinlog.core.link.Phase;
+import io.twinlog.core.permissions.OwnChanges;
 import io.twinlog.core.permissions.Permission;
 import io.twinlog.core.permissions.Stamp;
 import io.twinlog.core.sync.AccessEntry;
@@ -221,9 +222,10 @@ final class PermissionGuard {
 
     /** One that has left the links keeps a true note, in case it returns. */
     private List<ApiMessageAndVersion> note(Permission change, List<Link> covering, List<LinkSpec> written, long now) {
-        Stamp before = stampOf(change);
-        if (covering.isEmpty() && before.equals(Stamp.NONE) && !revokesWhatCrossed(change, written)) {
-            return List.of();
+        Stamp stored = stampOf(change);
+        Stamp before = covering.isEmpty() ? dated(change, stored, now) : stored;
+        if (covering.isEmpty() && stored.with(null).equals(Stamp.NONE) && !revokesWhatCrossed(change, written)) {
+            return before.equals(stored) ? List.of() : List.of(PermissionNotes.note(change.with(null, before)));
         }
         // What is left of a lifted denial is this cluster's alone.
         if (before.lifted() && !change.exists() && covering.stream().noneMatch(leases::holds)) {
@@ -236,6 +238,17 @@ final class PermissionGuard {
                         : change.restricts() || replacesPassword(change));
         // A removed ACL stays narrow, since Kafka's authorizer drops it a moment after Twinlog reads this.
         return List.of(PermissionNotes.note(change.with(null, change.exists() ? after.reaching(false, 0) : after)));
+    }
+
+    /** A password or a right on the cluster that does not cross. Only the dates show that the other cluster has an old one. */
+    private Stamp dated(Permission change, Stamp before, long now) {
+        List<Link> selecting = AccessScope.selecting(log.links(), change.entry());
+        if (selecting.isEmpty()) {
+            return before;
+        }
+        boolean writes = selecting.stream().anyMatch(link -> link.state().inOffice());
+        OwnChanges own = before.ownChanges();
+        return before.with(change.restricts() || replacesPassword(change) ? own.withdrawn(now, writes) : own.made(now));
     }
 
     private List<LinkSpec> writtenNow() {

@@ -118,15 +118,7 @@ public final class MergePlan {
     /** What the writer has deleted of such a principal, and only an operator may here: a user, or a grant of unknown age. */
     public List<Permission> deletedOnWriter(
             Map<String, Permission> local, Map<String, Permission> peer, Set<String> nodes) {
-        Set<String> granted = local.values().stream()
-                .filter(acl -> acl.kind() == AccessEntry.Kind.ACL
-                        && staying.contains(acl.key().get(0)))
-                .filter(acl -> acl.exists()
-                        && !acl.restricts()
-                        && !restricting(acl.entry()).isEmpty())
-                .map(acl -> acl.key().get(0))
-                .collect(Collectors.toSet());
-        Predicate<String> isApplication = user -> !nodes.contains(user) || granted.contains(user);
+        Predicate<String> isApplication = applications(local, nodes);
         List<Permission> left = new ArrayList<>();
         peer.forEach((fingerprint, theirs) -> {
             Permission ours = local.get(fingerprint);
@@ -145,6 +137,44 @@ public final class MergePlan {
             }
         });
         return left;
+    }
+
+    /**
+     * The passwords and rights on the cluster that the other cluster has withdrawn as the writer, and that still work here. A
+     * flip does not end that.
+     */
+    public List<Permission> outdated(Map<String, Permission> local, Map<String, Permission> peer, Set<String> nodes) {
+        Predicate<String> isApplication = applications(local, nodes);
+        List<Permission> left = new ArrayList<>();
+        peer.forEach((fingerprint, theirs) -> {
+            Permission ours = local.get(fingerprint);
+            String holder = theirs.entry().holder();
+            if (holder != null
+                    && ours != null
+                    && ours.exists()
+                    && (!theirs.exists() || theirs.kind() == AccessEntry.Kind.SCRAM)
+                    && ours.stamp().ownChanges().miss(theirs.stamp().ownChanges())
+                    && !untouchable.contains(holder)
+                    && isApplication.test(holder)
+                    && covering(ours.entry()).isEmpty()
+                    && !AccessScope.selecting(links, ours.entry()).isEmpty()) {
+                left.add(ours);
+            }
+        });
+        return left;
+    }
+
+    /** A broker's login has no grants on linked names. */
+    private Predicate<String> applications(Map<String, Permission> local, Set<String> nodes) {
+        Set<String> granted = local.values().stream()
+                .filter(acl -> acl.kind() == AccessEntry.Kind.ACL
+                        && staying.contains(acl.key().get(0)))
+                .filter(acl -> acl.exists()
+                        && !acl.restricts()
+                        && !restricting(acl.entry()).isEmpty())
+                .map(acl -> acl.key().get(0))
+                .collect(Collectors.toSet());
+        return user -> !nodes.contains(user) || granted.contains(user);
     }
 
     /** What the writer has never had, or lost before it was linked. */

@@ -3,8 +3,10 @@ package io.twinlog.core.permissions;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The history of one ACL, quota, credential or group setting, which outlives it.
@@ -17,6 +19,7 @@ import java.util.TreeMap;
  * @param lifted whether it is a denial on many names that the other cluster removed, and so applies to unlinked ones only
  * @param until the era in which it was lifted
  * @param forfeited whether it is a grant that does not cross, and that this cluster lost by the other's revocation
+ * @param own null if there are none, and before release 0.6.0
  */
 public record Stamp(
         Map<String, Long> changed,
@@ -25,26 +28,35 @@ public record Stamp(
         int since,
         boolean lifted,
         int until,
-        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean forfeited) {
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean forfeited,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable OwnChanges own) {
     /** Of what nobody has changed since the clusters were linked. */
-    public static final Stamp NONE = new Stamp(Map.of(), false, false, 0, false, 0, false);
+    public static final Stamp NONE = new Stamp(Map.of(), false, false, 0, false, 0, false, null);
 
     /** With another history, for the same names. */
     public Stamp after(Map<String, Long> changes, boolean nowPending) {
-        return new Stamp(changes, imported, nowPending, since, lifted, until, forfeited);
+        return new Stamp(changes, imported, nowPending, since, lifted, until, forfeited, own);
     }
 
     /** With the same history, for other names. */
     public Stamp reaching(boolean nowImported, int nowSince) {
-        return new Stamp(changed, nowImported, pending, nowSince, false, 0, false);
+        return new Stamp(changed, nowImported, pending, nowSince, false, 0, false, own);
     }
 
     Stamp liftedIn(int era) {
-        return new Stamp(changed, imported, pending, since, true, era, false);
+        return new Stamp(changed, imported, pending, since, true, era, false, own);
     }
 
     Stamp asForfeited(boolean now) {
-        return new Stamp(changed, imported, pending, since, lifted, until, now);
+        return new Stamp(changed, imported, pending, since, lifted, until, now, own);
+    }
+
+    public Stamp with(@Nullable OwnChanges changes) {
+        return new Stamp(changed, imported, pending, since, lifted, until, forfeited, changes);
+    }
+
+    public OwnChanges ownChanges() {
+        return Objects.requireNonNullElse(own, OwnChanges.NONE);
     }
 
     /** Whether its ACL applies to fewer names than Kafka lists. */

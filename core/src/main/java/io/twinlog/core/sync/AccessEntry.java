@@ -56,6 +56,14 @@ public record AccessEntry(Kind kind, List<String> key, String value, boolean imp
         return allowsOnCluster("CLUSTER_ACTION") || allowsOnCluster("ALL") ? key.get(0) : null;
     }
 
+    /** The principal of a credential, or of a grant on the cluster itself. */
+    public @Nullable String holder() {
+        if (kind == Kind.SCRAM) {
+            return "User:" + key.get(0);
+        }
+        return kind == Kind.ACL && !denies() && key.get(3).equals("CLUSTER") ? key.get(0) : null;
+    }
+
     public boolean allowsOnCluster(String operation) {
         return kind == Kind.ACL
                 && key.subList(1, 4).equals(List.of("ALLOW", operation, "CLUSTER"))

@@ -40,6 +40,14 @@ public record AccessScope(LinkSpec link, List<Link> links, Set<String> superUser
         };
     }
 
+    /** For a credential or a grant on the cluster: the links that select its principal, whatever its rights. */
+    public static List<Link> selecting(List<Link> links, AccessEntry entry) {
+        String holder = entry.holder();
+        return links.stream()
+                .filter(link -> holder != null && new AccessScope(link.spec(), links, Set.of()).coversPrincipal(holder))
+                .toList();
+    }
+
     /** Also a grant to everyone where the link selects only some: those may live on it, though it must not cross. */
     public boolean concerns(AccessEntry entry) {
         return covers(entry)

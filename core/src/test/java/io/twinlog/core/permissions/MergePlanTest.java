@@ -58,6 +58,31 @@ class MergePlanTest {
         assertThat(merged(phase, ours, again).exists()).isEqualTo(returns);
     }
 
+    /** In minutes; east replaced the password at 100. */
+    @ParameterizedTest
+    @CsvSource({
+        "app, FOLLOWING, true, 0, 0, 1",
+        "app, WRITING, true, 0, 0, 1",
+        "app, FOLLOWING, true, 80, 99, 1",
+        "app, FOLLOWING, true, 90, 0, 0",
+        "app, FOLLOWING, true, 101, 0, 0",
+        "app, FOLLOWING, true, 0, 101, 0",
+        "app, WRITING, false, 0, 0, 0",
+        "login, FOLLOWING, true, 0, 0, 0"
+    })
+    void aPasswordThatTheWriterReplacedIsNamedUntilItIsSetHereToo(
+            String user, Phase phase, boolean byWriter, long replacedHere, long madeHere, int named) {
+        var password = new Permission(AccessEntry.Kind.SCRAM, List.of(user, "SCRAM_SHA_256"), "", Stamp.NONE);
+        var ours = Stamp.NONE.with(new OwnChanges(replacedHere * 60_000, false, madeHere * 60_000));
+        var theirs = Stamp.NONE.with(new OwnChanges(100 * 60_000, byWriter, 0));
+        String fingerprint = password.entry().fingerprint();
+        var local = Map.of(fingerprint, password.with("old", ours));
+        var peer = Map.of(fingerprint, password.with("", theirs));
+
+        assertThat(plan(phase).outdated(local, peer, Set.of())).hasSize(named);
+        assertThat(plan(phase).between(local, peer)).isEmpty();
+    }
+
     /** Expected to fail; journal/bugs/all-on-the-cluster.md says why. */
     @Test
     void knownIssueAGrantOutlastsARevocationFromBeforeTheUpgrade() {
