@@ -1,7 +1,7 @@
 # An old writer's unconfirmed revocation undoes a later grant
 
 IDs: 0.5.1 wires-2
-State: open
+State: fixed
 Found by: a model testing clients and their connections
 
 ## How it showed
@@ -17,19 +17,23 @@ By reading: the old writer stores a revocation before the standby has it. Its st
 
 ## Fix
 
-None was built.
+Each controller stores when its own clients last took a permission away (`OwnChanges`). A revocation loses to a change only if that change's cluster made the same revocation later, and then undid it.
+The three then have an order in time, and the last is the operator's wish. A revocation that only one cluster ever had wins as before, so an urgent one on a cluster that is cut off is not lost.
 
-| Option, by reading | Why not |
+| Other way, not built | Why not |
 |---|---|
-| The new writer's change wins | The manual promises that a revocation wins, and that one made on either cluster crosses. An urgent revocation on a cluster that is cut off would be lost |
-| Only an unconfirmed revocation loses | A stamp does not say whether its change was confirmed, and a deposed writer does confirm revocations. It needs a new stored field, and still changes that promise |
+| The new writer's change wins | That urgent revocation would be lost |
+| Only an unconfirmed revocation loses | It needs a second write after each answer. And a revocation that timed out would be dropped, though nobody had undone it |
+
+It compares two clusters' clocks. A revocation is lost only if it follows the other cluster's repeat and undoing, and its clock is behind by more than the time since that repeat.
+It needs no new protocol: an older cluster that keeps its revocation either learns from the stamp that the other made the last change, or wins as it used to.
+
+The same kind: a deletion's [stored filter](commands-without-records.md) on an old writer also revoked grants that the new writer made much later. It now spares those that are over a minute younger than itself.
 
 ## Test
 
-`by-hand/unconfirmed_revocation_returns.py` is expected to fail.
-
-Not shown, in one run: by reading, a deletion's [stored filter](commands-without-records.md) does the same to later grants that match it, if the writer dies within one poll of confirming the deletion.
+`cases/permissions/unconfirmed_revocation_returns.py`, `MergeTest` and `RevocationTest`. The filter was not tried on real processes.
 
 ## Cost
 
-None.
+About 50 bytes in the note of each revoked permission.

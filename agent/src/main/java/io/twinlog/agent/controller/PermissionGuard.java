@@ -236,6 +236,9 @@ final class PermissionGuard {
                 covering.isEmpty()
                         ? change.kind() == AccessEntry.Kind.ACL && revokesWhatCrossed(change, writtenNow())
                         : change.restricts() || replacesPassword(change));
+        if (change.restricts() && !covering.isEmpty()) {
+            after = after.with(before.ownChanges().withdrawn(now, false));
+        }
         // A removed ACL stays narrow, since Kafka's authorizer drops it a moment after Twinlog reads this.
         return List.of(PermissionNotes.note(change.with(null, change.exists() ? after.reaching(false, 0) : after)));
     }

@@ -1,8 +1,8 @@
 package io.twinlog.agent.controller;
 
 import io.twinlog.core.link.Link;
+import io.twinlog.core.permissions.Permission;
 import io.twinlog.core.store.Json;
-import io.twinlog.core.sync.AccessEntry;
 import io.twinlog.core.sync.Digest;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +31,7 @@ public record Revocation(
         @Nullable String host,
         AclOperation operation) {
     private static final String PREFIX = "revocation.";
+    private static final long CLOCKS_APART_MS = 60_000;
 
     static Revocation of(String peer, long atMillis, AclBindingFilter filter) {
         ResourcePatternFilter resource = filter.patternFilter();
@@ -69,8 +70,10 @@ public record Revocation(
         return PREFIX + Digest.of(Json.write(of(peer, 0, filter())));
     }
 
-    boolean matches(AccessEntry acl) {
-        return filter().matches(AccessCodec.acl(acl).toBinding());
+    /** It outlasts a failover on an old writer, and must spare what the new one has granted since. */
+    boolean matches(Permission grant) {
+        return grant.stamp().latest() <= atMillis + CLOCKS_APART_MS
+                && filter().matches(AccessCodec.acl(grant.entry()).toBinding());
     }
 
     private AclBindingFilter filter() {

@@ -9,7 +9,8 @@ import java.util.Objects;
  *
  * <ol>
  *   <li>A change wins over what it replaced, wherever it was made.
- *   <li>Of two changes that knew nothing of each other, a revocation wins, and otherwise the later.
+ *   <li>Of two changes that knew nothing of each other, a revocation wins, and otherwise the later. But one that the
+ *       other cluster has since made too, and then undone, is spent.
  *   <li>Where both know the same changes and yet differ, the cluster that made the last one is right. A release before
  *       0.5.1 could store a stamp apart from its change.
  *   <li>What nobody has changed since the clusters were linked comes from the writer.
@@ -48,7 +49,7 @@ public final class Merge {
                     .map(peerCluster::equals)
                     .orElseGet(() -> follows(local, peer, standing, ledgered));
         } else {
-            takes = peerKnows || STRONGER.compare(peer, local) > 0;
+            takes = peerKnows || undoes(peer, local) || (!undoes(local, peer) && STRONGER.compare(peer, local) > 0);
         }
         if (peer.lacksSecret() && (takes || (!weKnow && local.exists()))) {
             return local.with(local.value(), ours.after(ours.changed(), false));
@@ -59,6 +60,13 @@ public final class Merge {
         // The names that it then applies to are the controller's to settle, in Reach.onArrival.
         Stamp taken = ours.after(ours.joined(theirs), false);
         return local.with(peer.value(), peer.entry().spans() && peer.exists() ? taken.reaching(true, 0) : taken);
+    }
+
+    /** As when an operator repeats at the new writer what the old one never confirmed, and later changes their mind. */
+    private static boolean undoes(Permission change, Permission revocation) {
+        return revocation.restricts()
+                && !change.restricts()
+                && change.stamp().ownChanges().withdrawnMs() > revocation.stamp().latest();
     }
 
     private static boolean follows(Permission local, Permission peer, Standing standing, boolean ledgered) {

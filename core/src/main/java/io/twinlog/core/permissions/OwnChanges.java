@@ -6,7 +6,7 @@ import java.time.Duration;
  * When a cluster's own clients last changed a permission, by its clock. Unlike the rest of a stamp, this is never merged.
  *
  * @param withdrawnMs when they took access away, or replaced a password that does not cross
- * @param byWriter whether the cluster wrote a link of that principal then
+ * @param byWriter whether that did not cross, and the cluster wrote a link of its principal then
  * @param madeMs when they made one that does not cross
  */
 public record OwnChanges(long withdrawnMs, boolean byWriter, long madeMs) {

@@ -91,7 +91,7 @@ public record Stamp(
         return last.size() == 1 ? Optional.of(last.get(0)) : Optional.empty();
     }
 
-    long latest() {
+    public long latest() {
         return changed.values().stream().reduce(0L, Math::max);
     }
 }

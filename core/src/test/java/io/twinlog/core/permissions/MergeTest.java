@@ -9,6 +9,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class MergeTest {
     private static final Permission USER =
@@ -39,6 +41,21 @@ class MergeTest {
             assertThat(Merge.of(granted, revoked, "east", Standing.WRITER, false)
                             .value())
                     .isEqualTo(revoked.value());
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"10, true", "25, false", "40, false"})
+    void aRevocationIsSpentOnlyIfTheOtherClusterHasSinceMadeItAndUndoneIt(long revokedAt, boolean spent) {
+        for (Permission start : List.of(USER, GRANT, DENIAL.with(null, Stamp.NONE))) {
+            String closed = start.exists() ? null : "";
+            Permission east = changed(start, closed, "east", revokedAt);
+            Permission west = changed(changed(start, closed, "west", 20), start.value(), "west", 30);
+            west = west.with(west.value(), west.stamp().with(OwnChanges.NONE.withdrawn(20, false)));
+            String kept = spent ? start.value() : closed;
+
+            assertThat(Merge.of(east, west, "west", Standing.STANDBY, false).value()).isEqualTo(kept);
+            assertThat(Merge.of(west, east, "east", Standing.WRITER, false).value()).isEqualTo(kept);
         }
     }
 

@@ -1,11 +1,11 @@
 """A writer that is cut off stores a revocation, and never confirms it. After a lossless failover the operator repeats it at
-the new writer, and later makes the grant again. That should outlast the old writer's return. CONTROL=1 asks only the new one."""
+the new writer, and later makes the grant again. That must outlast the old writer's return. CONTROL=1 asks only the new one."""
 
 from pathlib import Path
 
 from confluent_kafka.admin import AclBindingFilter
 
-from lib import CONTROL, admin, comes_true, main, need, pair, until
+from lib import CONTROL, admin, main, need, pair, until
 from nodes import nodes
 from stock import AUTHORIZER, acl, acls
 from synchronous import await_zero_loss
@@ -39,8 +39,12 @@ def check():
         grant(west)
         p.act("heal", "east")
         p.act("start", "east")
-        need(not comes_true(lambda: GRANT not in acls(west), 40), "the old writer's return undid a confirmed grant")
+        p.command("rejoin", p.east)
+        await_zero_loss(p)
+        east = admin(p.east)
+        until(lambda: GRANT in acls(east) or GRANT not in acls(west), "the clusters agree")
+        need(GRANT in acls(west) and GRANT in acls(east), "the old writer's return undid a confirmed grant")
         return "the grant stays"
 
 
-main(check, known="^the old writer's return undid a confirmed grant$")
+main(check)
