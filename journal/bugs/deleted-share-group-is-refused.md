@@ -1,7 +1,7 @@
 # A share group's deletion on the standby takes effect, and is refused
 
 IDs: suite-4
-State: open; no fix was tried, for want of time
+State: fixed
 Found by: a model reading a failure of `groups/share_group_has_the_name.py` on slow cores
 
 ## How it showed
@@ -13,10 +13,13 @@ A share group on the standby had the name of a consumer group on the writer. Its
 Kafka deletes a share group in steps: its partitions' state first, and then the group. In between it has no partitions, so `Copies.isBareShareGroup` holds.
 The standby looks at such groups once a second. In the offsets log it removed this one and copied the offsets 34 ms after Kafka's first step. Kafka's last step then met a copy, which `GroupGate.deletion` rightly protects.
 
-## Left to try
+## Fix
 
-Leave a share group alone for a while once its state is being deleted. Or answer with success if the name was a share group's when the request came.
+The standby leaves a share group alone while Kafka lists its state as being deleted. That needs no timer. If the deletion fails halfway, `check` goes on naming the group, a repeat ends it, and a promotion removes it.
+
+Only keeping it from counting as bare would not do, by reading: it then counts as outlived, and the standby races the client with a deletion of its own.
+The other cure was to answer with success if the name was a share group's when the request came. But Kafka's last step fails for all of the request's groups in that coordinator.
 
 ## Test
 
-That case with `SLOW_DELETION=1`, which widens the race, is the expected failure. In the suite the case only notes a refusal, and still demands all that follows from the deletion.
+`groups/share_group_has_the_name.py` now always makes the deletion slow, and demands its success.

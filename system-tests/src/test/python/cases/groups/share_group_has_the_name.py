@@ -1,22 +1,20 @@
 """Two share groups run on the standby, and consumer groups on the writer take their names. A switchover must keep those
 groups' commits. One share group reads an unlinked topic, so the switchover is refused until it has been deleted.
-That a failover loses the commits beside such a one is an open bug. So is the refusal of a deletion that took effect, which
-is a race that SLOW_DELETION=1 widens."""
-
-import os
+That a failover loses the commits beside such a one is an open bug. The deletion is slow, so that the standby looks at the
+group between Kafka's steps."""
 
 from confluent_kafka import KafkaException
 from confluent_kafka.admin import NewTopic
 
 from coordinators import ONE_LOG
-from lib import Java, admin, attempt, committed, create_topic, expect, main, need, pair, patiently
+from lib import Java, admin, attempt, committed, create_topic, main, need, pair, patiently
 from linking import await_ready, commit, create_topics, link
 from polling import finish
 from queues import SETTINGS
 from restores import await_problem
 from synchronous import await_zero_loss
 
-LINGER = ("--set", "share.coordinator.append.linger.ms=2000") if os.environ.get("SLOW_DELETION") else ()
+LINGER = ("--set", "share.coordinator.append.linger.ms=2000")
 
 
 def share(p, writer, reader, group, topic):
@@ -30,15 +28,6 @@ def has_commit(servers, group):
         return committed(servers, group, "jobs") == 1
     except KafkaException:
         return False
-
-
-def delete_queue(p):
-    """Whether it was answered with success. The only other answer that may come is that of the open bug."""
-    if Java(p, "deletion", "Queue", p.west, "delete").process.wait(120) == 0:
-        return True
-    with open(f"{p.folder}/deletion.log") as log:
-        need("PolicyViolationException" in log.read(), "the share group's deletion failed")
-    return False
 
 
 def check():
@@ -61,11 +50,10 @@ def check():
             refused.returncode == 1 and "standby: queue." in refused.stderr,
             f"the switchover was not refused: {refused}",
         )
-        confirmed = delete_queue(p)
+        need(Java(p, "deletion", "Queue", p.west, "delete").process.wait(120) == 0, "the deletion was refused")
         p.command("switchover", p.west)
         need(has_commit(p.west, "linked"), "a commit is lost to a share group of linked topics")
         need(has_commit(p.west, "queue"), "a commit is lost to a share group that was deleted")
-        (need if LINGER else expect)(confirmed, "a deletion that took effect was refused")
         member.process.kill()
         patiently(lambda: west.delete_consumer_groups(["linked"])["linked"].result(30))
         share(p, p.west, p.west, "linked", "jobs")
@@ -78,4 +66,4 @@ def check():
         return "each commit stands"
 
 
-main(check, known="^(a failover loses|a deletion that took effect)")
+main(check, known="^a failover loses")

@@ -31,6 +31,7 @@ import org.apache.kafka.coordinator.group.GroupCoordinatorShard;
 import org.apache.kafka.coordinator.group.GroupMetadataManager;
 import org.apache.kafka.coordinator.group.OffsetAndMetadata;
 import org.apache.kafka.coordinator.group.OffsetMetadataManager;
+import org.apache.kafka.coordinator.group.modern.share.ShareGroup.ShareGroupStatePartitionMetadataInfo;
 import org.apache.kafka.server.share.persister.Persister;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
 import org.apache.kafka.storage.internals.log.VerificationGuard;
@@ -43,6 +44,7 @@ public final class CoordinatorInternals {
     private static final Field GROUPS = field(GroupCoordinatorShard.class, "groupMetadataManager");
     private static final Field OFFSETS = field(GroupCoordinatorShard.class, "offsetMetadataManager");
     private static final Field TIMER = field(GroupCoordinatorShard.class, "timer");
+    private static final Field SHARE_STATE = field(GroupMetadataManager.class, "shareGroupStatePartitionMetadata");
     private static final Method OFFSET = bySlot("offset");
     private static final Method IN_TRANSACTION = bySlot("hasPendingTransactionalOffsets");
     private static final Field PENDING = field(OffsetMetadataManager.class, "pendingTransactionalOffsets");
@@ -94,6 +96,12 @@ public final class CoordinatorInternals {
 
     public static GroupMetadataManager groups(GroupCoordinatorShard shard) {
         return (GroupMetadataManager) run(() -> GROUPS.get(shard));
+    }
+
+    static boolean isDeletingShareState(GroupMetadataManager groups, String group) {
+        return ((Map<?, ?>) run(() -> SHARE_STATE.get(groups))).get(group)
+                        instanceof ShareGroupStatePartitionMetadataInfo state
+                && !state.deletingTopics().isEmpty();
     }
 
     static OffsetMetadataManager offsets(GroupCoordinatorShard shard) {

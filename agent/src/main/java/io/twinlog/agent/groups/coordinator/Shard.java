@@ -180,6 +180,11 @@ public final class Shard {
         return slots;
     }
 
+    /** Kafka deletes a share group's state first, and then whatever group has its name. */
+    public boolean isDeletingShareState(String name) {
+        return CoordinatorInternals.isDeletingShareState(groups, name);
+    }
+
     public boolean isShareGroup(String name) {
         Group group = group(name);
         return group != null && group.type() == Group.GroupType.SHARE;

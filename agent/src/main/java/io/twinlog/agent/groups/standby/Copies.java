@@ -75,7 +75,7 @@ public final class Copies {
     static void replace(
             Shard shard, Map<String, WriterGroup<CoordinatorRecord>> groups, List<CoordinatorRecord> records) {
         groups.forEach((name, group) -> {
-            if (!shard.covers(name)) {
+            if (!shard.covers(name) || shard.isDeletingShareState(name)) {
                 return;
             }
             if (!group.offsets().isEmpty() && isBareShareGroup(shard, name)) {
