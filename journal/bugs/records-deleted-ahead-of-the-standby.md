@@ -1,7 +1,7 @@
 # A deletion of records was shown before the standby had it
 
 IDs: keeps-3, in a form of the fix
-State: fixed, unless the writer's leader changes behind the cut line
+State: fixed, unless the writer's leader dies before the request has timed out
 Found by: a model that read release 0.5.0 for further breaches of its rules
 
 ## How it showed
@@ -24,8 +24,12 @@ That left a line that is cut just after the standby has stored a start. The requ
 So once a request's own timeout has passed, the leader serves no application below that start, and lists no offset below it (`TimedOutStarts`). It goes on asking, and applies the deletion when the standby has it or the link has degraded.
 Taking it back instead would need proof that no call is still on its way.
 
-**Left:** only that leader remembers it. A new leader behind the same cut line serves the records again. So do a follower that consumers read from, and any broker to a client from before Kafka 2.3.
-Storing each start in the writer's metadata first would mend the first two. It was not built, since every deletion would then need the controller.
+At first only that leader remembered it, so a new leader behind the same cut line served the records again, and so did a follower. The leader now stores such a start in the writer's metadata (`WithheldStarts`).
+Every broker withholds by that note. A new leader takes the deletion up if its log has the same epoch just below the start, and otherwise drops the note.
+
+It is stored only once the request has timed out. Storing every start first would cost each purge of Kafka Streams two more changes of the writer's metadata, which every broker must read.
+
+**Left:** a leader that dies before that timeout, or in the moment after it, leaves no note. Its client was cut off, and Java's repeats the request at the next leader, which then stores it. A client from before Kafka 2.3 is still served.
 
 ## Cost
 
@@ -34,4 +38,4 @@ Each such request takes one more round trip and one write to the standby's metad
 ## Test
 
 `links/changes_wait_for_the_standby.py`, which used to require the new start behind the cut line. `links/writer_dies_in_a_deletion.py` has the start that is taken back for a new leader.
-`links/switchover_refuses_a_deletion.py` fails without the question at the cut. `links/timed_out_deletion.py` has the withheld records, and `by-hand/stored_deletion_times_out.py` the same once the standby has stored the start. `by-hand/failed_deletion_at_a_failover.py` is the expected failure, with a restart.
+`links/switchover_refuses_a_deletion.py` fails without the question at the cut. `links/timed_out_deletion.py` has the withheld records, and `by-hand/stored_deletion_times_out.py` the same once the standby has stored the start. The first of those two also restarts the writer.

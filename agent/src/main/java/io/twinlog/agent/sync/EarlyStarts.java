@@ -55,10 +55,10 @@ final class EarlyStarts {
     /** The starts of each request that may yet be applied. */
     private final Map<Request, Map<Link, Map<PartitionId, Long>>> underWay = new ConcurrentHashMap<>();
 
-    EarlyStarts(Broker broker, Confirmations confirmations) {
+    EarlyStarts(Broker broker, Confirmations confirmations, TimedOutStarts timedOut) {
         this.broker = broker;
         this.confirmations = confirmations;
-        timedOut = new TimedOutStarts(broker, confirmations);
+        this.timedOut = timedOut;
     }
 
     void register() {

@@ -5,22 +5,29 @@ import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.log.Leader;
 import io.twinlog.agent.mirror.writer.ClosedReads;
 import io.twinlog.agent.sync.Confirmations.Outcome;
+import io.twinlog.agent.sync.WithheldStarts.Withheld;
+import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.PartitionId;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.ApiException;
+import org.apache.kafka.common.errors.OffsetOutOfRangeException;
+import org.apache.kafka.common.errors.RetriableException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * The deletions of records that timed out while they waited for the standby. It may have stored one, and a failover would
- * then apply it. So the leader serves no client below such a start, and applies it once the standby has it or the link has
+ * then apply it. So no broker serves a client below such a start, and the leader applies it once the standby has it or the link has
  * degraded. In Kafka too a deletion that timed out has taken effect.
  */
 final class TimedOutStarts {
@@ -31,12 +38,18 @@ final class TimedOutStarts {
     private final Confirmations confirmations;
     private final Map<TopicPartition, Start> starts = new ConcurrentHashMap<>();
 
-    /** It lasts only as long as its leader, since under another the offsets may hold other records. */
+    private final WithheldStarts withheld;
+
+    /** The notes that Kafka has refused for good, until they are removed. */
+    private final Set<Withheld> refused = ConcurrentHashMap.newKeySet();
+
+    /** It lasts as long as its leader. The next one finds its note. */
     private record Start(Link link, Leader leader, long offset) {}
 
     TimedOutStarts(Broker broker, Confirmations confirmations) {
         this.broker = broker;
         this.confirmations = confirmations;
+        withheld = new WithheldStarts(broker);
     }
 
     void register() {
@@ -45,7 +58,7 @@ final class TimedOutStarts {
 
     void add(Link link, Leader leader, long offset) {
         Start added = new Start(link, leader, offset);
-        if (offset > of(leader.name()) && counts(added)) {
+        if (offset > own(leader.name()) && counts(added)) {
             starts.merge(leader.name(), added, (old, same) -> counts(old) && old.offset() > offset ? old : added);
             settle(added);
         }
@@ -53,6 +66,11 @@ final class TimedOutStarts {
 
     /** 0 if the log has none. Cheap. */
     private long of(TopicPartition name) {
+        Withheld note = withheld.all().get(name);
+        return Math.max(own(name), note == null ? 0 : note.start().offset());
+    }
+
+    private long own(TopicPartition name) {
         Start start = starts.isEmpty() ? null : starts.get(name);
         return start != null && counts(start) ? start.offset() : 0;
     }
@@ -60,6 +78,35 @@ final class TimedOutStarts {
     long of(PartitionId log) {
         var topic = broker.view().image().topics().getTopic(LinkView.kafkaId(log.topic()));
         return topic == null ? 0 : of(new TopicPartition(topic.name(), log.index()));
+    }
+
+    void see(LinkView view) {
+        withheld.see(view);
+    }
+
+    /** Blocks. Stores this broker's starts, takes up those of earlier leaders, and removes what is done. */
+    void tend() {
+        refused.retainAll(withheld.all().values());
+        LinkView view = broker.view();
+        for (Link link : view.links()) {
+            List<Withheld> added = new ArrayList<>();
+            List<Withheld> removed = new ArrayList<>();
+            boolean any = view.protocol() >= ProtocolVersion.SEVENTH
+                    && !(starts.isEmpty() && withheld.all().isEmpty());
+            for (Leader leader : any ? Leader.of(broker, link) : List.<Leader>of()) {
+                Withheld note = withheld.all().get(leader.name());
+                if (note != null && note.isOwedBy(link, leader) && !refused.contains(note)) {
+                    add(link, leader, note.start().offset());
+                } else if (note != null) {
+                    removed.add(note);
+                }
+                long offset = own(leader.name());
+                if (offset > (note == null ? 0 : note.start().offset())) {
+                    added.add(Withheld.of(link, leader, offset));
+                }
+            }
+            withheld.change(link, added, removed);
+        }
     }
 
     private boolean counts(Start start) {
@@ -97,6 +144,10 @@ final class TimedOutStarts {
         try {
             leader.shared(() -> counts(start), () -> leader.partition().deleteRecordsOnLeader(start.offset()));
         } catch (ApiException e) {
+            // A new leader's watermark may have yet to reach the start.
+            if (!(e instanceof RetriableException || e instanceof OffsetOutOfRangeException)) {
+                refused.add(Withheld.of(start.link(), leader, start.offset()));
+            }
             LOG.warn("Kafka refused a deletion of records in {} that had timed out: {}", leader.name(), e.toString());
         } finally {
             starts.remove(leader.name(), start);
