@@ -1,7 +1,7 @@
 # `restore-topic` brought back the offsets of a deleted group
 
 IDs: admin-1
-State: fixed where the standby deletes first
+State: fixed for deleted groups of the link; for offsets that are deleted alone, only where the standby deletes first
 Found by: a model testing the operator's tools
 
 ## How it showed
@@ -16,7 +16,12 @@ The deletion was dated by the last tombstone in each partition of the offsets lo
 
 The writer tells the standby that it still has the topic, and when. The kept copy stores that as `alive_ms`. The standby's own time would drop every offset if it heard late, or if its clock were ahead.
 
-**Left:** a standby that hears only after the deletion, as on an asynchronous link, has no such time. And a removal in the topic's last minute still passes for the topic's, since brokers' clocks may differ.
+A standby that hears only after the deletion, as on an asynchronous link, has no such time. And a removal in the topic's last minute passes for the topic's, since brokers' clocks may differ.
+
+The plan was to date a group's removal better. But the log shows its cause without any clock: Kafka writes a deleted group's tombstone directly behind those of its offsets, and writes none when it removes a topic's offsets (`DeletedGroups`).
+A change of protocol writes that tombstone too, so a run counts only if no record of the group follows it.
+
+**Left:** the clocks still decide for offsets that are deleted without their group. They do for another link's groups too, since a standby removes its copy of a group with the last offset, whatever took that.
 
 ## Test
 
@@ -24,4 +29,4 @@ The writer tells the standby that it still has the topic, and when. The kept cop
 
 ## Cost
 
-None.
+The scan decodes each tombstone twice.

@@ -1,6 +1,6 @@
 """A deleted topic comes back with its group's last offset: if the group is in another link, and if it committed while the
 link was paused. In that case both the writer's copy and the standby's must have it. A topic whose records had all been
-deleted comes back too, and the offset of a group that was deleted a minute earlier does not. The offset of a
+deleted comes back too, and the offset of a group that was deleted a minute or a moment earlier does not. The offset of a
 transaction that commits well after the deletion does."""
 
 import time
@@ -53,6 +53,7 @@ def late_commit_comes_back(p):
 def delete_group(p):
     write(p.east, "a-searched", named("order", 0, 50))
     patiently(lambda: commit(p.east, "a-search", "a-searched", 40))
+    patiently(lambda: commit(p.east, "a-late", "a-searched", 40))
     tool = admin(p.east)
     tool.delete_consumer_groups(["a-search"])["a-search"].result(60)
     return time.monotonic()
@@ -60,10 +61,13 @@ def delete_group(p):
 
 def group_stays_deleted(p, since):
     time.sleep(max(0, since + 61 - time.monotonic()))
+    tool = admin(p.east)
+    tool.delete_consumer_groups(["a-late"])["a-late"].result(60)
     delete(p, "a-searched")
     p.command("link restore-topic", p.west, "--topic", "a-searched", "--as", "searched")
-    offset = committed(p.west, "a-search", "searched")
-    expect(offset < 0, f"a deleted group came back with offset {offset}")
+    for group in "a-search", "a-late":
+        offset = committed(p.west, group, "searched")
+        expect(offset < 0, f"the deleted group {group} came back with offset {offset}")
 
 
 def check():

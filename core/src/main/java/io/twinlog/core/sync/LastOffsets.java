@@ -119,6 +119,14 @@ public final class LastOffsets {
         removedMs.putIfAbsent(key, timeMs);
     }
 
+    /** After {@link #removed}, if the group itself went then. An offset that had gone before may have gone with the topic. */
+    public void removedWithGroup(String group, int partition, long sinceMs) {
+        Key key = new Key(group, partition);
+        if (removedMs.getOrDefault(key, Long.MIN_VALUE) >= sinceMs) {
+            last.remove(key);
+        }
+    }
+
     private void put(Written written) {
         (written.sure() ? last : unsure).merge(written.key(), written, Written::later);
         if (written.sure()) {

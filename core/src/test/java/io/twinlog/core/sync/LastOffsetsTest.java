@@ -32,6 +32,19 @@ class LastOffsetsTest {
         assertThatThrownBy(() -> assertThat(afterALoneRemoval(last)).isEmpty()).hasMessageContaining("gone");
     }
 
+    @Test
+    void anOffsetThatWentWithItsGroupStaysAwayAndOneThatWentBeforeItDoesNot() {
+        last.committed(offset("deleted", 1), 0, -1, true);
+        last.committed(offset("expired", 2), 1, -1, true);
+        last.removed("deleted", 0, 1_000);
+        last.removedWithGroup("deleted", 0, 1_000);
+        last.removed("expired", 0, 2_000);
+        last.removed("expired", 0, 3_000);
+        last.removedWithGroup("expired", 0, 3_000);
+
+        assertThat(last.offsets(true)).containsExactly(offset("expired", 2));
+    }
+
     private static List<GroupOffset> afterALoneRemoval(LastOffsets last) {
         last.committed(offset("gone", 1), 0, -1, true);
         last.removed("gone", 0, 1_000);

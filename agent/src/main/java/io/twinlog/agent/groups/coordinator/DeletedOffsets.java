@@ -209,11 +209,26 @@ public final class DeletedOffsets {
                     found.values().forEach(last -> last.transactionEnded(batch.producerId(), Batches.isCommit(batch)));
                 } else {
                     batch.forEach(record -> read(coordinator, batch, record, byName, lastOf, survival));
+                    forgetDeletedGroups(batch, byName, lastOf);
                 }
             }
         } while (!chunk.atEnd());
         found.values().removeIf(last -> !last.hasSeenCommit());
         return found;
+    }
+
+    /** The copy of another link's group is removed with its last offset, whatever took that. */
+    private void forgetDeletedGroups(
+            RecordBatch batch, Map<String, List<Kept>> byName, Function<Kept, LastOffsets> lastOf) {
+        for (OffsetCommitKey key : DeletedGroups.offsetsIn(batch)) {
+            Link owner = broker.view().linkOfGroup(key.group());
+            for (Kept kept : byName.getOrDefault(key.topic(), List.of())) {
+                if (owner == null || owner.name().equals(kept.link())) {
+                    long beganMs = batch.iterator().next().timestamp();
+                    lastOf.apply(kept).removedWithGroup(key.group(), key.partition(), beganMs);
+                }
+            }
+        }
     }
 
     /** The writer keeps every group's offsets. A standby keeps those of the groups that cross by any link of the pair. */
