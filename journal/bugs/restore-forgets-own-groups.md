@@ -1,7 +1,7 @@
 # A restored topic lacked the offsets of groups that do not cross
 
 IDs: admin-4, in part
-State: fixed; open for share groups that do not cross, and for a cluster that is away at the restore
+State: fixed; open for share groups that do not cross
 Found by: a model testing the operator's tools
 
 ## How it showed
@@ -21,8 +21,16 @@ A group that Kafka has removed meanwhile is marked as that cluster's own again, 
 The call comes after the topic is made. Before it, a restore that failed would leave offsets there for any later topic of that name.
 A model testing this fix restored a topic as a cut line healed. The standby had yet to set its copy aside, found none, and answered that all was done. It now waits for that, and fails after 8 s.
 
-**Left:** if the other cluster does not answer, the restore goes on, and it and `history` say so. Waiting would leave no way to restore after a region is lost.
-A share group that does not cross has no offsets in either log, and Kafka deletes its state with the topic. No fix was built for that.
+If the other cluster does not answer, the restore goes on, since waiting would leave no way to restore after a region is lost. The call is then stored with the link, and the driver repeats it until it is answered (`OwedRestores`).
+Such a late call sets only the offsets that a group still lacks. A group that runs there meanwhile can therefore reset first; the command says to keep it stopped. That rule has no test.
+
+**Left:** a share group that does not cross has no offsets in either log, and Kafka deletes its state with the topic. No fix was built. By reading:
+
+| Way | What stands in it |
+|---|---|
+| Save its state before the deletion | Both clusters' deletions would wait for every group coordinator and share coordinator, or lose the state when one is silent. And the state can be given back only under the new topic's ID, when members may already have begun; `ShareStarts` closes that gap only for groups that cross |
+| Read it from `__share_group_state` afterwards, as consumer offsets are | It needs no wait, and looks best. It needs a replay of snapshots and updates, and the same way to give it back |
+| Begin such groups at the start of a restored topic | Nothing is skipped, but every acknowledged record is delivered again |
 
 ## Test
 

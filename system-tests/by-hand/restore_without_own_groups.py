@@ -1,20 +1,16 @@
-"""What `restore-topic` cannot give back to groups that do not cross. It is expected to fail, with each of these."""
+"""`restore-topic` cannot give a share group that does not cross its place back. It is expected to fail."""
 
 import time
 
 from deleting import kept_copies
-from lib import Java, admin, committed, main, missing, named, need, pair, until, write
-from linking import commit
+from lib import Java, admin, main, missing, named, need, pair, until, write
 from polling import finish
 from queues import SETTINGS
 from synchronous import await_zero_loss
 
-LIMITS = ["the standby's own share group skips its backlog", "a cluster that is away at the restore gets no offsets"]
-
 
 def check():
     with pair("--combined", "--set", "auto.create.topics.enable=false", *SETTINGS[:4]) as p:
-        p.command("link alter", p.east, "--exclude-groups", "excluded")
         p.topics(t=1)
         first = Java(p, "first", "ShareReader", p.west, "t")
         finish(p.east, "t", [first.lines])
@@ -22,7 +18,6 @@ def check():
         first.process.kill()
         backlog = named("job", 0, 20)
         write(p.east, "t", backlog)
-        commit(p.east, "excluded", "t", 5)
         await_zero_loss(p)
         east = admin(p.east)
         east.delete_topics(["t"])["t"].result(60)
@@ -30,17 +25,12 @@ def check():
         p.command("switchover", p.west)
         await_zero_loss(p)
 
-        p.lag()
-        answer = p.command("link restore-topic", p.west, "--topic", "t")
-        need("do not cross" in str(answer), f"the command does not say what it left out: {answer}")
-        p.act("heal", "east")
+        p.command("link restore-topic", p.west, "--topic", "t")
         await_zero_loss(p)
         second = Java(p, "second", "ShareReader", p.west, "t")
         until(lambda: write(p.west, "t", ["last"]) or "last" in second.lines, "the last record", 120)
-        seen = (missing(backlog, second.lines), committed(p.east, "excluded", "t") != 5)
-        found = [limit for limit, shows in zip(LIMITS, seen) if shows]
-        need(not found, ", ".join(found))
-        return "each group has its place again"
+        need(not missing(backlog, second.lines), "the standby's own share group skips its backlog")
+        return "the group has its place again"
 
 
-main(check, known=", ".join(LIMITS))
+main(check, known="skips its backlog")

@@ -1,11 +1,12 @@
 """Groups that do not cross get their offsets back with a deleted topic, each on its own cluster: one that the link
 excludes, and one that reads only the standby. The first topic is restored from the standby's copy, the second from the
-writer's. The third is restored as a cut line heals, before the standby has heard of its deletion."""
+writer's. The third is restored as a cut line heals, before the standby has heard of its deletion. The fourth is
+restored behind a cut line, on a cluster that restarts before it heals."""
 
 import threading
 
 from deleting import kept_copies
-from lib import admin, committed, main, named, need, pair, patiently, until, write
+from lib import admin, comes_true, committed, main, named, need, pair, patiently, until, write
 from linking import commit
 from synchronous import await_zero_loss
 
@@ -16,10 +17,29 @@ def delete(p, topic):
     until(lambda: topic in kept_copies(p, p.west), "the standby's copy")
 
 
+def check_behind_a_cut_line(p):
+    delete(p, "fourth")
+    p.command("switchover", p.west)
+    await_zero_loss(p)
+    for site, other in ("east", "west"), ("west", "east"):
+        p.act("cut", site, "--to", other)
+    answer = p.command("link restore-topic", p.west, "--topic", "fourth")
+    need(answer["from"]["omission"], "inconclusive: the other cluster answered")
+    p.act("stop", "west")
+    p.act("start", "west")
+    for site in "east", "west":
+        p.act("heal", site)
+    until(lambda: "fourth" in admin(p.east).list_topics(timeout=10).topics, "the copy")
+    need(
+        comes_true(lambda: committed(p.east, "excluded", "fourth") == 20),
+        "a cluster that was away at the restore gets no offsets",
+    )
+
+
 def check():
     with pair("--combined", "--set", "auto.create.topics.enable=false") as p:
         p.command("link alter", p.east, "--exclude-groups", "excluded")
-        p.topics(first=1, second=1, third=1)
+        p.topics(first=1, second=1, third=1, fourth=1)
         due = {(p.east, "mirrored"): 10, (p.east, "excluded"): 20, (p.west, "excluded"): 30, (p.west, "reader"): 40}
 
         def need_offsets(topic):
@@ -28,7 +48,7 @@ def check():
             need(found == list(due.values()), f"in {topic}, the offsets {list(due.values())} came back as {found}")
 
         admin_of = {at: admin(at) for at in (p.east, p.west)}
-        for topic in ("first", "second", "third"):
+        for topic in ("first", "second", "third", "fourth"):
             write(p.east, topic, named("order", 0, 50))
             for (at, group), offset in due.items():
                 patiently(lambda: commit(at, group, topic, offset))
@@ -61,6 +81,7 @@ def check():
         await_zero_loss(p)
         if not answer["from"]["omission"]:
             need_offsets("third")
+        check_behind_a_cut_line(p)
         return "each group has its own offset again"
 
 

@@ -109,8 +109,9 @@ public final class DeletedOffsets {
      * The same, but only for groups that do not cross. From release 0.5.1.
      *
      * @param wereOwn whether they were this cluster's own at the deletion. Kafka may have removed them since, for want of offsets
+     * @param late whether an offset that a group has by now stands. From release 0.6.0
      */
-    public record RestoreOwnOffsets(RestoreOffsets offsets, boolean wereOwn) implements Call<Done> {}
+    public record RestoreOwnOffsets(RestoreOffsets offsets, boolean wereOwn, boolean late) implements Call<Done> {}
 
     public DeletedOffsets(Broker broker) {
         this.broker = broker;
@@ -311,9 +312,16 @@ public final class DeletedOffsets {
                 } else if (!isOwn(loaded, group)) {
                     return;
                 }
-                offsets.forEach(each -> records.add(recordOf(call.offsets(), each)));
+                offsets.stream()
+                        .filter(each -> !call.late() || !hasOffset(loaded, call.offsets().topic(), each))
+                        .forEach(each -> records.add(recordOf(call.offsets(), each)));
             });
         });
+    }
+
+    private static boolean hasOffset(GroupCoordinatorShard loaded, String topic, GroupOffset at) {
+        Slot slot = new Slot(topic, at.partition());
+        return CoordinatorInternals.offset(CoordinatorInternals.offsets(loaded), at.group(), slot) != null;
     }
 
     private static CoordinatorRecord recordOf(RestoreOffsets call, GroupOffset offset) {
