@@ -1,6 +1,7 @@
 """A producer on the old writer's direct listener repeats a batch that crossed before a failover. A final refusal would have it
 write that again elsewhere. One of any other batch would have it number the first anew, and store it twice after a switchover.
-So only a producer that is new gets one. A deletion of records gets one only if it was not done."""
+So only a producer that is new gets one. A deletion of records gets one only if it was not done.
+Before all that, a former leader refuses a producer's first batch, and the leader must not let the second overtake it."""
 
 import struct
 
@@ -8,7 +9,7 @@ from confluent_kafka import Producer
 from confluent_kafka.admin import NewTopic
 
 from files import batches
-from lib import QUIET, admin, attempt, create_topic, expect, main, need, pair, read, until
+from lib import QUIET, admin, attempt, comes_true, create_topic, expect, main, need, pair, read, until
 from logs import create, state
 from nodes import nodes
 from synchronous import await_zero_loss
@@ -42,6 +43,14 @@ def check_answers(p, wire, when):
     expect(delete(wire, 1) == NOT_LEADER, f"{when}, a deletion that was done was refused for good")
 
 
+def check_first_batch_is_awaited(p):
+    wire = idempotent(p.east)
+    former = Wire(p.east.split(",")[1], wire.producer_id)
+    need(former.produce("t", 0, 1) == NOT_LEADER, "inconclusive: the first batch was taken")
+    if expect(not comes_true(lambda: wire.produce("t", 1, 1) == 0, 5), "a refused first batch was overtaken"):
+        until(lambda: wire.produce("t", 0, 1) == wire.produce("t", 1, 1) == 0, "both batches")
+
+
 def check():
     with pair(brokers=2) as p:
         create(p, "pay", {"min.insync.replicas": "2"}, 2)
@@ -49,6 +58,7 @@ def check():
         p.command("link alter", p.east, "--degrade-after", "never")
         wire, answers = idempotent(p.east), {}
         until(lambda: wire.produce("t", 0) == wire.produce("t", 1) == delete(wire, 1) == 0, "the writes")
+        check_first_batch_is_awaited(p)
         settings = {"enable.idempotence": True, "message.timeout.ms": 600_000, "reconnect.backoff.max.ms": 500}
         payer = Producer({"bootstrap.servers": p.east, **settings, **QUIET})
 
