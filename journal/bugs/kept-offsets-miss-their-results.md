@@ -19,11 +19,14 @@ A kept copy's offsets were final once the shadow had passed the deletion, whatev
 The offsets stay provisional while such a transaction is open or its commit is uncovered, for at most 20 minutes. `restore-topic` waits 10 s for that, and then refuses unless it has `--accept-partial`.
 After a promotion, provisional offsets are read once more, by the rule for topics that still exist. A coordinator's log that has been compacted since the last look keeps that look's offsets.
 
-**Left:** a transaction that is open across both the deletion and a flip, and commits after it, is missing. By reading, a writer's own copy keeps the offsets of its own log after a lossy failover. So does a group of another link that fails over alone.
+That last look missed a transaction that was open across both the deletion and a flip. Carrying its offsets into the new writer's log would not do: the deletion's tombstone voids them in Kafka.
+But its marker is written there all the same. So the offsets now stay provisional after a flip that leaves transactions to their coordinators, and the first marker of that producer since the deletion decides.
+
+**Left:** by reading, such a transaction is still missing from the old writer's own copy, and after a second flip that it outlasts. A writer's own copy keeps the offsets of its own log after a lossy failover. So does a group of another link that fails over alone.
 
 ## Test
 
-A step of `links/kept_copies_have_their_offsets.py`, `by-hand/restored_offsets_after_a_loss.py` and `LastOffsetsTest`. `by-hand/kept_offsets_across_a_switchover.py` is the expected failure.
+A step of `links/kept_copies_have_their_offsets.py`, `by-hand/restored_offsets_after_a_loss.py` and `LastOffsetsTest`. `links/kept_offsets_across_a_switchover.py` has the flip.
 
 ## Cost
 

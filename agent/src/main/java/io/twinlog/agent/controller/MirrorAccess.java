@@ -91,8 +91,7 @@ final class MirrorAccess {
 
     /** Where the deletion found the grant, it is in the stamp, and a grant that still wins was made in its knowledge. */
     private boolean revokes(Revocation revocation, Permission grant, Stamp before) {
-        return before.changed().getOrDefault(clusterId, 0L) < revocation.atMillis()
-                && revocation.matches(grant);
+        return before.changed().getOrDefault(clusterId, 0L) < revocation.atMillis() && revocation.matches(grant);
     }
 
     private Stamp stampOf(Permission permission) {

@@ -90,7 +90,8 @@ final class FirstBatches {
 
     /** Only for a producer that the log does not know. */
     boolean isAwaited(TopicPartition name, int leaderEpoch, long producerId, short epoch) {
-        Long heard = heardNanos.get(new AwaitFirstBatch(name.topic(), name.partition(), leaderEpoch, producerId, epoch));
+        Long heard =
+                heardNanos.get(new AwaitFirstBatch(name.topic(), name.partition(), leaderEpoch, producerId, epoch));
         return heard != null && System.nanoTime() - heard < AWAITED_NANOS;
     }
 }

@@ -24,7 +24,8 @@ final class WithheldStarts {
     /** @param start with the leader epoch of the record before it */
     record Withheld(PartitionId log, int generation, Position start) {
         static Withheld of(Link link, Leader leader, long offset) {
-            int epoch = leader.log().leaderEpochCache().epochForOffset(offset - 1).orElse(-1);
+            int epoch =
+                    leader.log().leaderEpochCache().epochForOffset(offset - 1).orElse(-1);
             return new Withheld(leader.id(), link.generation(), new Position(offset, epoch));
         }
 
@@ -58,7 +59,8 @@ final class WithheldStarts {
     void see(LinkView view) {
         Map<TopicPartition, Withheld> now = new HashMap<>();
         for (Link link : view.links()) {
-            for (Withheld note : Attachments.all(view, link, PREFIX, Withheld.class).values()) {
+            for (Withheld note :
+                    Attachments.all(view, link, PREFIX, Withheld.class).values()) {
                 TopicPartition name = note.partition(view, link);
                 if (name != null) {
                     now.put(name, note);

@@ -66,7 +66,8 @@ public final class Merge {
     private static boolean undoes(Permission change, Permission revocation) {
         return revocation.restricts()
                 && !change.restricts()
-                && change.stamp().ownChanges().withdrawnMs() > revocation.stamp().latest();
+                && change.stamp().ownChanges().withdrawnMs()
+                        > revocation.stamp().latest();
     }
 
     private static boolean follows(Permission local, Permission peer, Standing standing, boolean ledgered) {

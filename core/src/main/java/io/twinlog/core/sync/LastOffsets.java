@@ -103,9 +103,13 @@ public final class LastOffsets {
         }
     }
 
+    public boolean hasOpen() {
+        return !open.isEmpty();
+    }
+
     /** Whether a transaction with such offsets may yet commit, or be undone by a failover. */
     public boolean isUnsettled() {
-        return uncovered || !open.isEmpty();
+        return uncovered || hasOpen();
     }
 
     public void removed(String group, int partition, long timeMs) {

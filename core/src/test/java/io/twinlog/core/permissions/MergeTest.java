@@ -54,8 +54,10 @@ class MergeTest {
             west = west.with(west.value(), west.stamp().with(OwnChanges.NONE.withdrawn(20, false)));
             String kept = spent ? start.value() : closed;
 
-            assertThat(Merge.of(east, west, "west", Standing.STANDBY, false).value()).isEqualTo(kept);
-            assertThat(Merge.of(west, east, "east", Standing.WRITER, false).value()).isEqualTo(kept);
+            assertThat(Merge.of(east, west, "west", Standing.STANDBY, false).value())
+                    .isEqualTo(kept);
+            assertThat(Merge.of(west, east, "east", Standing.WRITER, false).value())
+                    .isEqualTo(kept);
         }
     }
 

@@ -130,17 +130,46 @@ public final class DeletedOffsets {
         Link link = broker.view().chosen(call.link());
         Set<UUID> arrived = arrived(link, call.topics());
         Collected collected = new Collected(new HashMap<>(), new HashMap<>(), new HashSet<>());
-        scan(source(link, call.topics()), call.coordinator(), call.topics(), Kept::aliveMs, survival(link, call))
-                .forEach((id, last) -> {
-                    var kept = last.offsets(arrived.contains(id)).stream()
-                            .collect(Collectors.partitioningBy(offset -> isKept(link, call.topics(), offset.group())));
-                    collected.offsets().put(id, kept.getOrDefault(true, List.of()));
-                    collected.unlinked().put(id, kept.getOrDefault(false, List.of()));
-                    if (last.isUnsettled()) {
-                        collected.unsettled().add(id);
-                    }
-                });
+        Map<UUID, LastOffsets> found = scan(
+                source(link, call.topics()), call.coordinator(), call.topics(), Kept::aliveMs, survival(link, call));
+        boolean endsHere = call.promoted()
+                && broker.view()
+                        .cuts(link)
+                        .filter(cuts -> !cuts.ending().leadersAbort())
+                        .isPresent();
+        if (endsHere && found.values().stream().anyMatch(LastOffsets::hasOpen)) {
+            readLaterMarkers(call, found);
+        }
+        found.forEach((id, last) -> {
+            var kept = last.offsets(arrived.contains(id)).stream()
+                    .collect(Collectors.partitioningBy(offset -> isKept(link, call.topics(), offset.group())));
+            collected.offsets().put(id, kept.getOrDefault(true, List.of()));
+            collected.unlinked().put(id, kept.getOrDefault(false, List.of()));
+            if (call.promoted() ? endsHere && last.hasOpen() : last.isUnsettled()) {
+                collected.unsettled().add(id);
+            }
+        });
         return collected;
+    }
+
+    /**
+     * A transaction that was open at the flip gets its marker in this cluster's own log. It is its producer's first there since
+     * the deletion, when this cluster was the standby.
+     */
+    private void readLaterMarkers(CollectOffsets call, Map<UUID, LastOffsets> found) {
+        LogTail tail = new LogTail(broker, Coordinator.TOPIC, call.coordinator());
+        LogTail.Chunk chunk;
+        do {
+            chunk = tail.next(Duration.ZERO);
+            for (RecordBatch batch : chunk.batches()) {
+                for (Kept kept : batch.isControlBatch() ? call.topics() : List.<Kept>of()) {
+                    LastOffsets last = found.get(kept.id());
+                    if (last != null && batch.maxTimestamp() >= kept.deletedMs()) {
+                        last.transactionEnded(batch.producerId(), Batches.isCommit(batch));
+                    }
+                }
+            }
+        } while (!chunk.atEnd());
     }
 
     /** As for the offsets of topics that still exist. */
@@ -313,7 +342,8 @@ public final class DeletedOffsets {
                     return;
                 }
                 offsets.stream()
-                        .filter(each -> !call.late() || !hasOffset(loaded, call.offsets().topic(), each))
+                        .filter(each -> !call.late()
+                                || !hasOffset(loaded, call.offsets().topic(), each))
                         .forEach(each -> records.add(recordOf(call.offsets(), each)));
             });
         });
