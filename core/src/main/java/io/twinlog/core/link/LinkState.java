@@ -105,7 +105,12 @@ public record LinkState(
         return phase == Phase.REJOINING && change == null && order != null && order.kind() != FlipReport.Kind.REJOIN;
     }
 
-    /** Whether this cluster is under an order to give up what the writer lacks, and follow it. */
+    /** The generation that the other cluster is about to write, or has just begun to; 0 unless this one has handed over. */
+ public int handedOver() {
+ return justHandedOver() && !takingBack() ? generation : 0;
+}
+
+/** Whether this cluster is under an order to give up what the writer lacks, and follow it. */
     public boolean hasRejoinOrder() {
         return order != null && order.kind() == FlipReport.Kind.REJOIN;
     }

@@ -51,7 +51,7 @@ final class TurnRound {
         feeds.prepare(route, nowNanos);
         if (greeted.add(route.endpoint())) {
             var nothing =
-                    new SourceLogs.DescribeSources(link.name(), link.spec().id(), List.of(), null, true);
+                    new SourceLogs.DescribeSources(link.name(), link.spec().id(), List.of(), null, true, 0);
             // One connection for the shadows' alignment, which waits there for the open, and one for the topics'.
             for (int connection = 0; connection < 2; connection++) {
                 CompletableFuture.runAsync(

@@ -55,13 +55,14 @@ public final class SourceLogs {
      *
      * @param followed null while a node runs a release that does not follow an accepted restore
      * @param compares always true; a writer of release 0.5.1 reads it
+     * @param handedOver the generation that the asker has just handed over; else 0
      */
     public record DescribeSources(
             String link,
             UUID linkId,
             List<Wanted> partitions,
             @Nullable Followed followed,
-            boolean compares) implements Call<Described> {}
+            boolean compares, int handedOver) implements Call<Described> {}
 
     /** What a cluster has stored of the writer's history: see {@link Restores} and {@link Acceptance#stamp}. */
     public record Followed(long stamp, long accepted) {
@@ -186,8 +187,8 @@ public final class SourceLogs {
     }
 
     private Described describe(DescribeSources call, Caller caller) throws InterruptedException {
-        // An old writer asks early, so that the answer leaves as the link opens.
-        broker.awaitApplied(seen -> !isPromoting(seen.link(call.link())), OPENING_NANOS);
+        // An old writer asks early, so that the answer leaves as the link opens. It may overtake the news of its handover.
+ broker.awaitApplied(seen -> !isAboutToOpen(seen.link(call.link()), call.handedOver()), OPENING_NANOS);
         LinkView view = broker.view();
         Link link = view.link(call.link());
         if (link == null || !link.spec().id().equals(call.linkId())) {
@@ -226,9 +227,9 @@ public final class SourceLogs {
                 link.state(), logs, own.stamp(), Restores.stamp(view, link, link.generation() - 1), own.accepted());
     }
 
-    private static boolean isPromoting(@Nullable Link link) {
-        return link != null && link.phase() == Phase.PROMOTING;
-    }
+    private static boolean isAboutToOpen(@Nullable Link link, int handedOver) {
+ return link != null && (link.phase() == Phase.PROMOTING || (link.phase() == Phase.FOLLOWING && link.generation() + 1 == handedOver));
+}
 
     /** The old writer gives up its own transactions for a copy of this log, which must therefore hold them. */
     private boolean awaitsSettlement(Link link, TopicPartition log) {
