@@ -11,8 +11,10 @@ import org.jspecify.annotations.Nullable;
  * To a broker of the other cluster: what it would tell the clients of a link.
  *
  * @param knownDigest names the layout that the caller has already
+ * @param awaited the generation that the caller has handed over, for which the answer may wait; else 0
  */
-record DescribeForClients(String link, UUID linkId, String knownDigest) implements Call<DescribeForClients.Answer> {
+record DescribeForClients(String link, UUID linkId, String knownDigest, int awaited)
+        implements Call<DescribeForClients.Answer> {
     /**
      * @param writes the generation that this broker may write now; -1 if none
      * @param layout null if it is the known one

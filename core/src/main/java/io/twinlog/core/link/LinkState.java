@@ -106,11 +106,11 @@ public record LinkState(
     }
 
     /** The generation that the other cluster is about to write, or has just begun to; 0 unless this one has handed over. */
- public int handedOver() {
- return justHandedOver() && !takingBack() ? generation : 0;
-}
+    public int handedOver() {
+        return justHandedOver() && !takingBack() ? generation : 0;
+    }
 
-/** Whether this cluster is under an order to give up what the writer lacks, and follow it. */
+    /** Whether this cluster is under an order to give up what the writer lacks, and follow it. */
     public boolean hasRejoinOrder() {
         return order != null && order.kind() == FlipReport.Kind.REJOIN;
     }

@@ -170,15 +170,16 @@ public final class Sources {
                 broker,
                 link,
                 to,
-                new SourceLogs.DescribeSources(link.name(), link.id(), wanted, followed(broker, link), true, handedOver(broker, link)));
+                new SourceLogs.DescribeSources(
+                        link.name(), link.id(), wanted, followed(broker, link), true, handedOver(broker, link)));
     }
 
     private static int handedOver(Broker broker, LinkSpec spec) {
- Link link = broker.view().link(spec.name());
- return link == null ? 0 : link.state().handedOver();
-}
+        Link link = broker.view().link(spec.name());
+        return link == null ? 0 : link.state().handedOver();
+    }
 
-private static SourceLogs.@Nullable Followed followed(Broker broker, LinkSpec spec) {
+    private static SourceLogs.@Nullable Followed followed(Broker broker, LinkSpec spec) {
         LinkView view = broker.view();
         Link link = view.link(spec.name());
         return link == null

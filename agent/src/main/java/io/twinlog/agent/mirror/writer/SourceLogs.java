@@ -62,7 +62,9 @@ public final class SourceLogs {
             UUID linkId,
             List<Wanted> partitions,
             @Nullable Followed followed,
-            boolean compares, int handedOver) implements Call<Described> {}
+            boolean compares,
+            int handedOver)
+            implements Call<Described> {}
 
     /** What a cluster has stored of the writer's history: see {@link Restores} and {@link Acceptance#stamp}. */
     public record Followed(long stamp, long accepted) {
@@ -187,8 +189,9 @@ public final class SourceLogs {
     }
 
     private Described describe(DescribeSources call, Caller caller) throws InterruptedException {
-        // An old writer asks early, so that the answer leaves as the link opens. It may overtake the news of its handover.
- broker.awaitApplied(seen -> !isAboutToOpen(seen.link(call.link()), call.handedOver()), OPENING_NANOS);
+        // An old writer asks early, so that the answer leaves as the link opens. It may overtake the news of its
+        // handover.
+        broker.awaitApplied(seen -> !isAboutToOpen(seen.link(call.link()), call.handedOver()), OPENING_NANOS);
         LinkView view = broker.view();
         Link link = view.link(call.link());
         if (link == null || !link.spec().id().equals(call.linkId())) {
@@ -228,8 +231,10 @@ public final class SourceLogs {
     }
 
     private static boolean isAboutToOpen(@Nullable Link link, int handedOver) {
- return link != null && (link.phase() == Phase.PROMOTING || (link.phase() == Phase.FOLLOWING && link.generation() + 1 == handedOver));
-}
+        return link != null
+                && (link.phase() == Phase.PROMOTING
+                        || (link.phase() == Phase.FOLLOWING && link.generation() + 1 == handedOver));
+    }
 
     /** The old writer gives up its own transactions for a copy of this log, which must therefore hold them. */
     private boolean awaitsSettlement(Link link, TopicPartition log) {
