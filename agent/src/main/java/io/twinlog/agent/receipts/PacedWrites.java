@@ -19,6 +19,7 @@ import io.twinlog.core.link.Link;
 import io.twinlog.core.link.Phase;
 import io.twinlog.core.link.Protection;
 import io.twinlog.core.receipts.Arrears.TellArrears;
+import io.twinlog.core.receipts.DrainLogs;
 import io.twinlog.core.receipts.Flow;
 import io.twinlog.core.receipts.Pushback;
 import io.twinlog.core.report.Problem;
@@ -92,6 +93,7 @@ final class PacedWrites {
         broker.requests().before(ApiKeys.PRODUCE, this::holds);
         broker.health().register(this::report);
         broker.calls().serve(TellArrears.class, Access.NODE, (call, caller) -> hear(call));
+        broker.calls().serve(DrainLogs.class, Access.NODE, (call, caller) -> drain(call));
     }
 
     /** Otherwise a write goes to Kafka at once: it is either refused there, or waits for nobody. */
@@ -240,6 +242,14 @@ final class PacedWrites {
             TellArrears call = new TellArrears(link.name(), broker.brokerId(), arrears);
             broker.liveBrokers().forEach(id -> broker.network().call(new Address.Broker(id), call, TELLING));
         });
+    }
+
+    private DrainLogs.Left drain(DrainLogs call) {
+        OfLink known = links.get(call.link());
+        Link link = broker.view().link(call.link());
+        return known != null && link != null && paces(link)
+                ? known.pushback.drain(System.nanoTime())
+                : new DrainLogs.Left(0);
     }
 
     private Done hear(TellArrears call) {

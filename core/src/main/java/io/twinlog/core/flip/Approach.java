@@ -6,6 +6,7 @@ import io.twinlog.core.Refusal;
 import io.twinlog.core.beat.Backlog;
 import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Done;
+import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.Order;
 import io.twinlog.core.receipts.CatchUp;
@@ -21,7 +22,10 @@ final class Approach {
     /** A standby that is no further behind catches up in the pause. */
     static final Duration CLOSE = Duration.ofMillis(1500);
 
-    static final String ACTIVITY = "slowing the producers to half their rate until the standby has caught up";
+    private static final String ACTIVITY = "slowing the producers to half their rate until the standby has caught up";
+
+    /** A drain costs the flip a round, and its time overlaps nothing. On many brokers some partition is always seconds late. */
+    private static final Duration WORTH_A_DRAIN = Duration.ofSeconds(3);
 
     private static final Duration MEASURING = Duration.ofSeconds(2);
     private static final Duration SAMPLE = Duration.ofMillis(500);
@@ -49,6 +53,7 @@ final class Approach {
     private long firstNanos;
     private Backlog last = Backlog.UNKNOWN;
     private CatchUp pace = CatchUp.of(0, 0, 0);
+    private boolean drains;
 
     Approach(Site site, Link link, Order order) {
         this.site = site;
@@ -57,16 +62,19 @@ final class Approach {
         deadlineNanos = site.loop.nanos() + LONGEST.toNanos();
     }
 
-    /** Whether the producers must be slowed first. Refused if the pause would be too long even then. */
+    /** Whether producers must be slowed or held first. Refused if the pause would be too long even then. */
     CompletableFuture<Boolean> isNeeded() {
         return sample().thenCompose(measured -> {
             // A copy that has yet to get its first lump may be the one that needs longest.
             boolean known = !last.isStuckSince(first) || hasMeasured(BEFORE_A_REFUSAL);
-            if (isClose()
-                    || last.lagMs() == null
-                    || ((isWaitedFor() || (known && lacksLittle()))
-                            && objection().isEmpty())) {
+            if (isClose() || last.lagMs() == null) {
                 return completedFuture(false);
+            }
+            if ((isWaitedFor() || (known && lacksLittle())) && objection().isEmpty()) {
+                drains = isWaitedFor()
+                        && !last.isWithin(WORTH_A_DRAIN.toMillis())
+                        && site.cluster.protocolWith(link) >= ProtocolVersion.SEVENTH;
+                return completedFuture(drains);
             }
             if (known
                     && hasMeasured(MEASURING)
@@ -92,8 +100,16 @@ final class Approach {
                 && link.spec().throttleBytesPerSecond() == 0;
     }
 
+    String activity() {
+        return drains ? Drain.ACTIVITY : ACTIVITY;
+    }
+
     /** Ends once the standby is close, or as close as it has come in time. */
     CompletableFuture<Done> run() {
+        return drains ? new Drain(site, link, order).run() : slow();
+    }
+
+    private CompletableFuture<Done> slow() {
         site.call(Address.peer(link.spec()), new DriverCalls.SlowWriter(link, BRAKE.toMillis()), Site.QUICK);
         return site.sleep(SAMPLE)
                 .thenCompose(waited -> sample().exceptionally(silence -> Done.DONE))
@@ -102,7 +118,7 @@ final class Approach {
                         return completedFuture(Done.DONE);
                     }
                     if (deadlineNanos - site.loop.nanos() > 0 && !slowsInVain()) {
-                        return run();
+                        return slow();
                     }
                     checkPause();
                     return completedFuture(Done.DONE);

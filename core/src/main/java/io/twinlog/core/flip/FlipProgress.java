@@ -102,7 +102,7 @@ final class FlipProgress {
         if (call.kind() == Kind.REJOIN) {
             return "waiting for the writer to arm this standby";
         }
-        return pilot.approach == null ? "fencing the writer and catching up" : Approach.ACTIVITY;
+        return pilot.approach == null ? "fencing the writer and catching up" : pilot.approach.activity();
     }
 
     private FlipReport report(Link link, FollowFlip call) {

@@ -33,6 +33,7 @@ public final class Pushback<L, W> {
     private final Map<W, Map<L, Integer>> waiting = new LinkedHashMap<>();
     private final Amounts all = new Amounts();
     private final LineShare line = new LineShare();
+    private final Draining<L> draining;
     private final Slowing slowing;
 
     /** The logs that share the spare bytes. One that is late by itself takes none from the others. */
@@ -98,6 +99,7 @@ public final class Pushback<L, W> {
     }
 
     public Pushback(long nowNanos) {
+        draining = new Draining<>(nowNanos);
         reviewedNanos = nowNanos;
         slowing = new Slowing(nowNanos);
     }
@@ -112,6 +114,9 @@ public final class Pushback<L, W> {
     }
 
     private boolean tryToAdmit(Map<L, Integer> write) {
+        if (draining.closesAny(write.keySet(), reviewedNanos)) {
+            return false;
+        }
         if (slows()) {
             double unfit = 0;
             for (var part : write.entrySet()) {
@@ -288,6 +293,19 @@ public final class Pushback<L, W> {
         List<W> withdrawn = waiting.keySet().stream().filter(chosen).toList();
         withdrawn.forEach(waiting::remove);
         return withdrawn;
+    }
+
+    /** Serves {@link DrainLogs}. */
+    public synchronized DrainLogs.Left drain(long nowNanos) {
+        Set<L> closed = draining.order(
+                () -> Set.copyOf(logs.keySet().stream()
+                        .filter(name -> Draining.isFarBehind(of(name).arrears()))
+                        .toList()),
+                nowNanos);
+        return new DrainLogs.Left(closed.stream()
+                .filter(logs::containsKey)
+                .mapToLong(name -> of(name).awaiting)
+                .sum());
     }
 
     public synchronized boolean holdsAny() {

@@ -359,4 +359,25 @@ class PushbackTest {
 
         assertThat(mostLacked).isLessThan(20L * MB);
     }
+
+    @Test
+    void aDrainEmptiesTheHotLogsWhileAQuietOneGoesOnAndEndsByItself() {
+        Log hot = new Log(0);
+        Producer busy = new Producer(100_000, hot);
+        Producer quiet = new Producer(100, new Log(0));
+        run(20);
+        quiet.longestWait = 0;
+
+        assertThat(pushback.drain(TimeUnit.MILLISECONDS.toNanos(now)).bytes()).isGreaterThan(2L * MB);
+        for (int second = 0; second < 8; second++) {
+            run(1);
+            pushback.drain(TimeUnit.MILLISECONDS.toNanos(now));
+        }
+        assertThat(hot.receipt).isEqualTo(hot.end);
+        assertThat(pushback.drain(TimeUnit.MILLISECONDS.toNanos(now)).bytes()).isZero();
+        assertThat(quiet.longestWait).isLessThanOrEqualTo(STEP_MS);
+
+        run(4);
+        assertThat(busy.wroteAt).isGreaterThan(now - 1000);
+    }
 }

@@ -3,6 +3,7 @@ package io.twinlog.core.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.core.call.Operator;
+import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.core.call.SetFailoverPolicy;
 import io.twinlog.core.link.Ending;
 import io.twinlog.core.link.FailoverPolicy;
@@ -52,6 +53,39 @@ class SynchronousTest extends SynchronousStories {
         awaitZeroLoss();
         world.faults.kill(world.east);
         assertThat(failOver(FAILOVER).lossless()).isTrue();
+    }
+
+    @Test
+    void aSwitchoverDrainsABacklogBeforeItsFence() {
+        assertThat(lackedAtTheFence()).isZero();
+    }
+
+    @Test
+    void besideAnEarlierReleaseABacklogCrossesInThePause() {
+        world.protocol = ProtocolVersion.SIXTH;
+
+        assertThat(lackedAtTheFence()).isGreaterThan(7000);
+        assertThat(world.steps.load.heldUntil).isZero();
+    }
+
+    private long lackedAtTheFence() {
+        protect(FailoverPolicy.NEVER);
+        world.steps.load.fallBehind(8000, 1);
+        order(world.west, Kind.SWITCHOVER, 30_000);
+        runUntil(() -> world.east.link().phase() == Phase.FENCED);
+        return world.steps.load.lacked();
+    }
+
+    @Test
+    void aDrainThatGetsNowhereEndsAfterHalfTheTimeout() {
+        protect(FailoverPolicy.NEVER);
+        world.steps.load.fallBehind(4000, 0);
+        long start = world.clock.millis();
+
+        order(world.west, Kind.SWITCHOVER, 10_000);
+        runUntil(() -> world.east.link().phase() == Phase.FENCED);
+
+        assertThat(world.clock.millis() - start).isBetween(5000L, 7000L);
     }
 
     @Test
