@@ -5,7 +5,7 @@ The same goes after a switchover that aborted transactions."""
 from confluent_kafka import Consumer, KafkaException, Producer, TopicPartition
 
 from lib import QUIET, attempt, main, need, pair, read, say, until, write
-from logs import commit
+from logs import commit, extent
 from misspelling import before_west
 from nodes import SPARE
 from polling import Polling
@@ -50,6 +50,8 @@ def flip_and_die(p, line, topic, hidden):
     report = p.command("switchover", p.west, *(["--abort-open-transactions"] if aborts else []))
     need(len(report["aborted_transactions"]) == 3 * aborts, f"with {topic}, the switchover reports {report}")
     write(p.west, topic, ["plain"])
+    if not decides:
+        need(extent(p.west, topic)[1] == 4, f"with {topic}, a marker was written before its decision had crossed")
     due, offsets = {"plain"}, {"undecided": False, "decided": decides and not aborts, "plain": OFFSETS not in hidden}
     if offsets["plain"]:
         commit(p.west, f"{topic}-plain", "in", 1)

@@ -315,9 +315,7 @@ public final class Cutter {
 
     /** A copy that leaves its link keeps no transaction. */
     private boolean abortsOpen(Link link) {
-        return link.state().releasing()
-                || link.state().ending() == Ending.ABORTING_SWITCHOVER
-                || !broker.view().ends(link, ending -> !ending.leadersAbort());
+        return link.state().releasing() || !broker.view().ends(link, ending -> !ending.leadersAbort());
     }
 
     /** Until the whole ISR has the cut, a new leader could bring the suffix back or end lower. */
@@ -366,7 +364,7 @@ public final class Cutter {
                             .filter(suffix -> isOf(suffix, leader) && suffix.suffixStart() == cut)
                             .findFirst())
                     .ifPresent(suffixes::add);
-            if (broker.service(Coverage.class).keepsAll(link)) {
+            if (broker.view().ends(link, Ending::coordinatorsAbort)) {
                 leader.openBelow(cut)
                         .forEach(open -> aborted.add(
                                 leader.aborted(open.producerId(), open.producerEpoch(), open.currentTxnStartOffset())));
