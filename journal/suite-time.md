@@ -103,6 +103,8 @@ the classes that want that have `InOrder`.
 
 ## What is left
 
+See also [cheaper starts](cheaper-starts.md) and [the tests of a change](changed-tests.md), which came later.
+
 - Costs go stale as tests are added. After a whole run on a quiet machine, use `./run-tests --store-costs`. Under load the seconds are too long, so the cores come out too few.
 - Less CPU: the agent's own classes in an archive; the cases' Java programs compiled once, since each start compiles one; fewer threads for the drill and `RunningClientsIT`, which take 7 to 8 cores each.
 - `ProtocolSimulationTest` took 547 s on the four cores that a unit test sees. Split it before it sets the end.
