@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
@@ -95,6 +96,11 @@ final class Fates {
 
     /** @return the ranges in the order given */
     Judged judge(List<Held> ranges) {
+        return judge(ranges, range -> true);
+    }
+
+    /** @param undecided whether the rest of the writer's log can change a fate that the caller cares about */
+    Judged judge(List<Held> ranges, Predicate<RangeReplay> undecided) {
         Set<TopicPartition> partitions = ranges.stream().map(Held::target).collect(Collectors.toSet());
         Judged judged = new Judged(open(ranges.stream().map(this::latest)), logs.extents(partitions));
         Map<TopicPartition, Long> starts = new HashMap<>();
@@ -111,12 +117,17 @@ final class Fates {
         logs.scan(
                 starts,
                 judged.logs(),
+                partition ->
+                        byPartition.getOrDefault(partition, List.of()).stream().anyMatch(undecided),
                 (partition, batch) ->
                         byPartition.getOrDefault(partition, List.of()).forEach(range -> range.read(batch)));
         // Retention may have overtaken the reading.
         Judged after = new Judged(judged.ranges(), logs.extents(partitions));
         for (int i = 0; i < ranges.size(); i++) {
             RangeReplay range = judged.ranges().get(i);
+            if (!undecided.test(range)) {
+                continue;
+            }
             WriterLogs.Extent log = after.log(range);
             range.settle(
                     judged.log(range).end(),

@@ -3,6 +3,7 @@ package io.twinlog.cli.quarantine;
 import io.twinlog.cli.Text;
 import io.twinlog.cli.quarantine.RangeReplay.Fate;
 import io.twinlog.core.call.Quarantined;
+import io.twinlog.core.call.Quarantined.Saved;
 import io.twinlog.core.report.Event;
 import io.twinlog.core.report.FlipReport;
 import io.twinlog.core.report.FlipReport.LossWindow;
@@ -108,6 +109,11 @@ final class LossTally {
                     .add(record.transactionEnd());
         }
         return true;
+    }
+
+    /** After a lossless failover, for a range that lies wholly beyond its cut. */
+    void addUnacknowledged(Saved range) {
+        unacknowledged += range.records();
     }
 
     void lacksPartsIn(TopicPartition partition) {

@@ -5,6 +5,7 @@ import io.twinlog.cli.PeerOptions;
 import io.twinlog.cli.Remote;
 import io.twinlog.cli.quarantine.Fates.Held;
 import io.twinlog.core.call.Operator;
+import io.twinlog.core.call.Quarantined.Saved;
 import io.twinlog.core.link.Link;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -13,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
@@ -75,6 +77,12 @@ public final class LostCommand extends ClusterCommand {
         }
     }
 
+    /** A partition's ranges may overlap, and what a transaction wrote before the cut may have committed on the writer. */
+    private static boolean isCountedByIndex(List<Held> ofPartition) {
+        Saved saved = ofPartition.get(0).saved();
+        return ofPartition.size() == 1 && RangeReader.records(saved) == saved.records();
+    }
+
     private void count(Failover failover, Fates fates, LossTally tally, Consumer<LostRecord> print) {
         failover.holders().forEach(fates::learnFrom);
         // The old writer's longest range of a partition comes first, since it has the latest outcomes.
@@ -88,6 +96,17 @@ public final class LostCommand extends ClusterCommand {
                                                 held -> -held.saved().range().suffixEnd())),
                         failover.cutOff().stream())
                 .collect(Collectors.groupingBy(Held::target, LinkedHashMap::new, Collectors.toList()));
+        if (failover.lossless()) {
+            List<Held> indexed = ranges.values().stream()
+                    .filter(LostCommand::isCountedByIndex)
+                    .map(some -> some.get(0))
+                    .toList();
+            indexed.forEach(held -> {
+                tally.addUnacknowledged(held.saved());
+                ranges.remove(held.target());
+            });
+        }
+        Predicate<RangeReplay> undecided = failover.lossless() ? RangeReplay::awaitsMarker : RangeReplay::awaitsRecords;
         Progress progress = new Progress(output, ranges.size());
         for (List<Held> batch :
                 Fates.batches(ranges.values().stream().map(some -> some.get(0)).toList(), Fates.RANGES_A_READING)) {
@@ -95,7 +114,7 @@ public final class LostCommand extends ClusterCommand {
                     .flatMap(first -> ranges.getOrDefault(first.target(), List.of()).stream())
                     .toList();
             Set<Name> counted = new HashSet<>();
-            for (RangeReplay range : fates.judge(all).ranges()) {
+            for (RangeReplay range : fates.judge(all, undecided).ranges()) {
                 if (!fates.histories
                         .beheaded(range.saved, range.reader.committedFrom())
                         .isEmpty()) {

@@ -255,6 +255,18 @@ final class RangeReplay {
         return System.currentTimeMillis() - Math.min(latestTimestamp, saved.timeMs()) > ms;
     }
 
+    /** Whether a transaction that was open at the cut has yet to meet its marker. */
+    boolean awaitsMarker() {
+        return !crossed.isEmpty();
+    }
+
+    /** Whether a record that took effect may still turn up. A retry or a copy can lie anywhere in the writer's log. */
+    boolean awaitsRecords() {
+        return awaitsMarker()
+                || byOffset.values().stream()
+                        .anyMatch(lost -> lost.tookEffect && lost.fate != Fate.KEPT && lost.fate != Fate.REPLAYED);
+    }
+
     boolean hasDoubts() {
         return byOffset.values().stream().anyMatch(lost -> lost.fate == Fate.DOUBTFUL);
     }

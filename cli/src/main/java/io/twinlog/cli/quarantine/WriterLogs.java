@@ -19,6 +19,7 @@ import java.util.UUID;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.Config;
@@ -39,6 +40,9 @@ import org.jspecify.annotations.Nullable;
 final class WriterLogs implements AutoCloseable {
     private static final Duration READ_LIMIT = Duration.ofSeconds(90);
     private static final Duration RETRY_PAUSE = Duration.ofMillis(200);
+
+    /** The markers that a failover writes lie just beyond its cuts, and are often all that is wanted. */
+    private static final int FIRST_READ_BYTES = 32 << 10;
 
     private final Remote writer;
     private final Admin admin;
@@ -177,20 +181,31 @@ final class WriterLogs implements AutoCloseable {
             Map<TopicPartition, Long> starts,
             Map<TopicPartition, Extent> logs,
             BiConsumer<TopicPartition, RecordBatch> take) {
+        scan(starts, logs, partition -> true, take);
+    }
+
+    /** @param wanted asked before each fetch; a partition is read no further once it says no */
+    void scan(
+            Map<TopicPartition, Long> starts,
+            Map<TopicPartition, Extent> logs,
+            Predicate<TopicPartition> wanted,
+            BiConsumer<TopicPartition, RecordBatch> take) {
         Map<TopicPartition, Long> open = new HashMap<>(starts);
         Map<TopicPartition, Extent> now = logs;
         long progressAt = System.nanoTime();
-        while (true) {
+        for (int bytes = FIRST_READ_BYTES; ; bytes = Integer.MAX_VALUE) {
             now.forEach((partition, log) -> open.computeIfPresent(partition, (same, at) -> Math.max(at, log.start())));
             open.entrySet()
                     .removeIf(at -> at.getValue()
                             >= Objects.requireNonNull(logs.get(at.getKey())).end());
+            open.keySet().removeIf(wanted.negate());
             if (open.isEmpty()) {
                 return;
             }
             Map<TopicPartition, Long> before = Map.copyOf(open);
             fetch(
                     before,
+                    bytes,
                     (partition, records) -> records.batches().forEach(batch -> {
                         if (batch.baseOffset()
                                 < Objects.requireNonNull(logs.get(partition)).end()) {
@@ -211,7 +226,7 @@ final class WriterLogs implements AutoCloseable {
         }
     }
 
-    private void fetch(Map<TopicPartition, Long> positions, BiConsumer<TopicPartition, MemoryRecords> take) {
+    private void fetch(Map<TopicPartition, Long> positions, int mostBytes, BiConsumer<TopicPartition, MemoryRecords> take) {
         Side side = leaders != null ? leaders : new Side("the writer", writer);
         leaders = side;
         Map<Endpoint, Map<TopicPartition, Long>> byLeader = new HashMap<>();
@@ -222,7 +237,7 @@ final class WriterLogs implements AutoCloseable {
                 List.copyOf(byLeader.entrySet()),
                 led -> {
                     try {
-                        return side.fetch(led.getKey(), led.getValue());
+                        return side.fetch(led.getKey(), led.getValue(), mostBytes);
                     } catch (NoAnswer moved) {
                         return Map.<TopicPartition, MemoryRecords>of();
                     }

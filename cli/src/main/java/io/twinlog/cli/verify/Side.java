@@ -172,12 +172,16 @@ public final class Side {
     Map<TopicPartition, MemoryRecords> fetch(Endpoint leader, List<Comparison> wanted) {
         Map<TopicPartition, Long> positions = new LinkedHashMap<>();
         wanted.forEach(one -> positions.put(one.partition, one.position()));
-        return fetch(leader, positions);
+        return fetch(leader, positions, FETCH_BYTES);
     }
 
-    /** The next batches of each partition, as stored. Partitions that the leader cannot serve now are left out. */
-    public Map<TopicPartition, MemoryRecords> fetch(Endpoint leader, Map<TopicPartition, Long> wanted) {
-        int share = Math.max(SMALLEST_SHARE_BYTES, FETCH_BYTES / wanted.size());
+    /**
+     * The next batches of each partition, as stored. Partitions that the leader cannot serve now are left out.
+     *
+     * @param mostBytes of one partition. Only the answer's first batch may be larger
+     */
+    public Map<TopicPartition, MemoryRecords> fetch(Endpoint leader, Map<TopicPartition, Long> wanted, int mostBytes) {
+        int share = Math.min(mostBytes, Math.max(SMALLEST_SHARE_BYTES, FETCH_BYTES / wanted.size()));
         Map<TopicPartition, FetchRequest.PartitionData> request = new LinkedHashMap<>();
         wanted.forEach((partition, position) -> request.put(
                 partition, new FetchRequest.PartitionData(topicId(partition), position, -1, share, Optional.empty())));

@@ -145,7 +145,7 @@ final class ModelLog {
         batches.remove(index);
     }
 
-    private RangeReplay judge(Range range) {
+    RangeReplay judge(Range range) {
         RangeReplay judged = new RangeReplay(range.reader());
         judged.readFrom(range.saved().range().suffixStart());
         batches.forEach(batch -> batch.batches().forEach(judged::read));

@@ -36,6 +36,18 @@ class RangeReplayTest {
     }
 
     @Test
+    void theWritersLogIsNeededOnlyUntilNoCountCanChange() {
+        ModelLog log = new ModelLog(false);
+        log.begin(TIME, "open");
+        log.send(NOBODY, 0, 0, TIME, "a");
+        ModelLog.Range suffix = log.failOver(0);
+        assertThat(log.judge(suffix).awaitsRecords()).isTrue();
+
+        log.replay(suffix, true);
+        assertThat(log.judge(suffix).awaitsRecords()).isFalse();
+    }
+
+    @Test
     void otherRecordsThatOnceHadTheSameOffsetsAreNoCopies() {
         ModelLog log = new ModelLog(false);
         log.send(NOBODY, 0, 0, TIME, "a");
