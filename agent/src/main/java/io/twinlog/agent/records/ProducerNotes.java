@@ -3,6 +3,7 @@ package io.twinlog.agent.records;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LoadedTransactions;
 import io.twinlog.agent.call.Access;
+import io.twinlog.agent.call.SharedWork;
 import io.twinlog.core.Call;
 import io.twinlog.core.Futures;
 import io.twinlog.core.NoAnswer;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
@@ -40,6 +42,10 @@ public final class ProducerNotes {
     private final Journal journal;
     private final Testimonies testimonies;
     private final JournalSection<Producers> notes;
+
+    /** Every broker asks every other, and each pass reads the journal. */
+    private final SharedWork<Link> noting =
+            new SharedWork<>(links -> links.stream().distinct().forEach(this::noteNow));
 
     private final Object gathering = new Object();
     private @Nullable Gathered gathered;
@@ -85,19 +91,26 @@ public final class ProducerNotes {
     }
 
     /** Blocks until each coordinator that this broker leads has a note. The first note of a generation stands. */
-    public synchronized void note(Link link) {
-        if (!applies(link) && !leavesDeposed(link)) {
-            return;
+    public void note(Link link) {
+        if (applies(link) || leavesDeposed(link)) {
+            noting.run(link);
         }
+    }
+
+    private void noteNow(Link link) {
         testimonies.give(link);
         Set<Integer> noted = of(link).stream().map(Producers::coordinator).collect(Collectors.toSet());
-        coordinators().forEach((index, partition) -> {
-            if (partition.leader == broker.brokerId() && !noted.contains(index)) {
-                var note =
-                        new Producers(link.name(), link.generation(), index, producers(link, index, partition), true);
-                journal.put(key(note), note);
-            }
-        });
+        Futures.await(Futures.all(coordinators().entrySet().stream()
+                .filter(led -> led.getValue().leader == broker.brokerId() && !noted.contains(led.getKey()))
+                .map(led -> CompletableFuture.runAsync(
+                        () -> put(link, led.getKey(), led.getValue()),
+                        broker.threads().workers()))
+                .toList()));
+    }
+
+    private void put(Link link, int index, PartitionRegistration partition) {
+        var note = new Producers(link.name(), link.generation(), index, producers(link, index, partition), true);
+        journal.put(key(note), note);
     }
 
     /** Blocks. By producer ID, the epoch of the records that its coordinator committed last. */
