@@ -1,19 +1,18 @@
 package io.twinlog.agent.records;
 
 import io.twinlog.core.NoAnswer;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.UUID;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
-import java.util.function.Supplier;
 
 /**
  * Keeps an append that its sender gave up from landing after the retry. Compaction would keep the late copy, and remove
  * the one whose offset the sender was told.
  */
 final class AppendFence {
-    private final Map<UUID, AtomicLong> latest = new ConcurrentHashMap<>();
+    private final Map<UUID, Long> latest = new HashMap<>();
 
     /** @param failures how often the sender had given up before */
     record Turn(UUID sender, long failures, int leaderEpoch) {}
@@ -35,15 +34,14 @@ final class AppendFence {
         }
     }
 
-    /** On the leader. The retry of an append for an earlier leader epoch may have gone to another broker. */
-    <T> T admit(Turn turn, int leaderEpoch, Supplier<T> append) {
-        AtomicLong seen = latest.computeIfAbsent(turn.sender(), first -> new AtomicLong());
-        synchronized (seen) {
-            if (turn.leaderEpoch() < leaderEpoch || turn.failures() < seen.get()) {
-                throw new NoAnswer("the append may have been overtaken by its retry");
-            }
-            seen.set(turn.failures());
-            return append.get();
+    /**
+     * On the leader, for one thread at a time, in the order of the appends. The retry of an append for an earlier leader epoch may have
+     * gone to another broker.
+     */
+    void admit(Turn turn, int leaderEpoch) {
+        if (turn.leaderEpoch() < leaderEpoch || turn.failures() < latest.getOrDefault(turn.sender(), 0L)) {
+            throw new NoAnswer("the append may have been overtaken by its retry");
         }
+        latest.put(turn.sender(), turn.failures());
     }
 }

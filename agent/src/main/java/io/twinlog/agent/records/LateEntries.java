@@ -2,6 +2,7 @@ package io.twinlog.agent.records;
 
 import io.twinlog.agent.log.Batches;
 import io.twinlog.agent.records.LogCalls.Entry;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,11 +28,12 @@ final class LateEntries {
                         from,
                         log.get().logEndOffset(),
                         batch -> batch.forEach(record -> written.put(Utils.utf8(record.key()), record.offset()))));
-        return entries.stream()
-                .map(entry -> {
-                    Long from = entry.unlessWrittenFrom();
-                    return from != null && written.getOrDefault(entry.key(), -1L) >= from ? VOID : entry;
-                })
-                .toList();
+        List<Entry> kept = new ArrayList<>();
+        for (Entry entry : entries) {
+            Long from = entry.unlessWrittenFrom();
+            kept.add(from != null && written.getOrDefault(entry.key(), -1L) >= from ? VOID : entry);
+            written.put(kept.get(kept.size() - 1).key(), Long.MAX_VALUE);
+        }
+        return kept;
     }
 }

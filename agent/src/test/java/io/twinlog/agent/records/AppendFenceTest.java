@@ -57,7 +57,8 @@ class AppendFenceTest {
 
     private boolean lands(Turn turn, int leaderEpoch) {
         try {
-            return fence.admit(turn, leaderEpoch, () -> true);
+            fence.admit(turn, leaderEpoch);
+            return true;
         } catch (NoAnswer refused) {
             return false;
         }

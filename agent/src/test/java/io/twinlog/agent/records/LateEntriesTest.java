@@ -30,6 +30,15 @@ class LateEntriesTest extends WithLog {
                 .containsExactly("replayed", "new");
     }
 
+    @Test
+    void ofTwoThatShareAnAppendTheFirstStands() {
+        Entry entry = new Entry("range", new byte[1], 0L);
+
+        assertThat(LateEntries.voided(List.of(entry, entry), () -> log))
+                .extracting(Entry::key)
+                .containsExactly("range", "void");
+    }
+
     private void append(String key, byte[] value) {
         log.appendAsFollower(
                 MemoryRecords.withRecords(
