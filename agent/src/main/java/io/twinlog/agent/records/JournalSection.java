@@ -81,7 +81,7 @@ final class JournalSection<T> {
         forgetIfRested();
         if (tail == null || !topic.exists()) {
             values.clear();
-            tail = new LogTail(broker, topic.name(), 0);
+            tail = new LogTail(broker, topic.name(), 0, prefix);
         }
         LogTail reading = tail;
         // A read that fails leaves no trace.

@@ -369,7 +369,7 @@ final class QuarantineStore implements Quarantine {
     }
 
     private Optional<Record> stored(int partition, long offset) {
-        var call = new LogCalls.ReadLog(pieces.name(), partition, offset, -1, 0, true);
+        var call = new LogCalls.ReadLog(pieces.name(), partition, offset, -1, 0, true, null);
         LogCalls.LogBytes read = OwnTopic.retrying(() -> {
             Address leader = LogCalls.leaderOf(broker, pieces.name(), partition);
             // A call to itself would encode and decode the piece twice more.
