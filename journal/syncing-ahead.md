@@ -31,6 +31,22 @@ only where it is still the same object, under the log's lock, and syncs the rest
 
 Linux reports a failed write to one sync only. So an early sync that fails takes the disk offline, as Kafka's would. Ignoring it would let the failover's sync succeed.
 
+## Measured
+
+On one idle machine of 32 cores, with all six brokers on one ext4 disk, old and new in turn:
+`bench/flips reference-wide mode=sync partitions=750 rate_mb_s=40 records_per_s=4000 warmup_s=20 steady_s=12 steps=failover-late`.
+Its kernel writes dirty pages back only after 600 s, so each broker of the old build had about 1.3 GB to sync. Every promise held.
+
+| Three runs each | Before | After |
+|---|---|---|
+| The `sync` step, ms | 4,776; 536; 355 | 62; 57; 58 |
+| From the order to the opening, ms | 7,221; 901; 1,720 | 396; 403; 392 |
+| The last partition's first write, ms | 8,284; 2,196; 3,292 | 1,727; 1,582; 1,614 |
+| A write's p99 in steady running, ms | 297; 193; 236 | 193; 199; 182 |
+
+The first old run also waited for its host's processors, so it is no fair sample. Forcing cost the writes nothing that shows on this disk, which is fast. A slow cloud disk was not tried.
+The two halves were not timed apart here. The spike was the sync on silence alone, and the model the steady writing alone.
+
 ## Left
 
 A broker that leads no copy hears no silence, and begins at the order. One slow follower still holds up the opening.
