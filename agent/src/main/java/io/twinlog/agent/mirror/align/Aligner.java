@@ -4,6 +4,7 @@ import static io.twinlog.agent.mirror.align.Attempts.orPostpone;
 
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Coverage;
+import io.twinlog.agent.broker.Quarantine;
 import io.twinlog.agent.log.CleanerReach;
 import io.twinlog.agent.log.InheritedGaps;
 import io.twinlog.agent.log.Logs;
@@ -57,6 +58,9 @@ public final class Aligner {
     private final Truncator truncator;
     private final LastReplica lastReplica;
 
+    /** The copies that are compared and changed together, and so wait for each other. */
+    private record Batch(int source, boolean awaitsNotes) {}
+
     public Aligner(Broker broker, LinkMirror owner, Refills refills, Executor repairs, Executor saves) {
         this.broker = broker;
         this.owner = owner;
@@ -71,7 +75,7 @@ public final class Aligner {
     public void align(Link link, List<Attempt> claimed, Supplier<Sources> metadata) {
         orPostpone(claimed, () -> {
             Sources sources = metadata.get();
-            Map<Integer, Map<Attempt, Sources.Route>> byBroker = new HashMap<>();
+            Map<Batch, Map<Attempt, Sources.Route>> batches = new HashMap<>();
             for (Attempt attempt : claimed) {
                 orPostpone(List.of(attempt), () -> {
                     Copy copy = attempt.copy();
@@ -79,11 +83,11 @@ public final class Aligner {
                     if (copy.shadow == null && EpochBands.bandOf(route.sourceEpoch()) > link.generation()) {
                         throw new NoAnswer("the other cluster is past generation " + link.generation());
                     }
-                    byBroker.computeIfAbsent(route.leader(), leader -> new LinkedHashMap<>())
+                    batches.computeIfAbsent(new Batch(route.leader(), awaitsNotes(link, copy)), first -> new LinkedHashMap<>())
                             .put(attempt, route);
                 });
             }
-            for (Map<Attempt, Sources.Route> routes : byBroker.values()) {
+            for (Map<Attempt, Sources.Route> routes : batches.values()) {
                 orPostpone(
                         routes.keySet(),
                         () -> broker.threads()
@@ -91,6 +95,11 @@ public final class Aligner {
                                 .execute(() -> orPostpone(routes.keySet(), () -> align(link, sources, routes))));
             }
         });
+    }
+
+    /** An old writer's log that ends in a transaction is saved only once every coordinator has noted its commits. */
+    private boolean awaitsNotes(Link link, Copy copy) {
+        return copy.shadow == null && broker.service(Quarantine.class).mayHoldLostCommit(link, copy.leader.log());
     }
 
     private void align(Link link, Sources sources, Map<Attempt, Sources.Route> attempts) {
