@@ -6,6 +6,7 @@ import io.twinlog.client.Endpoint;
 import io.twinlog.core.NoAnswer;
 import io.twinlog.core.call.Address;
 import io.twinlog.core.link.Internal;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -134,7 +135,11 @@ final class OwnTopic {
 
     /** Rides out a change of leader. */
     static <T> T retrying(Supplier<T> work) {
-        long deadline = System.nanoTime() + LogCalls.TIMEOUT.toNanos();
+        return retrying(LogCalls.TIMEOUT, work);
+    }
+
+    static <T> T retrying(Duration patience, Supplier<T> work) {
+        long deadline = System.nanoTime() + patience.toNanos();
         while (true) {
             try {
                 return work.get();

@@ -15,6 +15,7 @@ import io.twinlog.core.link.Change;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkVersion;
 import io.twinlog.core.link.Phase;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -37,6 +38,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ProducerNotes {
     static final String KEY = "producers/";
+
+    /** Coordinators load anew as a rejoin begins. A failed save counts as a fault, and is repeated only seconds later. */
+    private static final Duration PATIENCE = Duration.ofSeconds(3);
 
     private final Broker broker;
     private final Journal journal;
@@ -115,6 +119,18 @@ public final class ProducerNotes {
 
     /** Blocks. By producer ID, the epoch of the records that its coordinator committed last. */
     Map<Long, Integer> committedEpochs(Link link) {
+        return OwnTopic.retrying(PATIENCE, () -> gatherOnce(latest(link)));
+    }
+
+    /** The new writer arms this cluster just as its rejoin begins, and brokers refuse a call for the version before. */
+    private Link latest(Link link) {
+        Link now = broker.view().link(link.name());
+        return now != null && now.spec().id().equals(link.spec().id()) && now.generation() == link.generation()
+                ? now
+                : link;
+    }
+
+    private Map<Long, Integer> gatherOnce(Link link) {
         // Hundreds of partitions want them at once, and each request holds a thread of every coordinator's broker.
         synchronized (gathering) {
             Gathered last = gathered;
