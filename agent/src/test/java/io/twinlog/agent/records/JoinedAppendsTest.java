@@ -40,7 +40,8 @@ class JoinedAppendsTest extends WithLog {
         assertThat(keys).hasSize(2 * (BROKERS - 1));
         assertThat(told)
                 .hasSize(BROKERS - 1)
-                .allSatisfy((broker, first) -> assertThat(first).isCompletedWithValue((long) keys.indexOf(broker + "a")));
+                .allSatisfy(
+                        (broker, first) -> assertThat(first).isCompletedWithValue((long) keys.indexOf(broker + "a")));
     }
 
     private void send(int broker) {

@@ -32,7 +32,9 @@ class KeyedBatchesTest extends WithLog {
     private List<String> keys(int searchedBytes, int enoughBytes) throws IOException {
         byte[] answer =
                 KeyedBatches.of(log.read(0, searchedBytes, FetchIsolation.LOG_END, true).records, "held/", enoughBytes);
-        return Utils.toList(MemoryRecords.readableRecords(ByteBuffer.wrap(answer)).records()).stream()
+        return Utils.toList(
+                        MemoryRecords.readableRecords(ByteBuffer.wrap(answer)).records())
+                .stream()
                 .map(record -> Utils.utf8(record.key()))
                 .toList();
     }

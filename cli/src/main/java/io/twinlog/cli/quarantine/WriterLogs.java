@@ -226,7 +226,8 @@ final class WriterLogs implements AutoCloseable {
         }
     }
 
-    private void fetch(Map<TopicPartition, Long> positions, int mostBytes, BiConsumer<TopicPartition, MemoryRecords> take) {
+    private void fetch(
+            Map<TopicPartition, Long> positions, int mostBytes, BiConsumer<TopicPartition, MemoryRecords> take) {
         Side side = leaders != null ? leaders : new Side("the writer", writer);
         leaders = side;
         Map<Endpoint, Map<TopicPartition, Long>> byLeader = new HashMap<>();

@@ -83,7 +83,8 @@ public final class Aligner {
                     if (copy.shadow == null && EpochBands.bandOf(route.sourceEpoch()) > link.generation()) {
                         throw new NoAnswer("the other cluster is past generation " + link.generation());
                     }
-                    batches.computeIfAbsent(new Batch(route.leader(), awaitsNotes(link, copy)), first -> new LinkedHashMap<>())
+                    batches.computeIfAbsent(
+                                    new Batch(route.leader(), awaitsNotes(link, copy)), first -> new LinkedHashMap<>())
                             .put(attempt, route);
                 });
             }
