@@ -64,7 +64,11 @@ def flip_and_die(p, line, topic, hidden):
         begin(p, topic, "new", False).commit_transaction(60)
         begin(p, topic, "left", False)
         due.add("new")
-    need(p.command("status", p.east)["phase"].lower() == "rejoining", "inconclusive: the old writer has rejoined")
+    status = p.command("status", p.east)
+    need(status["phase"].lower() == "rejoining", "inconclusive: the old writer has rejoined")
+    need(status["promotable"], f"with {topic}, the old writer is not called promotable")
+    problems = p.command("status", p.west)["problems"]
+    need(all(each["code"] != "unarmed" for each in problems), f"with {topic}, the new writer says {problems}")
 
     p.act("kill", "west")
     line.hidden = frozenset()

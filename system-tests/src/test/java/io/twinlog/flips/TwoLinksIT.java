@@ -127,10 +127,8 @@ class TwoLinksIT {
     }
 
     private static void awaitPromotable(Sandbox sandbox, String link, String cluster) {
-        soon().until(() -> sandbox.run(cluster, "status", "--link", link)
-                .json()
-                .path("promotable")
-                .asBoolean());
+        soon().until(() -> Sandbox.follows(sandbox.run(cluster, "status", "--link", link)
+                .json()));
     }
 
     private static KafkaProducer<String, String> producer(Sandbox sandbox, String bootstrap, String id) {

@@ -537,10 +537,8 @@ class ConsumersIT {
     }
 
     private void switchOver(String cluster) {
-        soon().until(() -> sandbox.run(cluster, "status", "--link", Sandbox.LINK)
-                .json()
-                .path("promotable")
-                .asBoolean());
+        soon().until(() -> Sandbox.follows(sandbox.run(cluster, "status", "--link", Sandbox.LINK)
+                .json()));
         sandbox.twinlog(cluster, "switchover", "--link", Sandbox.LINK);
     }
 

@@ -153,14 +153,10 @@ class AwkwardTopicsIT {
         assertThat(west.twinlog("link", "describe", "--link", "solo").findValuesAsText("throttle_bytes_per_second"))
                 .containsExactly("1000000");
         eventually()
-                .until(() -> west.twinlog("status", "--link", "solo")
-                        .path("promotable")
-                        .asBoolean());
+                .until(() -> Sandbox.follows(west.twinlog("status", "--link", "solo")));
         west.twinlog("switchover", "--link", "solo");
         eventually()
-                .until(() -> east.twinlog("status", "--link", "solo")
-                        .path("promotable")
-                        .asBoolean());
+                .until(() -> Sandbox.follows(east.twinlog("status", "--link", "solo")));
         west.twinlog("link", "delete", "--link", "solo");
 
         east.twinlog("link", "alter", "--topics", "pay.*|none");

@@ -256,9 +256,7 @@ class GuardsIT {
 
     private static void awaitPromotable(String cluster, String link) {
         await().atMost(LIMIT)
-                .until(() -> sandbox.twinlog(cluster, "status", "--link", link)
-                        .path("promotable")
-                        .asBoolean());
+                .until(() -> Sandbox.follows(sandbox.twinlog(cluster, "status", "--link", link)));
     }
 
     private static List<String> topics() {

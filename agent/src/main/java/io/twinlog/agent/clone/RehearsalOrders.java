@@ -1,5 +1,6 @@
 package io.twinlog.agent.clone;
 
+import io.twinlog.core.link.Phase;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.History;
 import io.twinlog.agent.call.Access;
@@ -91,6 +92,9 @@ final class RehearsalOrders {
         if (!status.promotable()) {
             throw new Refusal(
                     "This standby could not be promoted now, so there is nothing to rehearse; see 'twinlog check'.");
+        }
+        if (status.phase() != Phase.FOLLOWING) {
+            throw new Refusal("This standby is still rejoining after a switchover; wait until 'twinlog check' passes.");
         }
         long nowMs = clock.wallMillis();
         String id = CloneFolder.time(nowMs).replaceAll("[-:]", "");

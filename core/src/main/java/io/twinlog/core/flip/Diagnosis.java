@@ -58,7 +58,7 @@ final class Diagnosis {
         Renewals renewals = standby ? contacts.renewals() : null;
         return new Steps.ProtocolView(
                 link,
-                link.state().promotable()
+                link.state().standsReady()
                         && !closed
                         && Generations.allowFailover(link.generation())
                         && !contacts.controllerLine.fails(),
@@ -99,7 +99,9 @@ final class Diagnosis {
                     !state.mayFailOver() || !contacts.peerLine.fails(),
                     state.whole()
                             ? "This standby is taking in a change of the link."
-                            : "This cluster has handed over, and has yet to rejoin.",
+                            : state.standsReady()
+                                    ? "This cluster has handed over. A failover works, but a switchover must wait until it has rejoined."
+                                    : "This cluster has handed over, and has yet to rejoin.",
                     "Wait for that, and resume the link if it is paused. If the writer is lost, fail over here."));
         }
     }
@@ -146,7 +148,7 @@ final class Diagnosis {
                 }
             }
             case WRITING -> {
-                if (!contacts.peerLacksLink() && (!armed || contacts.peerIs(peer -> !peer.promotable()))) {
+                if (!contacts.peerLacksLink() && (!armed || contacts.peerIs(peer -> !peer.standsReady()))) {
                     blocking(
                             "unarmed",
                             "The other cluster cannot be promoted yet.",

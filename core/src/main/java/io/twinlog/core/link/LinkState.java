@@ -134,6 +134,11 @@ public record LinkState(
         return phase == Phase.FOLLOWING && arming == Arming.ARMED;
     }
 
+    /** Whether it holds a recovery point, or needs none since it is level from its handover. It may not follow yet. */
+    public boolean standsReady() {
+        return promotable() || (turnsRound() && !takingBack() && arming == Arming.ARMED);
+    }
+
     /** Whether a failover here needs no operator's word as far as this state goes. A rejoin need not have ended. */
     public boolean mayFailOver() {
         return promotable() || (arming == Arming.ARMED && change == null && (whole || justHandedOver()));

@@ -1,5 +1,6 @@
 package io.twinlog.lab.drill;
 
+import io.twinlog.lab.sandbox.Sandbox;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.twinlog.core.Refusal;
 import io.twinlog.lab.drill.load.Bootstraps;
@@ -86,7 +87,7 @@ final class Operator {
     }
 
     private boolean ready(JsonNode status) {
-        return status.path("promotable").asBoolean()
+        return Sandbox.follows(status)
                 && (!layout.profile().sync()
                         || status.path("protection").asText().equals("zero-loss"));
     }

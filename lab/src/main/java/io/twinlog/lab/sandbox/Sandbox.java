@@ -225,7 +225,13 @@ public final class Sandbox implements AutoCloseable {
     }
 
     public void awaitPromotable(String cluster) {
-        awaitStatus(cluster, "promotable", status -> status.path("promotable").asBoolean());
+        awaitStatus(cluster, "promotable", Sandbox::follows);
+    }
+
+    /** Whether a standby's status shows it promotable, and done with the rejoin that follows a switchover. */
+    public static boolean follows(JsonNode status) {
+        return status.path("promotable").asBoolean()
+                && status.path("phase").asText().equalsIgnoreCase("following");
     }
 
     /** Waits until a failover to the cluster would need no flag. A synchronous link begins degraded. */
@@ -233,7 +239,7 @@ public final class Sandbox implements AutoCloseable {
         awaitStatus(
                 cluster,
                 "promotable with no flag",
-                status -> status.path("promotable").asBoolean() && !status.hasNonNull("doubt"));
+                status -> follows(status) && !status.hasNonNull("doubt"));
     }
 
     private void awaitStatus(String cluster, String what, Predicate<JsonNode> wanted) {
