@@ -13,3 +13,11 @@ Each was changed by the author of the change that it tests, and needs a second r
 | `SimBroker`, `SimReceipts` | Any late log called `Driver#late` | A stuck one does. A silent standby goes through `Driver#stalled` and the round of `Hearing` |
 
 No other test paused or killed one of several brokers to make a link degrade. Those that do it to a standby of one broker lose the whole standby.
+
+## Level by ends
+
+| Test | Was | Is |
+|---|---|---|
+| `links/records_deleted_while_degraded.py` | The standby must not be level while a copy has deleted records. The line healed before the failover | It must be level, and the writer dies before the line heals. So the failover must delete records that the copy still shows, which the old form never asked |
+| `Sandbox#awaitPromotable` and `awaitProtected`, the drill's `Operator`, the cases' `settle`, and waits in four classes | They waited for `promotable` | They also wait for the phase `following`, which that used to imply |
+| `flips/failover_after_a_switchover.py` | | It also demands `promotable` during the rejoin, and no `unarmed` on the new writer |

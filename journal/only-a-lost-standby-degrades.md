@@ -64,3 +64,5 @@ So the controller takes the broker out of the copies' ISRs alone, by the same st
 2. A standby of two brokers has no two watchers. One death used to cost it 1 s and its protection, and now costs up to 10 s.
 3. If one broker of the standby leads every copy and shadow, its loss looks like the standby's, and degrades the link after 1 s.
 4. A line that is cut for only some of the writer's brokers costs their partitions 10 s.
+5. A broker that is slow, but answers, slows its partitions for as long as it is. [A design](round-a-gray-broker.md) goes round it.
+6. `Width` still doubles the lanes whether or not that helped. Writers at 2 GB/s had a median of 11. Strain that comes and goes looks like help, so a rule needs a measurement on a lossy line first.

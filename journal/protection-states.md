@@ -42,7 +42,7 @@ coordinators, and its shadows may lack them. It is now a doubt.
 ## Left to do
 
 1. The seconds after a switchover are [lossless now](stale-shadows.md), unless it aborted transactions.
-2. **Levelling goes by `KeptUntil`,** twice, and `ReconcileTopics`. So a stalled recovery point prolongs a degraded period. Taking each log's local mark would not wait for it.
+2. [Mended in 0.6.0](level-by-ends.md), with the next. **Levelling goes by `KeptUntil`,** twice, and `ReconcileTopics`. So a stalled recovery point prolongs a degraded period. Taking each log's local mark would not wait for it.
    That costs time and no right answer. The standby's offsets, log starts and readers follow the point too, so they would need their own proof first.
 3. At 2 x 48 and 600 MB/s levelling took 19 to 28 s for that reason. A lossless promotion reads shadows and logs to their ends, so replicated ends would do for all but a `DeleteRecords` from the degraded period. The standby cannot tell that from retention.
 4. The pause between returns is in the driver's memory, so a new driver starts at none.

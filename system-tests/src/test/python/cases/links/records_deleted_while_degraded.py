@@ -1,14 +1,12 @@
 """Records are deleted while the link is paused. It is resumed while one broker of the standby cannot reach the writer. The
-standby must not be level until it has deleted them too."""
-
-import time
+standby becomes level although that broker's copy never hears of the deletion, and a lossless failover must delete them too."""
 
 from confluent_kafka import TopicPartition
 from confluent_kafka.admin import NewTopic
 
 from deleting import plain_failover
 from lib import admin, create_topic, main, named, need, pair, read, until, write
-from synchronous import await_zero_loss, protection
+from synchronous import await_zero_loss
 
 CARDS = named("card", 0, 100)
 CUT_OFF = 202
@@ -29,16 +27,10 @@ def check():
         need(deleted.result(30).low_watermark == 50, "inconclusive: the deletion was not confirmed")
         p.act("isolate", f"west/{CUT_OFF}")
         p.command("link resume", p.east)
-        time.sleep(10)
-        shown = len(read(p.west, "cards", index))
-        need(
-            protection(p, p.west) != "zero-loss" or shown == 50,
-            f"the standby is level with {shown - 50} deleted records",
-        )
-
-        p.act("heal", f"west/{CUT_OFF}")
         await_zero_loss(p)
         p.act("kill", "east")
+        p.act("heal", f"west/{CUT_OFF}")
+        need(read(p.west, "cards", index) == CARDS, "inconclusive: the copy has heard of the deletion")
         need(plain_failover(p.west), "inconclusive: the failover is not lossless")
         need(read(p.west, "cards", index) == CARDS[50:], "a lossless failover brought deleted records back")
         return "the deletion stands"

@@ -1,5 +1,7 @@
 package io.twinlog.agent.point;
 
+import io.twinlog.core.link.Positions;
+import io.twinlog.core.beat.LevelStarts;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Coverage;
 import io.twinlog.agent.broker.Health;
@@ -77,6 +79,11 @@ final class StandbyPoints {
                         Steps.AdoptFinalPoint.class,
                         Access.NODE,
                         (call, caller) -> step(call.link(), each -> each.points.adopt(call.point(), call.reached())));
+        broker.calls()
+                .serveOnDriverAsync(
+                        LevelStarts.ReachEnds.class,
+                        Access.NODE,
+                        (call, caller) -> step(call.link(), each -> reachEnds(each, call.link())));
         broker.calls()
                 .serveOnDriverAsync(
                         KeptUntil.AskKeptUntil.class,
@@ -178,7 +185,7 @@ final class StandbyPoints {
                 .orTimeout(STEP_LIMIT.toNanos(), TimeUnit.NANOSECONDS));
     }
 
-    private CompletableFuture<Done> step(LinkVersion at, Function<Following, CompletableFuture<Done>> action)
+    private <T> CompletableFuture<T> step(LinkVersion at, Function<Following, CompletableFuture<T>> action)
             throws InterruptedException {
         Link link = broker.awaitLink(at);
         return CompletableFuture.supplyAsync(
@@ -203,6 +210,24 @@ final class StandbyPoints {
                 () -> first.completeExceptionally(
                         new NoAnswer("there is no usable recovery point yet: " + obstacle(follower))));
         return first;
+    }
+
+    private CompletableFuture<LevelStarts> reachEnds(Following each, LinkVersion at) {
+        CompletableFuture<Positions> starts = each.beats.reachEnds(at.version());
+        loop.schedule(STEP_LIMIT, () -> {
+            Set<PartitionId> behind = each.beats.shortOfEnds();
+            starts.completeExceptionally(new NoAnswer(
+                    behind.isEmpty()
+                            ? "the writer has not said where its logs end"
+                            : "it may lack records of " + each.points.describe(behind)));
+        });
+        return starts.thenApply(reached -> {
+            // Even a lossless failover would keep them closed.
+            if (broker.service(Mirror.class).copiesAddedTopic(each.last)) {
+                throw new NoAnswer("added topics have yet to join the recovery point");
+            }
+            return new LevelStarts(each.last.generation(), reached);
+        });
     }
 
     private static String obstacle(PointFollower follower) {

@@ -101,6 +101,8 @@ public final class BeatFollower {
     private final Set<Integer> nearlyFull = new HashSet<>();
     private final CompletableFuture<Done> established = new CompletableFuture<>();
 
+    private @Nullable EndsToReach ends;
+    private long endsVersion;
     private long copiedRows;
     private long askedNanos;
     private boolean askScheduled;
@@ -159,6 +161,20 @@ public final class BeatFollower {
     public @Nullable Long keptUntilNanos() {
         long until = causes.keptUntil(commitsUntil());
         return until < 0 ? null : startNanos + until;
+    }
+
+    /** See {@link LevelStarts.ReachEnds}. It gives the writer's starts. */
+    public CompletableFuture<Positions> reachEnds(long linkVersion) {
+        if (ends == null || endsVersion != linkVersion) {
+            ends = new EndsToReach(now());
+            endsVersion = linkVersion;
+        }
+        return ends.reached.copy();
+    }
+
+    /** The copies for which that waits. */
+    public Set<PartitionId> shortOfEnds() {
+        return ends == null ? Set.of() : ends.behind();
     }
 
     /** See {@link KeptUntil#startsAgeMs}. */
@@ -258,6 +274,7 @@ public final class BeatFollower {
         if (link == null || causes.tracks.latestNanos() < 0) {
             return;
         }
+        lookAtEnds(link);
         long until = causes.protectedUntil(commitsUntil());
         untold |= causes.offsets.release(until);
         store(link, until);
@@ -268,12 +285,27 @@ public final class BeatFollower {
         if (!early.isEmpty()) {
             around.deletedEarly(early);
         }
-        boolean busy = untold || !causes.isAtRest() || !causes.starts.safe().isEmpty();
+        boolean busy = untold || ends != null || !causes.isAtRest() || !causes.starts.safe().isEmpty();
         long due = askedNanos + (busy ? paced(BUSY_ASK, copiedRows) : IDLE_ASK).toNanos() - now();
         if (!askScheduled && (busy || due <= 0)) {
             askScheduled = true;
             standby.loop().schedule(Duration.ofNanos(Math.max(0, due)), this::askCopies);
         }
+    }
+
+    private void lookAtEnds(Link link) {
+        if (link.state().version() > endsVersion) {
+            ends = null;
+        }
+        if (ends != null) {
+            Layout layout = standby.layout();
+            ends.look(causes.tracks, partition -> leaderIn(layout, partition));
+        }
+    }
+
+    private static int leaderIn(Layout layout, PartitionId partition) {
+        Layout.Leader leader = layout.leader(partition);
+        return leader == null ? -1 : leader.broker();
     }
 
     /** Each broker is asked by itself, so that a silent one delays only what it leads. */
@@ -288,8 +320,7 @@ public final class BeatFollower {
         Layout layout = standby.layout();
         Map<Integer, Map<PartitionId, Position>> starts = new HashMap<>();
         causes.starts.safe().forEach((partition, start) -> {
-            Layout.Leader leader = layout.leader(partition);
-            starts.computeIfAbsent(leader == null ? -1 : leader.broker(), broker -> new HashMap<>())
+            starts.computeIfAbsent(leaderIn(layout, partition), broker -> new HashMap<>())
                     .put(partition, new Position(start, -1));
         });
         long kept = causes.keptUntil(commitsUntil());
@@ -312,14 +343,16 @@ public final class BeatFollower {
     }
 
     private void ask(int broker, Safe safe) {
+        long asked = now();
+        Long after = ends != null && ends.lacksReport(broker) ? null : numbers.get(broker);
         standby.network()
-                .call(new Address.Broker(broker), new ReportCopied(source, numbers.get(broker), safe), CALL_LIMIT)
+                .call(new Address.Broker(broker), new ReportCopied(source, after, safe), CALL_LIMIT)
                 .whenCompleteAsync(
                         (report, failure) -> {
                             asking.remove(broker);
                             nearlyFull.remove(broker);
                             if (failure == null) {
-                                takeCopies(broker, report.changes());
+                                takeCopies(broker, report.changes(), asked);
                                 if (report.nearlyFull()) {
                                     nearlyFull.add(broker);
                                 }
@@ -339,7 +372,10 @@ public final class BeatFollower {
         });
     }
 
-    private void takeCopies(int broker, BeatCalls.Changes changes) {
+    private void takeCopies(int broker, BeatCalls.Changes changes, long asked) {
+        if (ends != null) {
+            ends.copied(broker, changes, asked);
+        }
         numbers.put(broker, changes.number());
         copiedRows += changes.changed().byPartition().size();
         changes.gone().forEach(causes.tracks::unreported);

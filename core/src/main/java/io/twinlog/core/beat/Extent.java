@@ -27,6 +27,16 @@ public record Extent(long start, long kept, long replicated, long arrived, int l
         return start >= 0;
     }
 
+    /** Of a source. A log whose records are all deleted no longer knows the epoch of the last. */
+    int epochToReach() {
+        return start < replicated ? leaderEpoch : -1;
+    }
+
+    /** Of a copy. With an older epoch, it holds other records at those offsets, which it has yet to truncate. */
+    boolean reaches(Stage stage, long offset, int epoch) {
+        return offset <= Math.max(0, start) || (stage.end(this) >= offset && leaderEpoch >= epoch);
+    }
+
     Mark mark() {
         return new Mark(replicated, leaderEpoch, 0);
     }

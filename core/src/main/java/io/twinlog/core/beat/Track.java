@@ -44,7 +44,7 @@ final class Track {
                 && (earlier.isEmpty()
                         || previousNanos - earlier.getLast().untilNanos()
                                 >= (previousNanos - earlier.getFirst().untilNanos()) / PARTS_OF_LAG)) {
-            earlier.add(new End(written.replicated(), epochToReach(), previousNanos));
+            earlier.add(new End(written.replicated(), written.epochToReach(), previousNanos));
         }
         written = next;
         dropKept();
@@ -65,7 +65,7 @@ final class Track {
         // The newest first: after an unclean election an earlier end may never be reached.
         for (Iterator<End> ends = earlier.descendingIterator(); stage != Stage.KEPT && ends.hasNext(); ) {
             End end = ends.next();
-            if (reaches(stage, end.offset(), end.leaderEpoch())) {
+            if (copy.reaches(stage, end.offset(), end.leaderEpoch())) {
                 return end.untilNanos();
             }
         }
@@ -114,7 +114,7 @@ final class Track {
             earlier.clear();
         }
         for (End end : earlier) {
-            if (reaches(Stage.KEPT, end.offset(), end.leaderEpoch())) {
+            if (copy.reaches(Stage.KEPT, end.offset(), end.leaderEpoch())) {
                 keptUntilNanos = end.untilNanos();
             }
         }
@@ -124,16 +124,6 @@ final class Track {
     }
 
     private boolean isLevel(Stage stage) {
-        return written.isKnown() && reaches(stage, written.replicated(), epochToReach());
-    }
-
-    /** A log whose records are all deleted no longer knows the epoch of the last. */
-    private int epochToReach() {
-        return written.start() < written.replicated() ? written.leaderEpoch() : -1;
-    }
-
-    /** With an older epoch, the copy holds other records at those offsets, which it has yet to truncate. */
-    private boolean reaches(Stage stage, long offset, int leaderEpoch) {
-        return offset <= Math.max(0, copy.start()) || (stage.end(copy) >= offset && copy.leaderEpoch() >= leaderEpoch);
+        return written.isKnown() && copy.reaches(stage, written.replicated(), written.epochToReach());
     }
 }

@@ -1,9 +1,12 @@
 package io.twinlog.core.flip;
 
+import io.twinlog.core.call.ProtocolVersion;
+import io.twinlog.core.beat.LevelStarts;
+import io.twinlog.core.store.Json;
+import java.util.Map;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.twinlog.core.NoAnswer;
-import io.twinlog.core.beat.KeptUntil;
 import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Done;
 import io.twinlog.core.call.Steps;
@@ -65,11 +68,19 @@ final class Levelling {
         return job.retry(this::writerStillHolds)
                 .thenCompose(holds -> job.retry(
                         () -> job.call(Address.DRIVER, new Steps.ReconcileTopics(link.at(), false), Site.LONG)))
-                .thenCompose(changes -> keepAllUntilNow(false))
-                // An offset or a log's start takes effect only once the beat after its own is kept.
-                .thenCompose(records -> keepAllUntilNow(true))
-                .thenCompose(kept -> job.retry(this::copiesAreIntact))
-                .thenCompose(intact -> job.commit(Transitions.level(link)));
+                .thenCompose(changes -> reachEnds())
+                .thenCompose(starts -> job.retry(this::copiesAreIntact)
+                        .thenCompose(intact ->
+                                job.commit(Transitions.level(link), () -> Map.of(LevelStarts.KEY, starts))));
+    }
+
+    /** Gives the note of the starts, which replaces any from an earlier time. */
+    private CompletableFuture<String> reachEnds() {
+        if (job.site.cluster.protocolWith(link) < ProtocolVersion.SEVENTH) {
+            return LevellingByPoint.run(job).thenApply(taken -> "");
+        }
+        return job.retry(() -> job.call(Address.DRIVER, new LevelStarts.ReachEnds(link.at()), Site.LONG))
+                .thenApply(Json::write);
     }
 
     private CompletableFuture<Void> copiesAreIntact() {
@@ -102,22 +113,5 @@ final class Levelling {
                         && theirs.ticket().equals(state.ticket())
                         && theirs.agreement().revision() == state.agreement().revision())
                 .map(theirs -> theirs.protection().sinceTerm());
-    }
-
-    /** The driver's clock may be 2% slower than this one. */
-    private CompletableFuture<Void> keepAllUntilNow(boolean withStarts) {
-        long beganNanos = job.site.loop.nanos();
-        return job.retry(() -> {
-            double sinceMs = (job.site.loop.nanos() - beganNanos) / 1e6;
-            return job.call(Address.DRIVER, new KeptUntil.AskKeptUntil(link.name()), Site.QUICK)
-                    .thenAccept(kept -> {
-                        if (kept.ageMs() == null || kept.ageMs() * 1.02 >= sinceMs) {
-                            throw new NoAnswer("its recovery point is behind");
-                        }
-                        if (withStarts && kept.startsAgeMs() * 1.02 >= sinceMs) {
-                            throw new NoAnswer("its copies still have records that the writer has deleted");
-                        }
-                    });
-        });
     }
 }

@@ -1,12 +1,13 @@
 package io.twinlog.core.sim;
 
+import io.twinlog.core.link.LinkVersion;
+import io.twinlog.core.receipts.Hearing;
 import io.twinlog.core.call.Operator;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkSpec;
 import io.twinlog.core.link.Order;
 import io.twinlog.core.link.Phase;
 import io.twinlog.core.link.Protection.Stage;
-import io.twinlog.core.receipts.Hearing;
 import io.twinlog.core.report.FlipReport.Kind;
 import io.twinlog.core.sim.Promises.Invariant;
 import java.util.ArrayList;
@@ -52,6 +53,8 @@ final class SimReceipts {
     private final Map<UUID, Claim> claims = new HashMap<>();
     private final List<Claim> verdicts = new ArrayList<>();
     private final Set<UUID> acceptingLoss = new HashSet<>();
+    private final Map<SimBroker, Map<LinkVersion, Long>> endsTakenAt = new HashMap<>();
+    private long returningAt;
     private int writerRestoredIn = -1;
 
     SimReceipts(World world) {
@@ -104,6 +107,20 @@ final class SimReceipts {
                         > writer.view.link().spec().failover().degradeAfterMs();
     }
 
+    /** Each driver takes the writer's ends once for a state of the link. It is silent until the copies have reached them. */
+    void reachEnds(SimBroker driver, Link link, long lagMillis) {
+        long takenAt = endsTakenAt
+                .computeIfAbsent(driver, first -> new HashMap<>())
+                .computeIfAbsent(link.at(), first -> world.clock.millis());
+        if (world.weakened(Weakening.ENDS_FROM_BEFORE_HOLDING)) {
+            takenAt = returningAt;
+        }
+        if (driver.cluster.mirroredAt - lagMillis < takenAt) {
+            throw SimNetwork.SILENCE;
+        }
+        toldKeptUntil(driver.cluster, takenAt);
+    }
+
     void toldKeptUntil(SimCluster standby, long keptMillis) {
         toldKept.merge(standby, keptMillis, Math::max);
     }
@@ -154,6 +171,8 @@ final class SimReceipts {
             keptWhenLevel.put(cluster, world.clock.millis());
         } else if (stage == Stage.DEGRADED && before == Stage.HOLDING) {
             degradings++;
+        } else if (stage == Stage.RETURNING && before != Stage.RETURNING) {
+            returningAt = world.clock.millis();
         }
         if (now.state().hold() != null) {
             claims.put(

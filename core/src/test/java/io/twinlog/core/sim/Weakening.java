@@ -102,6 +102,8 @@ enum Weakening {
     SEAL_IGNORES_DEGRADING,
     /** A standby believes its stored LEVEL after all its brokers have restarted. */
     LEVEL_OUTLIVES_A_RESTART,
+    /** A standby is level once it has the ends that the writer had when it began to return. */
+    ENDS_FROM_BEFORE_HOLDING,
     /** A copy drops records without a word. */
     DROPS_WHILE_LEVEL,
     /** A broker degrades the link if its own logs are whole. */

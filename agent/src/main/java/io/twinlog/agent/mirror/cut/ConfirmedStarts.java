@@ -1,5 +1,7 @@
 package io.twinlog.agent.mirror.cut;
 
+import io.twinlog.agent.broker.Coverage;
+import io.twinlog.core.beat.LevelStarts;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.log.Attachments;
@@ -68,11 +70,21 @@ public final class ConfirmedStarts {
 
     /** Under the partition's lock. It throws while a new leader's high watermark is in the way. */
     static void take(LinkView view, Link link, Leader leader) {
-        long start = startOf(view, link, leader);
+        long start = Math.max(startOf(view, link, leader), startWhenLevel(view, link, leader));
         leader.raiseStart(start);
         if (leader.log().logStartOffset() < start) {
             throw new NoAnswer("its followers have yet to reach its new start");
         }
+    }
+
+    /** A copy that an operator opens although it is short may end below it. */
+    private static long startWhenLevel(LinkView view, Link link, Leader leader) {
+        return view.attachment(link.name(), LevelStarts.KEY, LevelStarts.class)
+                .filter(note -> note.generation() == link.state().localBand() - 1
+                        && leader.broker().service(Coverage.class).keepsAll(link))
+                .map(note -> note.starts().get(leader.id()))
+                .map(start -> Math.min(start.offset(), leader.log().logEndOffset()))
+                .orElse(0L);
     }
 
     /** Blocks. */
@@ -84,6 +96,9 @@ public final class ConfirmedStarts {
                 removals.put(key, "");
             }
         });
+        view.attachment(link.name(), LevelStarts.KEY, LevelStarts.class)
+                .filter(note -> note.generation() < link.state().localBand() - 1)
+                .ifPresent(outdated -> removals.put(LevelStarts.KEY, ""));
         Attachments.store(broker, link, removals);
     }
 
