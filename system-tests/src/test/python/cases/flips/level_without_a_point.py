@@ -42,7 +42,7 @@ def check():
         p.lag()
         write(p.east, "purged", named("r", 10, 20))
         need(protection(p, p.east) == "degraded", "inconclusive: the link has not degraded")
-        create_topic(east, NewTopic("fresh", 1, replica_assignment=[[first]]))
+        create_topic(admin(p.east), NewTopic("fresh", 1, replica_assignment=[[first]]))
         write(p.east, "fresh", ["alone"])
         commit(p.east, "readers", "purged", 17)
         trim(p.east, "purged", 15)

@@ -127,8 +127,8 @@ class TwoLinksIT {
     }
 
     private static void awaitPromotable(Sandbox sandbox, String link, String cluster) {
-        soon().until(() -> Sandbox.follows(sandbox.run(cluster, "status", "--link", link)
-                .json()));
+        soon().until(() ->
+                Sandbox.follows(sandbox.run(cluster, "status", "--link", link).json()));
     }
 
     private static KafkaProducer<String, String> producer(Sandbox sandbox, String bootstrap, String id) {

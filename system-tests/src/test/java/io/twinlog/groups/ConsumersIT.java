@@ -537,8 +537,8 @@ class ConsumersIT {
     }
 
     private void switchOver(String cluster) {
-        soon().until(() -> Sandbox.follows(sandbox.run(cluster, "status", "--link", Sandbox.LINK)
-                .json()));
+        soon().until(() -> Sandbox.follows(
+                sandbox.run(cluster, "status", "--link", Sandbox.LINK).json()));
         sandbox.twinlog(cluster, "switchover", "--link", Sandbox.LINK);
     }
 

@@ -152,11 +152,9 @@ class AwkwardTopicsIT {
         sandbox.createLink("solo", "east", "--topics", "solo", "--groups", "solo.*", "--throttle", "1MB");
         assertThat(west.twinlog("link", "describe", "--link", "solo").findValuesAsText("throttle_bytes_per_second"))
                 .containsExactly("1000000");
-        eventually()
-                .until(() -> Sandbox.follows(west.twinlog("status", "--link", "solo")));
+        eventually().until(() -> Sandbox.follows(west.twinlog("status", "--link", "solo")));
         west.twinlog("switchover", "--link", "solo");
-        eventually()
-                .until(() -> Sandbox.follows(east.twinlog("status", "--link", "solo")));
+        eventually().until(() -> Sandbox.follows(east.twinlog("status", "--link", "solo")));
         west.twinlog("link", "delete", "--link", "solo");
 
         east.twinlog("link", "alter", "--topics", "pay.*|none");

@@ -255,8 +255,7 @@ class GuardsIT {
     }
 
     private static void awaitPromotable(String cluster, String link) {
-        await().atMost(LIMIT)
-                .until(() -> Sandbox.follows(sandbox.twinlog(cluster, "status", "--link", link)));
+        await().atMost(LIMIT).until(() -> Sandbox.follows(sandbox.twinlog(cluster, "status", "--link", link)));
     }
 
     private static List<String> topics() {

@@ -1,6 +1,5 @@
 package io.twinlog.agent.clone;
 
-import io.twinlog.core.link.Phase;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.History;
 import io.twinlog.agent.call.Access;
@@ -25,6 +24,7 @@ import io.twinlog.core.call.Rehearsals.ReportRehearsal;
 import io.twinlog.core.call.Rehearsals.StartRehearsal;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkStatus;
+import io.twinlog.core.link.Phase;
 import io.twinlog.core.report.Event;
 import io.twinlog.core.report.HistoryLimits;
 import io.twinlog.core.report.RehearsalReport;

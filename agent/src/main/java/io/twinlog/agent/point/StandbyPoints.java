@@ -1,7 +1,5 @@
 package io.twinlog.agent.point;
 
-import io.twinlog.core.link.Positions;
-import io.twinlog.core.beat.LevelStarts;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Coverage;
 import io.twinlog.agent.broker.Health;
@@ -14,6 +12,7 @@ import io.twinlog.core.NoAnswer;
 import io.twinlog.core.beat.Backlog;
 import io.twinlog.core.beat.BeatFollower;
 import io.twinlog.core.beat.KeptUntil;
+import io.twinlog.core.beat.LevelStarts;
 import io.twinlog.core.call.Done;
 import io.twinlog.core.call.Loop;
 import io.twinlog.core.call.Network;
@@ -21,6 +20,7 @@ import io.twinlog.core.call.Steps;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkVersion;
 import io.twinlog.core.link.PartitionId;
+import io.twinlog.core.link.Positions;
 import io.twinlog.core.point.Layout;
 import io.twinlog.core.point.PointCalls.LogEnds;
 import io.twinlog.core.point.PointFollower;

@@ -285,7 +285,10 @@ public final class BeatFollower {
         if (!early.isEmpty()) {
             around.deletedEarly(early);
         }
-        boolean busy = untold || ends != null || !causes.isAtRest() || !causes.starts.safe().isEmpty();
+        boolean busy = untold
+                || ends != null
+                || !causes.isAtRest()
+                || !causes.starts.safe().isEmpty();
         long due = askedNanos + (busy ? paced(BUSY_ASK, copiedRows) : IDLE_ASK).toNanos() - now();
         if (!askScheduled && (busy || due <= 0)) {
             askScheduled = true;

@@ -88,8 +88,7 @@ final class EndsToReach {
 
     private boolean isReached(PartitionId partition, Extent end, int leader) {
         Extent copy = copies.getOrDefault(leader, Map.of()).getOrDefault(partition, Extent.UNKNOWN);
-        boolean done = end.isKnown()
-                && copy.reaches(Stage.REPLICATED, end.replicated(), end.epochToReach());
+        boolean done = end.isKnown() && copy.reaches(Stage.REPLICATED, end.replicated(), end.epochToReach());
         if (done && end.start() > 0 && !Layout.isLog(partition)) {
             starts.put(partition, new Position(end.start(), -1));
         }

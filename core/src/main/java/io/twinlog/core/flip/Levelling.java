@@ -1,19 +1,19 @@
 package io.twinlog.core.flip;
 
-import io.twinlog.core.call.ProtocolVersion;
-import io.twinlog.core.beat.LevelStarts;
-import io.twinlog.core.store.Json;
-import java.util.Map;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.twinlog.core.NoAnswer;
+import io.twinlog.core.beat.LevelStarts;
 import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Done;
+import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.core.call.Steps;
 import io.twinlog.core.link.Arming;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkState;
 import io.twinlog.core.link.Protection;
+import io.twinlog.core.store.Json;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -70,8 +70,8 @@ final class Levelling {
                         () -> job.call(Address.DRIVER, new Steps.ReconcileTopics(link.at(), false), Site.LONG)))
                 .thenCompose(changes -> reachEnds())
                 .thenCompose(starts -> job.retry(this::copiesAreIntact)
-                        .thenCompose(intact ->
-                                job.commit(Transitions.level(link), () -> Map.of(LevelStarts.KEY, starts))));
+                        .thenCompose(
+                                intact -> job.commit(Transitions.level(link), () -> Map.of(LevelStarts.KEY, starts))));
     }
 
     /** Gives the note of the starts, which replaces any from an earlier time. */

@@ -1,13 +1,13 @@
 package io.twinlog.core.sim;
 
-import io.twinlog.core.link.LinkVersion;
-import io.twinlog.core.receipts.Hearing;
 import io.twinlog.core.call.Operator;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkSpec;
+import io.twinlog.core.link.LinkVersion;
 import io.twinlog.core.link.Order;
 import io.twinlog.core.link.Phase;
 import io.twinlog.core.link.Protection.Stage;
+import io.twinlog.core.receipts.Hearing;
 import io.twinlog.core.report.FlipReport.Kind;
 import io.twinlog.core.sim.Promises.Invariant;
 import java.util.ArrayList;

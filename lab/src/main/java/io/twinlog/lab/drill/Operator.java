@@ -1,6 +1,5 @@
 package io.twinlog.lab.drill;
 
-import io.twinlog.lab.sandbox.Sandbox;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.twinlog.core.Refusal;
 import io.twinlog.lab.drill.load.Bootstraps;
@@ -16,6 +15,7 @@ import io.twinlog.lab.drill.record.Timeline.Rejoin;
 import io.twinlog.lab.drill.record.Timeline.Suffix;
 import io.twinlog.lab.sandbox.Await;
 import io.twinlog.lab.sandbox.CommandRun;
+import io.twinlog.lab.sandbox.Sandbox;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;

@@ -236,10 +236,7 @@ public final class Sandbox implements AutoCloseable {
 
     /** Waits until a failover to the cluster would need no flag. A synchronous link begins degraded. */
     public void awaitProtected(String cluster) {
-        awaitStatus(
-                cluster,
-                "promotable with no flag",
-                status -> follows(status) && !status.hasNonNull("doubt"));
+        awaitStatus(cluster, "promotable with no flag", status -> follows(status) && !status.hasNonNull("doubt"));
     }
 
     private void awaitStatus(String cluster, String what, Predicate<JsonNode> wanted) {

@@ -1,8 +1,7 @@
 package io.twinlog.agent.mirror.cut;
 
-import io.twinlog.agent.broker.Coverage;
-import io.twinlog.core.beat.LevelStarts;
 import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.broker.Coverage;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.log.Attachments;
 import io.twinlog.agent.log.Leader;
@@ -10,6 +9,7 @@ import io.twinlog.agent.log.Logs;
 import io.twinlog.agent.mirror.writer.Acceptance;
 import io.twinlog.agent.mirror.writer.Restores;
 import io.twinlog.core.NoAnswer;
+import io.twinlog.core.beat.LevelStarts;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Position;
