@@ -5,6 +5,7 @@ import io.twinlog.core.call.Done;
 import io.twinlog.core.call.LocalCluster;
 import io.twinlog.core.call.Steps;
 import io.twinlog.core.call.Store;
+import io.twinlog.core.flip.RejoinProgress.Step;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkVersion;
 import io.twinlog.core.link.Order;
@@ -25,12 +26,16 @@ final class Rejoin {
     private final Job job;
     private final Link link;
     private final Driver.Archive archive;
-    private final Findings found = new Findings();
+    private final RejoinProgress progress;
+    private final Findings found;
 
     Rejoin(Job job, Driver.Archive archive) {
         this.job = job;
         this.link = job.link;
         this.archive = archive;
+        progress = RejoinProgress.of(link, job.timeline.rejoin);
+        job.timeline.rejoin = progress;
+        found = progress.found;
     }
 
     /** It lets the writer open and clients cross, so that its epoch jump does not slow the brokers that redirect clients. */
@@ -58,17 +63,10 @@ final class Rejoin {
                                 && !Reactions.isArmedWrongly(link.state(), peer)))
                 .thenCompose(open -> job.sleep(clientsHeadStart()))
                 .thenCompose(crossed -> takeBack.awaitLeasedWriter())
-                .thenCompose(leased -> endOwnGeneration(job))
-                .thenCompose(ended -> job.phase(
-                        "topics",
-                        "matching the writer's topics",
-                        () -> job.call(Address.DRIVER, new Steps.ReconcileTopics(at, false), Site.LONG)
-                                .thenAccept(topics -> found.suffixes.addAll(topics.suffixes()))))
-                .thenCompose(matched -> reconcilePartitions())
-                .thenCompose(truncated -> job.phase(
-                        "groups",
-                        "replacing group offsets",
-                        Rounds.coordinators(job.site, new Steps.ReconcileGroups(at), names -> {})))
+                .thenCompose(leased -> progress.once(Step.OWN_GENERATION, () -> endOwnGeneration(job)))
+                .thenCompose(ended -> progress.once(Step.TOPICS, this::reconcileTopics))
+                .thenCompose(matched -> progress.once(Step.PARTITIONS, this::reconcilePartitions))
+                .thenCompose(truncated -> progress.once(Step.GROUPS, this::reconcileGroups))
                 .thenCompose(replaced -> job.phase(
                         "usable_point",
                         "catching up to a recovery point",
@@ -113,6 +111,21 @@ final class Rejoin {
 
     private static CompletableFuture<Done> raise(Job job) {
         return job.call(Address.CONTROLLER, new Store.RaiseEpochs(job.link.at()), Site.LONG);
+    }
+
+    private CompletableFuture<?> reconcileTopics() {
+        return job.phase(
+                "topics",
+                "matching the writer's topics",
+                () -> job.call(Address.DRIVER, new Steps.ReconcileTopics(link.at(), false), Site.LONG)
+                        .thenAccept(topics -> found.suffixes.addAll(topics.suffixes())));
+    }
+
+    private CompletableFuture<Done> reconcileGroups() {
+        return job.phase(
+                "groups",
+                "replacing group offsets",
+                Rounds.coordinators(job.site, new Steps.ReconcileGroups(link.at()), names -> {}));
     }
 
     private CompletableFuture<Done> reconcilePartitions() {
@@ -160,6 +173,8 @@ final class Rejoin {
                     if (judged.lossless()) {
                         // A marker follows its decision's receipt, so the new writer has finished each of these.
                         found.aborted.clear();
+                        // A later job may find the verdict withdrawn, and need them.
+                        job.timeline.rejoin = null;
                     }
                     job.timeline.lap("report");
                     FlipReport report = Reports.of(link, judged, link.generation(), false, found, job.timeline.whole());

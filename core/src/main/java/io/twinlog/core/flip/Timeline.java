@@ -20,6 +20,9 @@ final class Timeline {
 
     private static final Logger LOG = LoggerFactory.getLogger(Driver.class);
 
+    @Nullable
+    RejoinProgress rejoin;
+
     private final Loop loop;
     private final @Nullable UUID orderId;
     private final long startNanos;

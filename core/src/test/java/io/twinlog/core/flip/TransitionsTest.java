@@ -137,7 +137,7 @@ class TransitionsTest {
         return Reactions.react(own, peer, Ticket.LOWEST).map(move -> move.to().state());
     }
 
-    private static Link link(Phase phase, int generation, int term, Arming arming) {
+    static Link link(Phase phase, int generation, int term, Arming arming) {
         NameFilter all = NameFilter.ALL;
         return new Link(
                 new LinkSpec(
