@@ -34,6 +34,11 @@ The simulation starts the old machines again, as a third cluster with real drive
 Seed 5483 then found a word that passes no broker. The old cluster made its old seat at the witness again, and introduced itself there. A backup of the writer from before the replacement later got leases on that introduction, with no stamp to stop it.
 Now a seat takes no introduction and grants nothing while a later one of its link is in use. Barring it for good was rejected, since two restored clusters rightly go back to an earlier seat.
 
+Two mistakes showed only on real processes, or in reading for them:
+
+- A writer that is handing over dials its receipts ahead under a link state that it makes up. That had no tenure, and would have been refused.
+- Taking a cluster back first asked whether its successor was dead by the rule of `--vouch-peer-dead`. That rule takes any other ID with the link for a sign that this cluster is a backup, and refused. It now asks only whether the successor answers.
+
 ## Two links
 
 `replace-standby` refused a link whose generation was below the band of the new cluster's transaction log, which the first link had just raised. That band only spares a new link a reload of the coordinators. The check now goes by the link's topics alone.
@@ -50,6 +55,7 @@ Opening it at the failover was rejected: it would take writes for the missing li
 - A replacement during which a node of either cluster ran 0.5.1 gives no tenure, since that node would drop it.
 - Old machines that still run 0.5.1 have their receipts and news refused, but not their other calls. They check nothing themselves, so where the addresses lead to them they grant leases and learn the new seat.
 - If the old cluster is promoted on the operator's word and the writer rejoins it, the successor counts again.
+- While an old standby with another ID answers at its successor's addresses, `continue-alone` and `link delete` on the writer are refused with the words for a backup. Stopping it ends that. Found by reading.
 - Kafka's own fetches carry no tenure. Nothing is concluded from them.
 
 ## Cost

@@ -2,7 +2,6 @@ package io.twinlog.core.flip;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.twinlog.core.ErrorCode;
 import io.twinlog.core.Futures;
 import io.twinlog.core.NoAnswer;
 import io.twinlog.core.Refusal;
@@ -120,10 +119,8 @@ final class Replacement {
         String summary = "Cluster " + spec.peerClusterId() + " was taken back as the standby, ordered by " + orderedBy
                 + ", who vouched that its successor was dead.";
         return pilots.contacts(link)
-                .peerAnswers(link)
-                .exceptionallyCompose(failure -> Refusal.has(failure, ErrorCode.PEER_REPLACED)
-                        ? completedFuture(false)
-                        : CompletableFuture.failedFuture(failure))
+                .exchange(link, false)
+                .handle((news, failure) -> failure == null && news.link() != null)
                 .thenCompose(answers -> {
                     if (answers) {
                         throw new Refusal("The standby of link '" + link.name() + "' still answers; stop it first.");
