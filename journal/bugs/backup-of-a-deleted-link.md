@@ -1,7 +1,7 @@
 # A backup of a link that was deleted since takes writes
 
 IDs: steward-1
-State: open; a fix was built and taken out
+State: fixed, unless the witness misses the deletion
 Found by: a model testing restores and link changes
 
 ## How it showed
@@ -12,7 +12,7 @@ A writer was backed up after a failover. Its link was deleted and made again, an
 
 Nobody told the witness of a deletion, so it went on granting leases for the old link, which nobody seals any more. The stamp stands still while there is no standby, and `link.id` acts only on a cluster with no link at all.
 
-## The attempt
+## The first attempt
 
 A writer that had deleted its link told the witness of a last seat, and the witness forgot the earlier ones. The finder's script then passed.
 
@@ -24,11 +24,21 @@ The guess that forgetting is always safe was wrong. The witness forgot its seal 
 | The deletion waits for the witness | It is the way out when both other sites are lost |
 | The standby tells too | Its side goes first, and the writer needs leases until its own has gone |
 
-## Left to try
+## Fix
 
-Have the witness seal the deleted link's last generation, so that both the backup and an old writer hear that they are deposed. A witness that is away at the deletion would still miss it.
-Until then, a restart of the witness makes it forget the link.
+The writer that has deleted a link has the witness seal its last generation (`WitnessContact#sealDeleted`). The witness keeps the seat, so the backup and an old writer both hear that they are deposed.
+A standby that deletes its side on the operator's word does the same, since its copies then take writes while the dead writer's backup could get leases.
+
+The seal is the next generation's first ticket, and no higher. An old writer that has yet to hear of a failover may delete its link, and must not depose the new one. An old writer that knows it is deposed seals nothing.
 
 ## Test
 
-Expected failures: `AlikeHistoriesTest#knownIssueTheWitnessGrantsToABackupOfADeletedLink`, and `by-hand/backup_of_a_deleted_link.py`.
+`AlikeHistoriesTest`, also with the witness away for 20 s and with the old writer's return, and `by-hand/backup_of_a_deleted_link.py`. The three stories failed without the fix.
+
+## Left
+
+The broker repeats the seal every 5 s for a day, from memory. A witness that is out of reach for longer, or until that broker restarts, and does not restart itself, misses it.
+
+## Cost
+
+A writer that was wrongly vouched dead for a deletion on its standby is now deposed, where it used to write on beside it.

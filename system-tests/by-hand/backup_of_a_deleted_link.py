@@ -46,4 +46,4 @@ def check():
         return "one writer, which outlasts its link"
 
 
-main(check, known="^both clusters take writes$")
+main(check)

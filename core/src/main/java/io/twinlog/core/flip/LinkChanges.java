@@ -263,7 +263,14 @@ final class LinkChanges {
             }
             return (call.acceptLoss() ? completedFuture(Done.DONE) : DeletionCheck.ofOnlyCopy(site, link, dead))
                     .thenCompose(safe -> deleteAlone(
-                            link, orderedBy + (dead ? ", who vouched that the other cluster was dead" : "")));
+                            link, orderedBy + (dead ? ", who vouched that the other cluster was dead" : "")))
+                    .thenApply(deleted -> {
+                        // These copies now take writes, so the dead writer's backup must not.
+                        if (dead && link.phase() == Phase.FOLLOWING) {
+                            WitnessContact.sealDeleted(site, link);
+                        }
+                        return deleted;
+                    });
         });
     }
 

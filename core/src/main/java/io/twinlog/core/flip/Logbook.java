@@ -220,6 +220,10 @@ final class Logbook {
         Event event = event(site, link, "link-deleted", summary);
         return site.remove(link).thenApply(removed -> {
             archive.record(event);
+            // A writer outlasts its standby's side, and needs leases until then.
+            if (link.state().inOffice()) {
+                WitnessContact.sealDeleted(site, link);
+            }
             return removed;
         });
     }

@@ -19,6 +19,9 @@ final class WitnessContact {
     /** Covers the storing of one state. */
     private static final Duration A_MOMENT = Duration.ofMillis(250);
 
+    private static final Duration LAST_SEAL_PAUSE = Duration.ofSeconds(5);
+    private static final Duration LAST_SEAL_PATIENCE = Duration.ofHours(24);
+
     final Line line;
 
     private final Site site;
@@ -41,6 +44,24 @@ final class WitnessContact {
         line = new Line(site.loop::nanos);
         witnessRoute = new WitnessRoute(site);
         boots = new WitnessBoots(site.loop::nanos);
+    }
+
+    /**
+     * Nobody else will end a deleted link's last generation, in which a backup could get leases. The seal does no harm to a
+     * later one, and the witness still tells an old writer that it is deposed.
+     */
+    static void sealDeleted(Site site, Link deleted) {
+        Ticket sealed = new Ticket(deleted.generation() + 1, 0);
+        TellWitness call = new TellWitness(LeaseCalls.Seat.of(deleted), site.cluster.clusterId(), sealed, false, null);
+        insist(site, new Address.Witness(deleted.spec().witness()), call, LAST_SEAL_PATIENCE.dividedBy(LAST_SEAL_PAUSE));
+    }
+
+    private static void insist(Site site, Address witness, TellWitness call, long tries) {
+        site.call(witness, call, Site.QUICK).whenComplete((standing, silence) -> {
+            if (silence != null && tries > 1) {
+                site.loop.schedule(LAST_SEAL_PAUSE, () -> insist(site, witness, call, tries - 1));
+            }
+        });
     }
 
     /** Its last answer; null if it is silent. */

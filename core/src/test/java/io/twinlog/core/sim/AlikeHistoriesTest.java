@@ -3,9 +3,12 @@ package io.twinlog.core.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.core.call.Operator;
+import io.twinlog.core.link.Phase;
 import io.twinlog.core.report.FlipReport.Kind;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A restored writer, or witness, that looks to all whom it reaches like one that was only away. Each known issue asserts
@@ -85,13 +88,14 @@ class AlikeHistoriesTest extends Stories {
         assertThat(List.of(world.east, world.west)).allMatch(this::takesRecords);
     }
 
-    /** See journal/bugs/backup-of-a-deleted-link.md. */
-    @Test
-    void knownIssueTheWitnessGrantsToABackupOfADeletedLink() {
+    @ParameterizedTest
+    @ValueSource(longs = {0, 20_000})
+    void theWitnessGrantsNothingToABackupOfADeletedLink(long witnessAwayMs) {
         world.faults.kill(world.east);
         timeUntilOpen(Kind.FAILOVER);
         world.clock.runFor(10_000);
         Image backup = world.west.image;
+        world.network.cut("west", World.FIRST_WITNESS, witnessAwayMs);
         ask(world.west, new Operator.DeleteLink(null, true));
         assertThat(world.west.link()).isNull();
         world.clock.runFor(30_000);
@@ -99,7 +103,24 @@ class AlikeHistoriesTest extends Stories {
         world.forgetting.restore(world.west, backup);
         world.clock.runFor(20_000);
 
-        assertThat(takesRecords(world.west)).isTrue();
+        assertThat(world.west.brokers).noneMatch(SimBroker::acceptsWrites);
+        world.faults.revive(world.east);
+        cutLine();
+        world.clock.runFor(10_000);
+        assertThat(world.east.link().phase()).isEqualTo(Phase.DEPOSED);
+    }
+
+    @Test
+    void norToAWriterWhoseStandbyHasDeletedTheLinkOnTheOperatorsWord() {
+        world.faults.kill(world.east);
+        world.clock.runFor(5000);
+        ask(world.west, new Operator.DeleteLink(null, true));
+        assertThat(world.west.link()).isNull();
+
+        world.faults.revive(world.east);
+        world.clock.runFor(20_000);
+
+        assertThat(world.east.brokers).noneMatch(SimBroker::acceptsWrites);
     }
 
     private void loseWitness() {
