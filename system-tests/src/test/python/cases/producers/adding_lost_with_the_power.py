@@ -1,5 +1,6 @@
 """A degraded writer loses power amid transactions of both versions. Its coordinators' logs and some partitions lose all that
-was not synced, and other partitions keep their records. Each transaction must end whole, and as its producer was told.
+was not synced, and other partitions keep their records. Each transaction must end whole, and as its producer was told, and no
+producer may get an epoch that was issued before.
 ASYNC=1 is the expected failure on an asynchronous link, which syncs nothing."""
 
 import os
@@ -56,6 +57,7 @@ def check():
         folder = Path(nodes(p, "east")[0]["log_dir"])
         paid = Unmarked(p, "paid", 2, begins=False)
         aborted, short, unlisted = (Unmarked(p, name, 1, begins=False) for name in ("aborted", "short", "unlisted"))
+        Payer(p.east, "restarted", 2, "plain")
         (Pair.settle if ASYNC else await_zero_loss)(p)
         p.lag()
         Payer(p.east, "degrader", 1, "other").pay().start()
@@ -75,6 +77,7 @@ def check():
         short.begin("east", crosses=False)
         short.payer.add_offset("other", 1)
         unlisted.begin("east", crosses=False)
+        issued = Payer(p.east, "restarted", 2, "plain").epoch
         await_checkpoint(folder)
 
         p.act("kill", "east")
@@ -93,6 +96,7 @@ def check():
         need(aborted.payer.finish(True) == 0, "inconclusive: it cannot commit")
         until(lambda: "r1" in read(p.east, "aborted"), "the commit after the abort")
         expect(read(p.east, "aborted") == ["r1"], "the next commit took the aborted record in")
+        expect(Payer(p.east, "restarted", 2, "plain").epoch > issued, "an epoch was issued twice")
         return "each transaction ended whole"
 
 

@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AbstractResponse;
@@ -30,9 +31,9 @@ final class CoordinatorGate {
     /** For whatever may hold up a group or transaction that is not the link's. */
     static final Duration BYSTANDERS_LIMIT = Duration.ofSeconds(1);
 
-    /** A transaction's steps, which a degraded link has {@link DegradedSyncs synced}. */
+    /** A transaction's steps, which a degraded link has {@link DegradedSyncs synced}. A start that was lost would have its epoch issued again. */
     private static final Set<ApiKeys> STEPS = Set.of(
-            ApiKeys.ADD_PARTITIONS_TO_TXN, ApiKeys.ADD_OFFSETS_TO_TXN, ApiKeys.TXN_OFFSET_COMMIT, ApiKeys.END_TXN);
+            ApiKeys.INIT_PRODUCER_ID, ApiKeys.ADD_PARTITIONS_TO_TXN, ApiKeys.ADD_OFFSETS_TO_TXN, ApiKeys.TXN_OFFSET_COMMIT, ApiKeys.END_TXN);
 
     private final Requests requests;
     private final Statements statements;
@@ -91,7 +92,7 @@ final class CoordinatorGate {
     private CompletableFuture<Boolean> stands(Request request, Statement statement) {
         return stands(statement)
                 .thenCompose(stands -> stands && STEPS.contains(request.header().apiKey())
-                        ? logs.synced(statement.links(), statement.log(), statement.partition())
+                        ? logs.synced(Stream.concat(statement.links().stream(), statement.oneOf().stream()).toList(), statement.log(), statement.partition())
                                 .thenApply(synced -> true)
                         : CompletableFuture.completedFuture(stands));
     }
