@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
  * @param gaps in a failover, what the old writer had deleted before it was copied; null if that is not known
  * @param lostCommits in a rejoin, the transactional IDs that the new writer told that a lost transaction had committed
  * @param lossWindow of a failover; null in other reports, and in those of release 0.2
- * @param lossless whether a failover took back nothing that the old writer had acknowledged; in a rejoin, whether the one before it did
- * @param doubt why a failover of a synchronous link was not lossless
+ * @param lossless whether a flip took back nothing that the old writer had acknowledged; in a rejoin, whether the one before it did
+ * @param doubt why a switchover, or a failover of a synchronous link, was not lossless
  * @param needsAttention of a failover; its dry run has none
  */
 public record FlipReport(
@@ -48,6 +48,8 @@ public record FlipReport(
 
     public FlipReport {
         keptTransactions = Objects.requireNonNullElse(keptTransactions, List.of());
+        // Release 0.5.1 stored a switchover's as false.
+        lossless |= kind == Kind.SWITCHOVER && doubt == null;
         needsAttention = Objects.requireNonNullElse(needsAttention, List.of());
         lostCommits = Objects.requireNonNullElse(lostCommits, List.of());
     }
