@@ -1,9 +1,8 @@
 """One of the standby's brokers is away, so pipelines' results stay behind while their offsets cross. Their input is
 deleted, and a lossy failover follows. `restore-topic` must not put them past the results that were lost, nor
-bring back unasked what their undone transactions wrote to another deleted topic. With UNLINK=1 the link is deleted
-before that restore, which is the known issue."""
+bring back unasked what their undone transactions wrote to another deleted topic. Nor may it once a further flip, and
+then the link's deletion, have removed the failover's cuts."""
 
-import os
 import time
 
 from confluent_kafka import Consumer, Producer, TopicPartition
@@ -14,8 +13,6 @@ from lib import QUIET, admin, attempt, committed, create_topic, expect, main, na
 from logs import state
 from restores import ONE_EACH
 from synchronous import await_zero_loss
-
-UNLINK = os.environ.get("UNLINK")
 
 
 class Pipeline:
@@ -41,6 +38,12 @@ class Pipeline:
             self.producer.commit_transaction(60)
         else:
             self.consumer.commit(offsets=offsets, asynchronous=False)
+
+
+def check_refused(p, when):
+    # The pipeline's producer makes the topic anew once it meets a writer.
+    done = attempt("link", "restore-topic", "--bootstrap-server", p.west, "--topic", "debits", "--as", "old-debits")
+    need("offsets 2 to 3" in done.stderr, f"{when}, half of an undone commit is not named: {done.stdout} {done.stderr}")
 
 
 def check():
@@ -73,11 +76,16 @@ def check():
             results, offset = len(read(p.west, each.name)), committed(p.west, each.name, "in")
             need(results == 100, f"inconclusive: {each.name} has {results} results")
             expect(offset == 100, f"{each.name} resumes at {offset}, and has 100 results")
-        if UNLINK:
-            p.command("link delete", p.west, "--vouch-peer-dead")
-        done = attempt("link", "restore-topic", "--bootstrap-server", p.west, "--topic", "debits")
-        expect("offsets 2 to 3" in done.stderr, f"half of an undone commit is not named: {done.stdout} {done.stderr}")
+        check_refused(p, "after the failover")
+        p.act("start", "east")
+        p.command("rejoin", p.east)
+        p.command("switchover", p.east)
+        until(lambda: p.command("status", p.west)["promotable"], "the standby")
+        p.command("switchover", p.west)
+        check_refused(p, "after two more flips")
+        p.command("link delete", p.west)
+        check_refused(p, "without the link")
         return "each pipeline resumes where its results end"
 
 
-main(check, known="^half of an undone commit is not named: Restored" if UNLINK else None)
+main(check)

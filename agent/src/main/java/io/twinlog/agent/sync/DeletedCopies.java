@@ -93,7 +93,8 @@ final class DeletedCopies {
                                 false,
                                 writer.outlasting().get(copy.id()),
                                 writer.leaving().contains(copy.id()) ? offeredMs : 0,
-                                null)));
+                                null,
+                                new DeletedTopics.Era(link.spec().id(), link.generation()))));
             }
         }
         if (!empty.isEmpty()) {
@@ -144,6 +145,7 @@ final class DeletedCopies {
                     false,
                     outlasting.get(topic.id()),
                     now,
+                    null,
                     null));
         }
         Map<String, String> refused = kept.isEmpty() ? Map.of() : keep(link, kept, now);

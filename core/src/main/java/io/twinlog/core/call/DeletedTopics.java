@@ -27,6 +27,7 @@ public interface DeletedTopics {
      * @param outlasting the transactions that were open at the deletion, as far as this cluster was told of them
      * @param aliveMs when the writer still had the topic, by its clock, if that was just before the deletion; otherwise 0
      * @param apart collected with the offsets, for a standby's copy, from release 0.5.1
+     * @param era in which a standby set it aside; null for the writer's own, and before release 0.6.0
      */
     record Kept(
             UUID id,
@@ -42,7 +43,8 @@ public interface DeletedTopics {
             boolean provisional,
             @Nullable Outlasting outlasting,
             long aliveMs,
-            @Nullable Apart apart) {
+            @Nullable Apart apart,
+            @Nullable Era era) {
         public Kept with(List<GroupOffset> collected, @Nullable Apart others, boolean early) {
             return new Kept(
                     id,
@@ -58,7 +60,8 @@ public interface DeletedTopics {
                     early,
                     outlasting,
                     aliveMs,
-                    others);
+                    others,
+                    era);
         }
 
         public Kept with(@Nullable Outlasting known) {
@@ -76,9 +79,13 @@ public interface DeletedTopics {
                     provisional,
                     known,
                     aliveMs,
-                    apart);
+                    apart,
+                    era);
         }
     }
+
+    /** One generation of one link. */
+    record Era(UUID link, int generation) {}
 
     /**
      * The offsets of groups that do not cross.
