@@ -33,7 +33,11 @@ final class CoordinatorGate {
 
     /** A transaction's steps, which a degraded link has {@link DegradedSyncs synced}. A start that was lost would have its epoch issued again. */
     private static final Set<ApiKeys> STEPS = Set.of(
-            ApiKeys.INIT_PRODUCER_ID, ApiKeys.ADD_PARTITIONS_TO_TXN, ApiKeys.ADD_OFFSETS_TO_TXN, ApiKeys.TXN_OFFSET_COMMIT, ApiKeys.END_TXN);
+            ApiKeys.INIT_PRODUCER_ID,
+            ApiKeys.ADD_PARTITIONS_TO_TXN,
+            ApiKeys.ADD_OFFSETS_TO_TXN,
+            ApiKeys.TXN_OFFSET_COMMIT,
+            ApiKeys.END_TXN);
 
     private final Requests requests;
     private final Statements statements;
@@ -92,7 +96,11 @@ final class CoordinatorGate {
     private CompletableFuture<Boolean> stands(Request request, Statement statement) {
         return stands(statement)
                 .thenCompose(stands -> stands && STEPS.contains(request.header().apiKey())
-                        ? logs.synced(Stream.concat(statement.links().stream(), statement.oneOf().stream()).toList(), statement.log(), statement.partition())
+                        ? logs.synced(
+                                        Stream.concat(statement.links().stream(), statement.oneOf().stream())
+                                                .toList(),
+                                        statement.log(),
+                                        statement.partition())
                                 .thenApply(synced -> true)
                         : CompletableFuture.completedFuture(stands));
     }

@@ -9,6 +9,7 @@ import io.twinlog.agent.broker.Levels;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.broker.Protections;
 import io.twinlog.agent.broker.Receipts;
+import io.twinlog.agent.broker.TakenNames;
 import io.twinlog.agent.broker.Unconfirmed;
 import io.twinlog.agent.call.Access;
 import io.twinlog.agent.call.CallServer;
@@ -69,6 +70,7 @@ public final class Protocol implements Component {
         LedLogs logs = new LedLogs(
                 () -> broker.service(Receipts.class),
                 link -> broker.service(Restores.class).isBehind(link));
+        logs.add(link -> broker.service(TakenNames.class).doubt(link));
         logs.add(link -> PowerLosses.isNoted(broker.view(), link)
                 ? Optional.of("a broker of the standby has lost power")
                 : Optional.empty());

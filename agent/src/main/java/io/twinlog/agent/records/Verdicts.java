@@ -96,7 +96,9 @@ final class Verdicts {
         LinkView view = broker.view();
         Link link = opened(view, call.link(), call.generation());
         boolean lossless = view.attachment(call.link(), FlipReport.KEY, FlipReport.class)
-                .filter(report -> report.generation() == call.generation() && report.kind() == FlipReport.Kind.FAILOVER && report.lossless())
+                .filter(report -> report.generation() == call.generation()
+                        && report.kind() == FlipReport.Kind.FAILOVER
+                        && report.lossless())
                 .isPresent();
         if (!lossless) {
             return Verdict.LOSSY;

@@ -125,7 +125,9 @@ final class Promotion {
         found.add(report);
         Order late = new Order(
                 job.site.randomIds.get(), report.kind(), report.orderedBy(), report.vouched(), 0, report.phaseMs());
-        Order order = report.kind() == FlipReport.Kind.FAILOVER && (report.lossless() || report.doubt() != null) ? late.judged(report.doubt()) : late;
+        Order order = report.kind() == FlipReport.Kind.FAILOVER && (report.lossless() || report.doubt() != null)
+                ? late.judged(report.doubt())
+                : late;
         found.outcomes = Outcomes.Stored.of(job.site.cluster, link).outcomes();
         Unjudged.of(job.site, link).ifPresent(stored -> found.aborted.addAll(stored.open()));
         return (earlier.pending().isEmpty() ? awaitCoordinators(earlier) : job.retry(() -> cutPending(earlier)))

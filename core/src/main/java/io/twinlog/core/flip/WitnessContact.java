@@ -53,7 +53,11 @@ final class WitnessContact {
     static void sealDeleted(Site site, Link deleted) {
         Ticket sealed = new Ticket(deleted.generation() + 1, 0);
         TellWitness call = new TellWitness(LeaseCalls.Seat.of(deleted), site.cluster.clusterId(), sealed, false, null);
-        insist(site, new Address.Witness(deleted.spec().witness()), call, LAST_SEAL_PATIENCE.dividedBy(LAST_SEAL_PAUSE));
+        insist(
+                site,
+                new Address.Witness(deleted.spec().witness()),
+                call,
+                LAST_SEAL_PATIENCE.dividedBy(LAST_SEAL_PAUSE));
     }
 
     private static void insist(Site site, Address witness, TellWitness call, long tries) {

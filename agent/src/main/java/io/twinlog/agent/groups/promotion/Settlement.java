@@ -57,6 +57,7 @@ public final class Settlement {
     private final AwayMembers away;
     private final EndingOffsets ending;
     private final ShareGroups shares;
+    private boolean lostNames;
 
     public Settlement(
             Coordinator coordinator,
@@ -107,6 +108,8 @@ public final class Settlement {
             Map<String, WriterGroup<CoordinatorRecord>> groups =
                     reader.ledger().copy(reader.ledger().names());
             displaceShareGroups(groups, guests);
+            lostNames = coordinator.read(shard -> Copies.withoutOwn(shard, groups, guests).entrySet().stream()
+                    .anyMatch(group -> Copies.isTaken(shard, group.getKey(), group.getValue())));
             boolean whole = reader.isWhole();
             Map<String, WriterGroup.Cut<CoordinatorRecord>> cut = coordinator.run(unlessOpen(
                     Map.of(),
@@ -145,6 +148,11 @@ public final class Settlement {
         }
         mark(reader.mark(), cuts.lossy() ? Set.of() : reader.shareMembers());
         return rewound;
+    }
+
+    /** Whether a share group has kept a name, and so cost the old writer's group its offsets. */
+    public boolean lostNames() {
+        return lostNames;
     }
 
     /** Kafka has one group for each name, and the old writer's commits must stand. */

@@ -111,7 +111,7 @@ public final class Copies {
     }
 
     /** Whether a share group would keep the name even at a promotion, so that the writer's offsets have no place. */
-    static boolean isTaken(Shard shard, String name, WriterGroup<CoordinatorRecord> writers) {
+    public static boolean isTaken(Shard shard, String name, WriterGroup<CoordinatorRecord> writers) {
         return shard.isShareGroup(name) && shard.covers(name) && crosses(shard, writers) && readsUnlinked(shard, name);
     }
 
