@@ -43,6 +43,7 @@ public final class Requests implements Counters {
     }
 
     @Override
+    @SuppressWarnings("BanJNDI") // It dials only the broker that its operator runs beside it.
     public Map<String, Long> read() throws IOException {
         JMXConnector open = connection == null ? JMXConnectorFactory.connect(address) : connection;
         connection = null;
