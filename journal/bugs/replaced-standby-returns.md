@@ -39,6 +39,8 @@ Two mistakes showed only on real processes, or in reading for them:
 - A writer that is handing over dials its receipts ahead under a link state that it makes up. That had no tenure, and would have been refused.
 - Taking a cluster back first asked whether its successor was dead by the rule of `--vouch-peer-dead`. That rule takes any other ID with the link for a sign that this cluster is a backup, and refused. It now asks only whether the successor answers.
 
+The simulation found one more, under another change's messages. The new writer was restored from before the replacement, so nobody wrote, and the survivor's `--vouch-peer-dead` was refused because that backup answered. Now a replaced cluster's answer counts as silence.
+
 ## Two links
 
 `replace-standby` refused a link whose generation was below the band of the new cluster's transaction log, which the first link had just raised. That band only spares a new link a reload of the coordinators. The check now goes by the link's topics alone.

@@ -89,17 +89,29 @@ class ReplacedStandbyTest extends SynchronousStories {
     }
 
     @Test
+    void suchABackupDoesNotStandInTheWayOfTheOperatorsWord() {
+        Image backup = world.west.image;
+        replace(world.west);
+        awaitZeroLoss();
+        assertThat(ask(world.west, FAILOVER.deposingLiveWriter(true))).isInstanceOf(Operator.Progress.class);
+        runUntil(() -> world.east.link().phase() == Phase.DEPOSED);
+        world.forgetting.restore(world.west, backup);
+        world.clock.runFor(15_000);
+
+        assertThat(ask(world.east, vouchedFailover())).isInstanceOf(Operator.Progress.class);
+        runUntil(() -> world.east.brokers.stream().allMatch(SimBroker::acceptsWrites));
+        assertThat(ask(world.east, replacement(true))).isInstanceOf(Operator.LinkInfo.class);
+        runUntil(() -> isLevel(world.west));
+    }
+
+    @Test
     void aWriterFromBeforeTheReplacementLearnsOfIt() {
         Image backup = world.east.image;
         replace(world.west);
         long since = world.west.link().state().agreement().ownSince();
         world.forgetting.restore(world.east, backup);
         world.clock.runFor(15_000);
-        Operator.StartFlip failover = new Operator.StartFlip(null, Kind.FAILOVER, false, 0, true)
-                .withId(world.randomId())
-                .acceptingLoss(true);
-        world.receipts.ordered(failover);
-        assertThat(ask(world.west, failover)).isInstanceOf(Operator.Progress.class);
+        assertThat(ask(world.west, vouchedFailover())).isInstanceOf(Operator.Progress.class);
         runUntil(() -> world.west.link().phase() == Phase.WRITING);
         ask(world.east, REJOIN);
 
@@ -138,6 +150,14 @@ class ReplacedStandbyTest extends SynchronousStories {
 
         store(Serving.OPEN);
         timeUntilOpen(Kind.FAILOVER);
+    }
+
+    private Operator.StartFlip vouchedFailover() {
+        Operator.StartFlip failover = new Operator.StartFlip(null, Kind.FAILOVER, false, 0, true)
+                .withId(world.randomId())
+                .acceptingLoss(true);
+        world.receipts.ordered(failover);
+        return failover;
     }
 
     private void store(Serving serving) {
