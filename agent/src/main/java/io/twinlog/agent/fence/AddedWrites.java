@@ -2,6 +2,7 @@ package io.twinlog.agent.fence;
 
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
+import io.twinlog.agent.broker.Write;
 import io.twinlog.agent.call.Access;
 import io.twinlog.core.Call;
 import io.twinlog.core.Futures;
@@ -20,17 +21,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import net.bytebuddy.asm.Advice;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
-import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.record.internal.MemoryRecords;
-import org.apache.kafka.common.requests.AbstractResponse;
-import org.apache.kafka.common.requests.ProduceRequest;
-import org.apache.kafka.common.requests.ProduceResponse;
-import org.apache.kafka.network.Request;
 import org.apache.kafka.server.transaction.AddPartitionsToTxnManager.AppendCallback;
 import org.apache.kafka.server.transaction.AddPartitionsToTxnManager.TransactionSupportedOperation;
 import org.jspecify.annotations.Nullable;
@@ -45,15 +39,8 @@ public final class AddedWrites {
 
     private final Broker broker;
     private final CoordinatorLogs logs;
-    private final Recent<Sent, Epoch> underWay = new Recent<>(MAX_REMEMBERED);
     /** A transaction's further writes to these partitions need not ask. */
     private final Recent<Adding, Boolean> crossed = new Recent<>(MAX_REMEMBERED);
-
-    private record Sent(String connection, int correlationId) {
-        static Sent of(Request request) {
-            return new Sent(request.context().connectionId, request.header().correlationId());
-        }
-    }
 
     private record Adding(@Nullable Epoch transaction, String topic, int partition) {}
 
@@ -68,40 +55,20 @@ public final class AddedWrites {
     void register() {
         broker.provide(AddedWrites.class, this);
         broker.calls().serveAsync(AwaitAdding.class, Access.NODE, (call, caller) -> answer(call));
-        broker.requests().before(ApiKeys.PRODUCE, this::noteTransaction);
-        broker.requests().gate(ApiKeys.PRODUCE, this::pass);
     }
 
-    /** Kafka drops the records before it answers. */
-    private boolean noteTransaction(Request request) {
-        if (mayAdd(request)) {
-            request.body(ProduceRequest.class).data().topicData().stream()
-                    .flatMap(topic -> topic.partitionData().stream())
-                    .flatMap(partition -> Stream.ofNullable(((MemoryRecords) partition.records()).firstBatch()))
-                    .findFirst()
-                    .ifPresent(batch ->
-                            underWay.put(Sent.of(request), new Epoch(batch.producerId(), batch.producerEpoch())));
+    /** It withdraws the answers whose adding has not crossed in time. */
+    public CompletableFuture<?> crossed(Write write, List<Write.Answer> answers) {
+        String id = write.transactionalId();
+        if (id == null || write.request().header().apiVersion() < FIRST_THAT_ADDS) {
+            return CompletableFuture.completedFuture(Done.DONE);
         }
-        return false;
-    }
-
-    private static boolean mayAdd(Request request) {
-        return request.body(ProduceRequest.class).transactionalId() != null
-                && request.header().apiVersion() >= FIRST_THAT_ADDS;
-    }
-
-    private CompletableFuture<AbstractResponse> pass(Request request, AbstractResponse response) {
-        if (!mayAdd(request)) {
-            return CompletableFuture.completedFuture(response);
-        }
-        Epoch transaction = underWay.remove(Sent.of(request));
-        LinkView view = broker.view();
+        Epoch transaction = write.producer();
         Map<String, Map<Adding, PartitionProduceResponse>> byLink = new HashMap<>();
-        for (var topic : ((ProduceResponse) response).data().responses()) {
-            String name = Acknowledgements.topicName(view, topic);
-            Link link = view.linkOfTopic(name);
-            for (PartitionProduceResponse answer : topic.partitionResponses()) {
-                Adding adding = new Adding(transaction, name, answer.index());
+        for (Write.Answer topic : answers) {
+            Link link = topic.link();
+            for (PartitionProduceResponse answer : topic.partitions()) {
+                Adding adding = new Adding(transaction, topic.topic(), answer.index());
                 if (link != null
                         && link.spec().synchronous()
                         && answer.errorCode() == Errors.NONE.code()
@@ -111,11 +78,9 @@ public final class AddedWrites {
                 }
             }
         }
-        String id = request.body(ProduceRequest.class).transactionalId();
         return Futures.all(byLink.entrySet().stream()
-                        .map(link -> await(new AwaitAdding(link.getKey(), id), link.getValue()))
-                        .toList())
-                .thenApply(all -> response);
+                .map(link -> await(new AwaitAdding(link.getKey(), id), link.getValue()))
+                .toList());
     }
 
     private CompletableFuture<Done> await(AwaitAdding call, Map<Adding, PartitionProduceResponse> answers) {

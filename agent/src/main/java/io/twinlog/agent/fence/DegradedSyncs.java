@@ -2,6 +2,7 @@ package io.twinlog.agent.fence;
 
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
+import io.twinlog.agent.broker.Write;
 import io.twinlog.agent.call.Access;
 import io.twinlog.agent.log.SyncedLogs;
 import io.twinlog.core.Call;
@@ -13,18 +14,14 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
-import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.requests.AbstractResponse;
-import org.apache.kafka.common.requests.ProduceRequest;
-import org.apache.kafka.common.requests.ProduceResponse;
-import org.apache.kafka.network.Request;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,7 +54,6 @@ public final class DegradedSyncs {
 
     void register() {
         broker.provide(DegradedSyncs.class, this);
-        broker.requests().hold(ApiKeys.PRODUCE, this::written);
         broker.calls().serve(SyncReplicas.class, Access.NODE, (call, caller) -> {
             SyncedLogs.flush(
                     broker,
@@ -76,17 +72,13 @@ public final class DegradedSyncs {
                 && link.state().protection().degraded();
     }
 
-    private CompletableFuture<?> written(Request request, AbstractResponse response) {
-        if (request.body(ProduceRequest.class).transactionalId() == null) {
-            return CompletableFuture.completedFuture(null);
-        }
-        LinkView view = broker.view();
+    /** For a transaction's write. */
+    public CompletableFuture<Void> written(List<Write.Answer> answers) {
         Set<TopicPartition> logs = new HashSet<>();
-        for (var topic : ((ProduceResponse) response).data().responses()) {
-            String name = Acknowledgements.topicName(view, topic);
-            for (PartitionProduceResponse answer : topic.partitionResponses()) {
-                if (answer.errorCode() == Errors.NONE.code() && isDegraded(view.linkOfTopic(name))) {
-                    logs.add(new TopicPartition(name, answer.index()));
+        for (Write.Answer topic : answers) {
+            for (PartitionProduceResponse answer : topic.partitions()) {
+                if (answer.errorCode() == Errors.NONE.code() && isDegraded(topic.link())) {
+                    logs.add(topic.name(answer));
                 }
             }
         }

@@ -2,6 +2,7 @@ package io.twinlog.agent.fence;
 
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
+import io.twinlog.agent.broker.Write;
 import io.twinlog.agent.log.Internals;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.Phase;
@@ -9,17 +10,15 @@ import io.twinlog.core.producers.Sequences;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.WeakHashMap;
 import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 import kafka.cluster.Partition;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
-import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.requests.DeleteRecordsRequest;
-import org.apache.kafka.common.requests.ProduceRequest;
 import org.apache.kafka.network.Request;
 import org.apache.kafka.storage.internals.log.ProducerStateEntry;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
@@ -31,12 +30,12 @@ import org.apache.kafka.storage.internals.log.UnifiedLog;
  * <p>After a final refusal in any partition, an idempotent producer numbers its other open batches anew. One that is stored
  * would then pass for new after the next flip. So a producer that may have written anywhere is never refused for good.
  */
-final class FinalRefusals {
+public final class FinalRefusals {
     private final Broker broker;
     private final Listeners listeners;
     private final long startedMs = System.currentTimeMillis();
 
-    /** Judged on arrival, since Kafka drops a write's records before it answers. */
+    /** Of each deletion of records, as judged on its arrival. */
     private final Map<Request, Set<TopicPartition>> untried = Collections.synchronizedMap(new WeakHashMap<>());
 
     FinalRefusals(Broker broker, Listeners listeners) {
@@ -45,45 +44,47 @@ final class FinalRefusals {
     }
 
     void register() {
-        broker.requests().before(ApiKeys.PRODUCE, this::producing);
+        broker.provide(FinalRefusals.class, this);
         broker.requests().before(ApiKeys.DELETE_RECORDS, this::deleting);
     }
 
-    /** Once, as its answer leaves. */
-    Set<TopicPartition> of(Request request) {
-        return mayRefuse(request) ? Objects.requireNonNullElse(untried.remove(request), Set.of()) : Set.of();
+    /** Once, as a deletion's answer leaves. */
+    Predicate<TopicPartition> of(Request request) {
+        Set<TopicPartition> judged = untried.remove(request);
+        return name -> judged != null && judged.contains(name) && mayRefuse(request);
+    }
+
+    Predicate<TopicPartition> of(Write write) {
+        return name -> write.has(name, Write.Note.UNTRIED) && mayRefuse(write.request());
     }
 
     private boolean mayRefuse(Request request) {
         return broker.links().stream().anyMatch(Fence::isFinal) && listeners.followed(request) == null;
     }
 
-    private boolean producing(Request request) {
-        if (!mayRefuse(request)) {
-            return false;
+    /** On arrival, since Kafka drops the records before it answers. */
+    public void judge(Write write) {
+        if (!mayRefuse(write.request())) {
+            return;
         }
-        LinkView view = broker.view();
-        for (var topic : request.body(ProduceRequest.class).data().topicData()) {
-            String name = Acknowledgements.topicName(view, topic.name(), topic.topicId());
-            for (var partition : topic.partitionData()) {
-                judge(
-                        request,
-                        new TopicPartition(name, partition.index()),
-                        (link, log) -> partition.records() instanceof MemoryRecords records
-                                && records.firstBatch() instanceof DefaultRecordBatch batch
-                                && mayBeStored(link, log, batch));
+        write.forEachPart((name, records) -> {
+            if (isUntried(
+                    name,
+                    (link, log) -> records != null
+                            && records.firstBatch() instanceof DefaultRecordBatch batch
+                            && mayBeStored(link, log, batch))) {
+                write.note(name, Write.Note.UNTRIED);
             }
-        }
-        return false;
+        });
     }
 
     private boolean deleting(Request request) {
         for (var topic : request.body(DeleteRecordsRequest.class).data().topics()) {
             for (var asked : topic.partitions()) {
-                judge(
-                        request,
-                        new TopicPartition(topic.name(), asked.partitionIndex()),
-                        (link, log) -> isDeletedUpTo(log, asked.offset()));
+                TopicPartition name = new TopicPartition(topic.name(), asked.partitionIndex());
+                if (isUntried(name, (link, log) -> isDeletedUpTo(log, asked.offset()))) {
+                    untried.computeIfAbsent(request, first -> new HashSet<>()).add(name);
+                }
             }
         }
         return false;
@@ -95,15 +96,13 @@ final class FinalRefusals {
     }
 
     /** Any broker but the leader sends the client there. */
-    private void judge(Request request, TopicPartition name, BiPredicate<Link, UnifiedLog> mayBeDone) {
+    private boolean isUntried(TopicPartition name, BiPredicate<Link, UnifiedLog> mayBeDone) {
         Link link = broker.view().linkOfTopic(name.topic());
         if (link == null || !Fence.isFinal(link)) {
-            return;
+            return false;
         }
         var log = broker.server().replicaManager().onlinePartition(name).flatMap(Partition::leaderLogIfLocal);
-        if (log.isDefined() && !mayBeDone.test(link, log.get())) {
-            untried.computeIfAbsent(request, first -> new HashSet<>()).add(name);
-        }
+        return log.isDefined() && !mayBeDone.test(link, log.get());
     }
 
     private boolean mayBeStored(Link link, UnifiedLog log, DefaultRecordBatch batch) {

@@ -1,8 +1,8 @@
 package io.twinlog.agent.fence;
 
 import io.twinlog.agent.broker.Broker;
-import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.broker.TransactionOwners;
+import io.twinlog.agent.broker.Write;
 import io.twinlog.core.link.Internal;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.Phase;
@@ -14,19 +14,17 @@ import java.util.Optional;
 import java.util.Set;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.EndTxnRequestData;
-import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.EndTxnRequest;
-import org.apache.kafka.common.requests.ProduceRequest;
 import org.apache.kafka.coordinator.transaction.TransactionMetadata;
 import org.apache.kafka.coordinator.transaction.TransactionState;
 import org.apache.kafka.network.Request;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps a link's transactions from beginning or ending on a cluster that does not write it. */
-final class TransactionFence {
+public final class TransactionFence {
     private static final Set<Errors> SENDING_AWAY =
             Set.of(Errors.NOT_COORDINATOR, Errors.COORDINATOR_NOT_AVAILABLE, Errors.POLICY_VIOLATION);
 
@@ -46,7 +44,6 @@ final class TransactionFence {
     void register() {
         broker.provide(TransactionFence.class, this);
         TransactionRequest.APIS.forEach(api -> broker.requests().before(api, this::refuse));
-        broker.requests().before(ApiKeys.PRODUCE, this::refuseWrite);
         TransactionRequest.APIS.forEach(api -> broker.requests().after(api, this::answered));
     }
 
@@ -118,16 +115,14 @@ final class TransactionFence {
     }
 
     /** Kafka would open the transaction before the append meets the fence. No transaction spans links. */
-    private boolean refuseWrite(Request request) {
-        ProduceRequest produce = request.body(ProduceRequest.class);
-        if (produce.transactionalId() == null) {
+    public boolean refuses(Write write) {
+        if (write.transactionalId() == null) {
             return false;
         }
-        LinkView view = broker.view();
-        for (TopicProduceData topic : produce.data().topicData()) {
-            Link link = view.linkOfTopic(Acknowledgements.topicName(view, topic.name(), topic.topicId()));
+        for (Write.Topic topic : write.topics()) {
+            Link link = topic.link();
             if (link != null && !fence.takesWrites(link)) {
-                broker.requests().fail(request, Errors.NOT_LEADER_OR_FOLLOWER.exception());
+                broker.requests().fail(write.request(), Errors.NOT_LEADER_OR_FOLLOWER.exception());
                 return true;
             }
         }

@@ -2,22 +2,23 @@ package io.twinlog.agent.follow;
 
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Withdrawals;
+import io.twinlog.agent.broker.Write;
 import io.twinlog.agent.fence.Listeners;
 import io.twinlog.core.link.Link;
 import java.util.List;
 import java.util.function.Consumer;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.MetadataResponseData;
-import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.message.ShareFetchResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.requests.ProduceResponse;
 import org.apache.kafka.network.Request;
 
 /**
  * Takes leader epochs out of answers to requests that came in before this cluster became the standby. A standby's epochs
  * are above the new writer's, and a client that has heard one discards the new writer's metadata as stale, for good.
  */
-final class LateAnswers {
+public final class LateAnswers {
     private static final int NONE = -1;
 
     private final Broker broker;
@@ -29,6 +30,7 @@ final class LateAnswers {
     }
 
     void register() {
+        broker.provide(LateAnswers.class, this);
         on(ApiKeys.FETCH, FetchResponseData.class, data -> {
             data.nodeEndpoints().clear();
             data.responses().stream()
@@ -46,13 +48,6 @@ final class LateAnswers {
                     .forEach(partition ->
                             partition.currentLeader().setLeaderId(NONE).setLeaderEpoch(NONE));
         });
-        on(ApiKeys.PRODUCE, ProduceResponseData.class, data -> {
-            data.nodeEndpoints().clear();
-            data.responses().stream()
-                    .flatMap(topic -> topic.partitionResponses().stream())
-                    .forEach(partition ->
-                            partition.currentLeader().setLeaderId(NONE).setLeaderEpoch(NONE));
-        });
         on(ApiKeys.METADATA, MetadataResponseData.class, data -> {
             if (broker.clusterId().equals(data.clusterId())) {
                 data.topics().stream()
@@ -63,6 +58,16 @@ final class LateAnswers {
         for (ApiKeys api : List.of(ApiKeys.LIST_OFFSETS, ApiKeys.SHARE_ACKNOWLEDGE)) {
             broker.requests()
                     .after(api, (request, response) -> isLate(request) ? Withdrawals.answer(request) : response);
+        }
+    }
+
+    public void hideLeaders(Write write, ProduceResponse response) {
+        if (isLate(write.request())) {
+            response.data().nodeEndpoints().clear();
+            response.data().responses().stream()
+                    .flatMap(topic -> topic.partitionResponses().stream())
+                    .forEach(partition ->
+                            partition.currentLeader().setLeaderId(NONE).setLeaderEpoch(NONE));
         }
     }
 

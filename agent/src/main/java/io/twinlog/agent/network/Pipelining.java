@@ -1,6 +1,7 @@
 package io.twinlog.agent.network;
 
 import io.twinlog.agent.broker.Private;
+import io.twinlog.agent.broker.Writes;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.reflect.Field;
@@ -26,7 +27,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Pipelining {
     private static final Field PROCESSORS = Private.field(RequestChannel.class, "processors");
-    private static final Field ANSWERED_AT = Private.field(Request.class, "responseCompleteTimeNanos");
 
     private static final Map<Processor, Queue<Runnable>> ERRANDS = new ConcurrentHashMap<>();
     private static final Map<String, Connection> CONNECTIONS = new ConcurrentHashMap<>();
@@ -127,7 +127,7 @@ public final class Pipelining {
     private static @Nullable Connection takeOver(RequestChannel queue, Processor processor, Request request) {
         String id = request.context().connectionId;
         KafkaChannel channel = processor.selector().channel(id);
-        boolean answered = Private.get(ANSWERED_AT, request, Long.class) != -1;
+        boolean answered = Writes.hasEnded(request);
         // A throttle that Kafka already counts comes just before the answer.
         if (answered || channel == null || (!CONNECTIONS.containsKey(id) && !isMuted(channel))) {
             return null;

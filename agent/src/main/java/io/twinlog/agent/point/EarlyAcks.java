@@ -2,42 +2,36 @@ package io.twinlog.agent.point;
 
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
-import io.twinlog.agent.fence.Acknowledgements;
+import io.twinlog.agent.broker.Write;
 import io.twinlog.agent.log.LocalMarks;
 import io.twinlog.core.link.PartitionId;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
-import org.apache.kafka.common.message.ProduceResponseData.TopicProduceResponse;
-import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.requests.AbstractResponse;
-import org.apache.kafka.common.requests.ProduceRequest;
-import org.apache.kafka.common.requests.ProduceResponse;
 import org.apache.kafka.image.TopicImage;
 import org.apache.kafka.metadata.PartitionRegistration;
-import org.apache.kafka.network.Request;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
 
 /** On the writer: how far writes with {@code acks=1} were acknowledged, which may be beyond the high watermark. */
-final class EarlyAcks {
+public final class EarlyAcks {
     private final Broker broker;
     private final Map<PartitionId, Long> lastBatches = new ConcurrentHashMap<>();
 
     EarlyAcks(Broker broker) {
         this.broker = broker;
-        broker.requests().after(ApiKeys.PRODUCE, this::produced);
+        broker.provide(EarlyAcks.class, this);
     }
 
-    private AbstractResponse produced(Request request, AbstractResponse response) {
-        if (request.body(ProduceRequest.class).acks() != 1) {
-            return response;
+    public void note(Write write, List<Write.Answer> answers) {
+        if (write.acks() != 1) {
+            return;
         }
-        LinkView view = broker.view();
-        for (TopicProduceResponse answer : ((ProduceResponse) response).data().responses()) {
-            TopicImage topic = view.image().topics().getTopic(Acknowledgements.topicName(view, answer));
-            if (topic != null && view.linkOfTopic(topic.name()) != null) {
-                for (PartitionProduceResponse partition : answer.partitionResponses()) {
+        for (Write.Answer answer : answers) {
+            TopicImage topic = broker.view().image().topics().getTopic(answer.topic());
+            if (topic != null && answer.link() != null) {
+                for (PartitionProduceResponse partition : answer.partitions()) {
                     if (partition.errorCode() == Errors.NONE.code()) {
                         lastBatches.merge(
                                 new PartitionId(LinkView.id(topic.id()), partition.index()),
@@ -47,7 +41,6 @@ final class EarlyAcks {
                 }
             }
         }
-        return response;
     }
 
     /** A copy that reaches this offset has all that a leader has acknowledged. */

@@ -2,9 +2,8 @@ package io.twinlog.agent.producers;
 
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Clients;
-import io.twinlog.agent.broker.LinkView;
+import io.twinlog.agent.broker.Write;
 import io.twinlog.agent.call.Access;
-import io.twinlog.agent.fence.Acknowledgements;
 import io.twinlog.agent.log.Logs;
 import io.twinlog.core.Call;
 import io.twinlog.core.call.Address;
@@ -15,9 +14,7 @@ import io.twinlog.core.producers.Recent;
 import java.time.Duration;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.acl.AclOperation;
-import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.RecordBatch;
-import org.apache.kafka.common.requests.ProduceRequest;
 import org.apache.kafka.common.resource.ResourceType;
 import org.apache.kafka.metadata.PartitionRegistration;
 import org.apache.kafka.network.Request;
@@ -26,7 +23,7 @@ import org.apache.kafka.network.Request;
  * A leader cannot tell a batch that has overtaken its producer's first from one of a producer that it has forgotten. So a former
  * leader that is sent such a first batch by librdkafka says so. See journal/bugs/overtaking-batches.md.
  */
-final class FirstBatches {
+public final class FirstBatches {
     private static final Duration TIMEOUT = Duration.ofSeconds(3);
 
     /** librdkafka's default delivery timeout. It takes a new epoch when a batch times out, which ends the wait sooner. */
@@ -44,26 +41,23 @@ final class FirstBatches {
         this.broker = broker;
         heardNanos = new Recent<>(capacity);
         told = new Recent<>(capacity);
+        broker.provide(FirstBatches.class, this);
         broker.calls().serve(AwaitFirstBatch.class, Access.NODE, (call, caller) -> {
             heardNanos.put(call, System.nanoTime());
             return Done.DONE;
         });
     }
 
-    void arrived(Request request) {
-        LinkView view = broker.view();
-        if (!Clients.isLibrdkafka(request.context()) || view.protocol() < ProtocolVersion.SEVENTH) {
+    public void arrived(Write write) {
+        if (!Clients.isLibrdkafka(write.client()) || broker.view().protocol() < ProtocolVersion.SEVENTH) {
             return;
         }
-        for (var topic : request.body(ProduceRequest.class).data().topicData()) {
-            for (var part : topic.partitionData()) {
-                RecordBatch batch = part.records() instanceof MemoryRecords records ? records.firstBatch() : null;
-                if (batch != null && batch.hasProducerId() && batch.baseSequence() == 0) {
-                    String name = Acknowledgements.topicName(view, topic.name(), topic.topicId());
-                    tellLeader(request, new TopicPartition(name, part.index()), batch);
-                }
+        write.forEachPart((name, records) -> {
+            RecordBatch batch = records == null ? null : records.firstBatch();
+            if (batch != null && batch.hasProducerId() && batch.baseSequence() == 0) {
+                tellLeader(write.request(), name, batch);
             }
-        }
+        });
     }
 
     private void tellLeader(Request request, TopicPartition name, RecordBatch batch) {

@@ -5,8 +5,8 @@ import io.twinlog.agent.broker.Health;
 import io.twinlog.agent.broker.LastRun;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.broker.Unconfirmed;
+import io.twinlog.agent.broker.Write;
 import io.twinlog.agent.call.Access;
-import io.twinlog.agent.fence.Acknowledgements;
 import io.twinlog.core.call.Address;
 import io.twinlog.core.lease.LinkedTopics;
 import io.twinlog.core.link.Internal;
@@ -22,7 +22,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.apache.kafka.common.protocol.ApiKeys;
-import org.apache.kafka.common.requests.ProduceRequest;
 import org.apache.kafka.network.Request;
 
 /**
@@ -132,8 +131,8 @@ final class MissedTopics {
             return false;
         }
         LinkView view = broker.view();
-        return request.body(ProduceRequest.class).data().topicData().stream()
-                .map(topic -> Acknowledgements.topicName(view, topic.name(), topic.topicId()))
+        return broker.writes().of(request).read(view).topics().stream()
+                .map(Write.Topic::name)
                 .filter(topic -> view.linkOfTopic(topic) == null && !Internal.isInternal(topic))
                 .anyMatch(topic -> view.links().stream().anyMatch(link -> mayHaveGained(link, topic)));
     }

@@ -2,8 +2,8 @@ package io.twinlog.agent.receipts;
 
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
+import io.twinlog.agent.broker.Write;
 import io.twinlog.agent.call.Access;
-import io.twinlog.agent.fence.Acknowledgements;
 import io.twinlog.core.call.Done;
 import io.twinlog.core.call.Loop;
 import io.twinlog.core.link.Link;
@@ -12,18 +12,17 @@ import io.twinlog.core.receipts.Brake;
 import io.twinlog.core.receipts.SlowProducers;
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.requests.AbstractResponse;
-import org.apache.kafka.common.requests.ProduceResponse;
 import org.apache.kafka.network.Request;
 
 /** Slows a link's producers as Kafka's quotas do, for a switchover. No answer is held. */
-final class Brakes {
+public final class Brakes {
     private final Broker broker;
     private final Loop loop;
     private final Map<UUID, OfLink> links = new ConcurrentHashMap<>();
@@ -48,7 +47,7 @@ final class Brakes {
     Brakes(Broker broker, Loop loop) {
         this.broker = broker;
         this.loop = loop;
-        broker.requests().after(ApiKeys.PRODUCE, this::produced);
+        broker.provide(Brakes.class, this);
         broker.calls()
                 .serveAsync(
                         SlowProducers.class,
@@ -81,11 +80,11 @@ final class Brakes {
         return Done.DONE;
     }
 
-    private AbstractResponse produced(Request request, AbstractResponse response) {
-        LinkView view = broker.view();
+    public void slow(Write write, List<Write.Answer> answers, AbstractResponse response) {
+        Request request = write.request();
         Set<UUID> counted = new HashSet<>();
-        for (var topic : ((ProduceResponse) response).data().responses()) {
-            Link link = view.linkOfTopic(Acknowledgements.topicName(view, topic));
+        for (Write.Answer answer : answers) {
+            Link link = answer.link();
             if (link != null
                     && link.phase() == Phase.WRITING
                     && counted.add(link.spec().id())) {
@@ -98,6 +97,5 @@ final class Brakes {
                 }
             }
         }
-        return response;
     }
 }

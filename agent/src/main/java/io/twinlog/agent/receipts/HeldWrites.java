@@ -1,15 +1,13 @@
 package io.twinlog.agent.receipts;
 
-import io.twinlog.agent.broker.Private;
+import io.twinlog.agent.broker.Write;
+import io.twinlog.agent.broker.Writes;
 import io.twinlog.agent.network.Pipelining;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import kafka.network.RequestChannel;
-import kafka.server.KafkaRequestHandler$;
 import org.apache.kafka.common.TopicIdPartition;
 import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.requests.ProduceRequest;
-import org.apache.kafka.network.Request;
 import org.apache.kafka.server.LogAppendResult;
 import org.apache.kafka.storage.internals.log.AppendOrigin;
 import scala.collection.Map;
@@ -21,20 +19,16 @@ final class HeldWrites {
     /** While a request may hold up transactions outside the link. */
     private static final long SHARED_MARKER_TIMEOUT_MS = 1000;
 
-    /** Kafka sets it also where a transaction's write goes on, once its coordinator has answered. */
-    private static final ThreadLocal<?> HANDLED = Private.get(
-            Private.field(KafkaRequestHandler$.class, "kafka$server$KafkaRequestHandler$$threadCurrentRequest"),
-            KafkaRequestHandler$.MODULE$,
-            ThreadLocal.class);
-
     private final RequestChannel channel;
+    private final Writes writes;
     private final Predicate<String> held;
     private final BooleanSupplier allLinked;
 
     /** @param held whether a topic's clients may have to wait for the standby */
-    HeldWrites(RequestChannel channel, Predicate<String> held, BooleanSupplier allLinked) {
+    HeldWrites(RequestChannel channel, Writes writes, Predicate<String> held, BooleanSupplier allLinked) {
         this.allLinked = allLinked;
         this.channel = channel;
+        this.writes = writes;
         this.held = held;
     }
 
@@ -58,19 +52,12 @@ final class HeldWrites {
      * answer leaves, and until then the next batch could pass for the far side of a failover's gap.
      */
     void appended(short acks, Map<TopicIdPartition, LogAppendResult> results) {
-        if (acks == ALL
-                && holdsAny(results)
-                && HANDLED.get() instanceof Request request
-                && request.body() instanceof ProduceRequest produce
-                && results.size() == partitions(produce)
+        Write write = acks == ALL && holdsAny(results) ? writes.handled() : null;
+        if (write != null
+                && results.size() == write.partitionCount()
                 && results.values().forall(result -> result.error() == Errors.NONE)) {
-            Pipelining.readPast(channel, request);
+            Pipelining.readPast(channel, write.request());
         }
-    }
-
-    /** Kafka may have dropped the request's data by now, but can still count its errors. */
-    private static int partitions(ProduceRequest produce) {
-        return produce.errorCounts(Errors.REQUEST_TIMED_OUT.exception()).getOrDefault(Errors.REQUEST_TIMED_OUT, 0);
     }
 
     private boolean holdsAny(Map<TopicIdPartition, ?> partitions) {

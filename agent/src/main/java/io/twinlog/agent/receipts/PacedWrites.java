@@ -6,9 +6,8 @@ import io.twinlog.agent.broker.Leases;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.broker.Protections;
 import io.twinlog.agent.broker.Protections.Holding;
-import io.twinlog.agent.broker.Writes;
+import io.twinlog.agent.broker.Write;
 import io.twinlog.agent.call.Access;
-import io.twinlog.agent.fence.Acknowledgements;
 import io.twinlog.agent.network.Pipelining;
 import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Done;
@@ -25,19 +24,17 @@ import io.twinlog.core.receipts.Pushback;
 import io.twinlog.core.report.Problem;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
-import java.util.TreeSet;
-import java.util.WeakHashMap;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import kafka.network.RequestChannel;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.protocol.ApiKeys;
-import org.apache.kafka.common.requests.ProduceRequest;
 import org.apache.kafka.network.Request;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -47,7 +44,7 @@ import org.slf4j.LoggerFactory;
  * Keeps a synchronous link's writes from Kafka for as long as its {@link Pushback} says. Kafka gets nothing more from such a
  * write's connection meanwhile, so the order stays.
  */
-final class PacedWrites {
+public final class PacedWrites {
     private static final Logger LOG = LoggerFactory.getLogger(PacedWrites.class);
     private static final long MOST_HELD_BYTES = Runtime.getRuntime().maxMemory() / 8;
     private static final Duration NOTABLE = Duration.ofSeconds(1);
@@ -65,15 +62,12 @@ final class PacedWrites {
     private final Runnable onWait;
     private final Map<String, OfLink> links = new ConcurrentHashMap<>();
 
-    /** Weak, since an earlier interceptor may answer one. */
-    private final Map<Request, String> resumed = Collections.synchronizedMap(new WeakHashMap<>());
-
     private final AtomicLong heldBytes = new AtomicLong();
 
     private @Nullable Loop resumer;
 
     private static final class OfLink {
-        final Pushback<TopicPartition, Request> pushback = new Pushback<>(System.nanoTime());
+        final Pushback<TopicPartition, Write> pushback = new Pushback<>(System.nanoTime());
         volatile long slowUntilNanos = System.nanoTime();
         volatile boolean letGo;
         long toldNanos = System.nanoTime();
@@ -90,7 +84,7 @@ final class PacedWrites {
         this.leases = leases;
         this.ledgers = ledgers;
         this.onWait = onWait;
-        broker.requests().before(ApiKeys.PRODUCE, this::holds);
+        broker.provide(PacedWrites.class, this);
         broker.health().register(this::report);
         broker.calls().serve(TellArrears.class, Access.NODE, (call, caller) -> hear(call));
         broker.calls().serve(DrainLogs.class, Access.NODE, (call, caller) -> drain(call));
@@ -106,29 +100,20 @@ final class PacedWrites {
                 && leases.holds(link);
     }
 
-    private boolean holds(Request request) {
+    /** True if it waits. It then arrives again, and goes on with the links after the one that admitted it. */
+    public boolean holds(Write write) {
         LinkView view = broker.view();
-        Map<String, Map<TopicPartition, Integer>> byLink = new HashMap<>();
-        for (var topic : produce(request).data().topicData()) {
-            String name = Acknowledgements.topicName(view, topic.name(), topic.topicId());
-            Link link = view.linkOfTopic(name);
-            if (link != null && paces(link) && !link.spec().isJoining(name)) {
-                Map<TopicPartition, Integer> bytes = byLink.computeIfAbsent(link.name(), first -> new HashMap<>());
-                topic.partitionData()
-                        .forEach(part -> bytes.put(
-                                new TopicPartition(name, part.index()),
-                                part.records() == null ? 0 : part.records().sizeInBytes()));
+        NavigableMap<String, Map<TopicPartition, Integer>> byLink = new TreeMap<>();
+        for (Write.Topic topic : write.topics()) {
+            Link link = topic.link();
+            if (link != null && paces(link) && !link.spec().isJoining(topic.name())) {
+                byLink.computeIfAbsent(link.name(), first -> new HashMap<>()).putAll(topic.bytes());
             }
         }
-        // A request that has waited comes here again, and goes on with the links after the one that admitted it.
-        String passed = resumed.remove(request);
-        for (String name : new TreeSet<>(byLink.keySet()).tailSet(passed == null ? "" : passed, false)) {
-            OfLink known = links.computeIfAbsent(name, first -> new OfLink());
-            // Once it waits, another thread may take its records.
-            boolean watched = isAnswered(request) && Writes.producerId(produce(request)) < 0;
-            if (!isInFirstCopy(view, view.link(name))
-                    && !known.pushback.admits(request, byLink.getOrDefault(name, Map.of()))) {
-                began(name, request, watched);
+        for (var each : byLink.tailMap(write.pacedUpTo(), false).entrySet()) {
+            OfLink known = links.computeIfAbsent(each.getKey(), first -> new OfLink());
+            if (!isInFirstCopy(view, view.link(each.getKey())) && !known.pushback.admits(write, each.getValue())) {
+                began(each.getKey(), known, write);
                 return true;
             }
         }
@@ -147,18 +132,17 @@ final class PacedWrites {
                         .isPresent();
     }
 
-    private void began(String link, Request request, boolean watched) {
-        OfLink known = links.get(link);
+    private void began(String link, OfLink known, Write write) {
         // If its client gave up and sent it again, it would be stored twice.
-        if (watched && known != null) {
+        if (write.wantsAnswer() && write.producerId() < 0) {
             Pipelining.watch(
-                    broker.requests().apis().requestChannel(),
-                    request,
-                    () -> known.pushback.withdraw(request::equals).forEach(left -> drop(left, Duration.ZERO)));
+                    channel(),
+                    write.request(),
+                    () -> known.pushback.withdraw(write::equals).forEach(left -> drop(left, Duration.ZERO)));
         }
-        if (heldBytes.addAndGet(request.sizeInBytes()) > MOST_HELD_BYTES && known != null) {
-            for (Request excess : known.pushback.withdraw(request::equals)) {
-                if (isAnswered(excess)) {
+        if (heldBytes.addAndGet(write.request().sizeInBytes()) > MOST_HELD_BYTES) {
+            for (Write excess : known.pushback.withdraw(write::equals)) {
+                if (excess.wantsAnswer()) {
                     drop(excess, REST);
                 } else {
                     resume(link, excess);
@@ -177,23 +161,23 @@ final class PacedWrites {
                 .forEach(link -> links.computeIfAbsent(link.name(), first -> new OfLink()));
         for (var each : links.entrySet()) {
             Link link = broker.view().link(each.getKey());
-            Pushback<TopicPartition, Request> pushback = each.getValue().pushback;
-            List<Request> admitted = link != null && paces(link)
+            Pushback<TopicPartition, Write> pushback = each.getValue().pushback;
+            List<Write> admitted = link != null && paces(link)
                     ? review(link, each.getValue(), awakeNanos)
-                    : pushback.withdraw(request -> true);
-            List<Request> overdue = pushback.withdraw(PacedWrites::isOverdue);
-            if (!overdue.isEmpty() || admitted.stream().anyMatch(request -> age(request) > NOTABLE.toNanos())) {
+                    : pushback.withdraw(write -> true);
+            List<Write> overdue = pushback.withdraw(PacedWrites::isOverdue);
+            if (!overdue.isEmpty() || admitted.stream().anyMatch(write -> age(write) > NOTABLE.toNanos())) {
                 noteSlowing(each.getKey(), each.getValue());
             }
-            admitted.forEach(request -> resume(each.getKey(), request));
-            overdue.forEach(request -> drop(request, Duration.ZERO));
+            admitted.forEach(write -> resume(each.getKey(), write));
+            overdue.forEach(write -> drop(write, Duration.ZERO));
             waits |= pushback.holdsAny();
         }
         return waits;
     }
 
-    private List<Request> review(Link link, OfLink known, long awakeNanos) {
-        Pushback<TopicPartition, Request> pushback = known.pushback;
+    private List<Write> review(Link link, OfLink known, long awakeNanos) {
+        Pushback<TopicPartition, Write> pushback = known.pushback;
         boolean degraded = protections.holding(link) != Holding.EVERYTHING;
         Map<TopicPartition, Flow.Look> looks = new HashMap<>();
         Set<TopicPartition> uncopied = new HashSet<>();
@@ -215,7 +199,7 @@ final class PacedWrites {
                 }
             }
         }
-        List<Request> admitted = pushback.review(
+        List<Write> admitted = pushback.review(
                 new Pushback.Sight<>(looks, uncopied, queued, degraded), System.nanoTime(), System.currentTimeMillis());
         busy.forEach(ledger -> ledger.measured(pushback.isClose(ledger.partition.topicPartition())));
         boolean letGo = pushback.hasLetGo();
@@ -261,29 +245,28 @@ final class PacedWrites {
     }
 
     /** Its answer would come after its client has sent it again. */
-    private static boolean isOverdue(Request request) {
-        long usefulNanos = Duration.ofMillis(produce(request).timeout()).toNanos() / 3 * 2;
-        return isAnswered(request) && age(request) > Math.max(NOTABLE.toNanos(), usefulNanos);
+    private static boolean isOverdue(Write write) {
+        long usefulNanos = Duration.ofMillis(write.timeoutMs()).toNanos() / 3 * 2;
+        return write.wantsAnswer() && age(write) > Math.max(NOTABLE.toNanos(), usefulNanos);
     }
 
-    private void resume(String link, Request request) {
-        heldBytes.addAndGet(-request.sizeInBytes());
-        resumed.put(request, link);
-        resumer().execute(() -> broker.requests().resume(request));
+    private void resume(String link, Write write) {
+        heldBytes.addAndGet(-write.request().sizeInBytes());
+        write.pacedUpTo(link);
+        resumer().execute(() -> broker.requests().resume(write.request()));
     }
 
     /** After an error the writes behind it would overtake it. On a new connection the client begins with this one. */
-    private void drop(Request request, Duration after) {
+    private void drop(Write write, Duration after) {
+        Request request = write.request();
         heldBytes.addAndGet(-request.sizeInBytes());
-        produce(request).clearPartitionRecords();
-        resumer()
-                .schedule(
-                        after,
-                        () -> Pipelining.turnOf(request)
-                                .thenRun(() -> broker.requests()
-                                        .apis()
-                                        .requestChannel()
-                                        .closeConnection(request, Map.of())));
+        write.dropRecords();
+        Runnable hangUp = () -> channel().closeConnection(request, Map.of());
+        resumer().schedule(after, () -> Pipelining.turnOf(request).thenRun(hangUp));
+    }
+
+    private RequestChannel channel() {
+        return broker.requests().apis().requestChannel();
     }
 
     /** A thread of its own, since Kafka's queue of requests may block it. */
@@ -323,15 +306,7 @@ final class PacedWrites {
         }
     }
 
-    private static boolean isAnswered(Request request) {
-        return produce(request).acks() != 0;
-    }
-
-    private static long age(Request request) {
-        return System.nanoTime() - request.startTimeNanos();
-    }
-
-    private static ProduceRequest produce(Request request) {
-        return request.body(ProduceRequest.class);
+    private static long age(Write write) {
+        return System.nanoTime() - write.request().startTimeNanos();
     }
 }

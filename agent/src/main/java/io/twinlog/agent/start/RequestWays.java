@@ -14,24 +14,7 @@ final class RequestWays {
             Way.of(ApiKeys.values()).before("ClosedCluster", "UnconfirmedLogins", "Following"),
 
             // Records, and where to find them.
-            Way.of(ApiKeys.PRODUCE)
-                    .before(
-                            "PacedWrites",
-                            "FinalRefusals",
-                            "TransactionFence",
-                            "SequenceGaps",
-                            "SharedProducers",
-                            "AddedWrites")
-                    .hold("DegradedSyncs")
-                    .gate("AddedWrites")
-                    .after(
-                            "Brakes",
-                            "LateAnswers",
-                            "Acknowledgements",
-                            "SequenceGaps",
-                            "AbortableErrors",
-                            "EarlyAcks",
-                            "ConnectLeaders"),
+            Way.of(ApiKeys.PRODUCE).before("WritePath").gate("WritePath").after("WritePath"),
             Way.of(ApiKeys.FETCH)
                     .before(
                             "RestingCopies",

@@ -3,10 +3,9 @@ package io.twinlog.agent.sync;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Clients;
 import io.twinlog.agent.broker.LinkView;
-import io.twinlog.agent.broker.Writes;
+import io.twinlog.agent.broker.Write;
 import io.twinlog.agent.call.Access;
 import io.twinlog.agent.controller.ControllerCalls;
-import io.twinlog.agent.fence.Acknowledgements;
 import io.twinlog.agent.producers.SharedIds;
 import io.twinlog.core.Call;
 import io.twinlog.core.Refusal;
@@ -24,7 +23,6 @@ import org.apache.kafka.common.internals.Topic;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.InitProducerIdResponse;
-import org.apache.kafka.common.requests.ProduceRequest;
 import org.apache.kafka.common.resource.ResourceType;
 import org.apache.kafka.image.TopicImage;
 import org.apache.kafka.network.Request;
@@ -35,7 +33,7 @@ import scala.jdk.javaapi.CollectionConverters;
  * Finds the running producers whose IDs date from before the cluster had a range of its own. A log remembers a
  * producer for a day after it has gone, so they are told by their open connections instead.
  */
-final class SharedProducers {
+public final class SharedProducers {
     private static final Duration SWEEP_PAUSE = Duration.ofSeconds(30);
 
     private final Broker broker;
@@ -52,7 +50,7 @@ final class SharedProducers {
     SharedProducers(Broker broker, LocalMetadata metadata) {
         this.broker = broker;
         this.metadata = metadata;
-        broker.requests().before(ApiKeys.PRODUCE, this::note);
+        broker.provide(SharedProducers.class, this);
         broker.requests().after(ApiKeys.INIT_PRODUCER_ID, this::noteIssued);
         broker.calls().serve(ListSharedProducers.class, Access.NODE, (call, caller) -> list(call));
         broker.threads().repeat("producers", SWEEP_PAUSE, this::forgetClosed);
@@ -125,16 +123,13 @@ final class SharedProducers {
                 .toList();
     }
 
-    private boolean note(Request request) {
-        String connection = request.context().connectionId();
-        if (!connections.containsKey(connection)) {
-            long id = Writes.producerId((ProduceRequest) request.body());
-            if (ProducerIdRanges.isShared(id) && !mayWrite(request)) {
-                return false;
-            }
-            connections.put(connection, ProducerIdRanges.isShared(id) ? describe(request, id) : Optional.empty());
+    public void note(Write write) {
+        String connection = write.client().connectionId();
+        long id = write.producerId();
+        if (!connections.containsKey(connection) && (!ProducerIdRanges.isShared(id) || mayWrite(write))) {
+            connections.put(
+                    connection, ProducerIdRanges.isShared(id) ? describe(write.request(), id) : Optional.empty());
         }
-        return false;
     }
 
     /** A client that knows both clusters may take its ID from one, and write only to the other. */
@@ -156,14 +151,12 @@ final class SharedProducers {
     }
 
     /** Otherwise a client with no rights could keep a link from being created. */
-    private boolean mayWrite(Request request) {
-        return ((ProduceRequest) request.body())
-                .data().topicData().stream()
-                        .map(topic -> Acknowledgements.topicName(broker.view(), topic.name(), topic.topicId()))
-                        .anyMatch(topic -> broker.requests()
-                                .apis()
-                                .authHelper()
-                                .authorize(request.context(), AclOperation.WRITE, ResourceType.TOPIC, topic));
+    private boolean mayWrite(Write write) {
+        return write.topics().stream()
+                .anyMatch(topic -> broker.requests()
+                        .apis()
+                        .authHelper()
+                        .authorize(write.client(), AclOperation.WRITE, ResourceType.TOPIC, topic.name()));
     }
 
     private void forgetClosed() {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.broker.TestBroker;
+import io.twinlog.agent.broker.Write;
 import io.twinlog.agent.fence.FencedWriter;
 import io.twinlog.core.link.EpochBands;
 import io.twinlog.core.link.Link;
@@ -18,6 +19,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.errors.NotLeaderOrFollowerException;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.ProduceResponse;
 import org.apache.kafka.network.Request;
 import org.apache.kafka.storage.internals.log.ProducerStateEntry;
 import org.apache.kafka.storage.internals.log.VerificationStateEntry;
@@ -51,7 +53,6 @@ class SequenceGapsTest {
         try {
             Broker broker = writer.node.broker;
             SequenceGaps gaps = new SequenceGaps(broker);
-            broker.provide(SequenceGaps.class, gaps);
             TestBroker.set(gaps, "promotedNanos", System.nanoTime() - TimeUnit.HOURS.toNanos(1));
             writer.node.host(TestBroker.ledBy(TestBroker.ID, EpochBands.firstEpoch(2)));
             ThrowingCallable secondBatch = () -> SequenceGaps.crosses(
@@ -74,6 +75,9 @@ class SequenceGapsTest {
     }
 
     private static void refuse(FencedWriter writer, Request write, Errors error) {
-        writer.channel.sendResponse(write, write.body().getErrorResponse(0, error.exception()));
+        Broker broker = writer.node.broker;
+        var response = (ProduceResponse) write.body().getErrorResponse(0, error.exception());
+        broker.service(SequenceGaps.class)
+                .noteRefusals(broker.writes().of(write), Write.answers(response, broker.view()));
     }
 }

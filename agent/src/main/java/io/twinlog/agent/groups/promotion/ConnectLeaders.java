@@ -30,7 +30,6 @@ import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.EndTxnRequest;
-import org.apache.kafka.common.requests.ProduceRequest;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorResult;
 import org.apache.kafka.coordinator.group.GroupMetadataManager;
@@ -74,29 +73,27 @@ public final class ConnectLeaders implements Component {
         broker.calls().serve(RebalanceWorkers.class, Access.NODE, (call, caller) -> rebalance(call.group()));
         broker.calls()
                 .serve(GroupCoordinators.ConfirmWorkers.class, Access.NODE, (call, caller) -> confirm(call.group()));
-        broker.requests().after(ApiKeys.PRODUCE, this::answered);
+        broker.provide(ConnectLeaders.class, this);
         broker.requests().after(ApiKeys.END_TXN, this::answered);
     }
 
     private AbstractResponse answered(Request request, AbstractResponse response) {
-        String id = transactionalId(request);
+        noteEnding(request.body(EndTxnRequest.class).data().transactionalId(), response);
+        return response;
+    }
+
+    /** Acts if this answer to a transaction's request ends a leader's producer. */
+    public void noteEnding(@Nullable String id, AbstractResponse response) {
         if (id == null
                 || !id.startsWith(ID_PREFIX)
                 || Collections.disjoint(response.errorCounts().keySet(), ENDING_THE_PRODUCER)) {
-            return response;
+            return;
         }
         LinkView view = broker.view();
         String group = id.substring(ID_PREFIX.length());
         if (Handover.hasFlipped(view) && underWay.size() < MAX_UNDER_WAY && underWay.add(group)) {
             broker.threads().workers().execute(() -> ask(group, MAX_ATTEMPTS));
         }
-        return response;
-    }
-
-    private static @Nullable String transactionalId(Request request) {
-        return request.body() instanceof ProduceRequest produce
-                ? produce.transactionalId()
-                : request.body(EndTxnRequest.class).data().transactionalId();
     }
 
     private void ask(String group, int attemptsLeft) {
