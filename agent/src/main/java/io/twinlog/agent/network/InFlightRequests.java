@@ -12,32 +12,32 @@ import java.util.concurrent.CompletableFuture;
  * their answers. Only {@link #turnOf} is called outside the connection's network thread.
  */
 final class InFlightRequests {
-    /** An idempotent producer sends five. The limit bounds what any other appends while nothing is answered. */
-    static final int MAX_WAITING = 64;
+    /** An idempotent producer sends five requests. The limit bounds what any other appends while nothing is answered. */
+    static final long MOST_BYTES = 64 << 20;
 
-    private static final long OBJECTS_BYTES = 2048;
+    /** Bounds the number of requests too, since each keeps some of the heap. librdkafka sends one for each partition. */
+    static final int LEAST_CHARGE_BYTES = 16 << 10;
 
     static final CompletableFuture<Void> NOW = CompletableFuture.completedFuture(null);
 
     private final Deque<Object> waiting = new ArrayDeque<>();
+    private final Map<Object, Integer> charges = new IdentityHashMap<>();
     private final Map<Object, CompletableFuture<Void>> turns = new IdentityHashMap<>();
     /** Whether a request was read after all that are waiting. */
     private boolean handling = true;
 
+    private long waitingBytes;
     private int throttles;
-
-    /** About what a request takes of the heap. */
-    static long weight(int bytes) {
-        return bytes + OBJECTS_BYTES;
-    }
 
     synchronized void received() {
         handling = true;
     }
 
     /** The latest request has taken effect, and only its answer is left. */
-    synchronized void waits(Object request) {
-        if (!waiting.contains(request)) {
+    synchronized void waits(Object request, int bytes) {
+        int charge = Math.max(bytes, LEAST_CHARGE_BYTES);
+        if (charges.putIfAbsent(request, charge) == null) {
+            waitingBytes += charge;
             waiting.add(request);
             handling = false;
         }
@@ -54,8 +54,11 @@ final class InFlightRequests {
     void sent() {
         List<CompletableFuture<Void>> next;
         synchronized (this) {
-            if (waiting.poll() == null) {
+            Integer charge = charges.remove(waiting.poll());
+            if (charge == null) {
                 handling = false;
+            } else {
+                waitingBytes -= charge;
             }
             next = due();
         }
@@ -95,7 +98,7 @@ final class InFlightRequests {
     }
 
     synchronized boolean mayRead() {
-        return !handling && throttles == 0 && waiting.size() < MAX_WAITING;
+        return !handling && throttles == 0 && waitingBytes < MOST_BYTES;
     }
 
     synchronized boolean isIdle() {

@@ -56,7 +56,7 @@ public final class Pipelining {
         onNetworkThread(channel, request, processor -> {
             Connection connection = takeOver(channel, processor, request);
             if (connection != null) {
-                connection.requests.waits(request);
+                connection.requests.waits(request, request.sizeInBytes());
                 // Its records are in the log, and must not count against queued.max.request.bytes while it waits.
                 request.releaseBuffer();
                 settle(connection);

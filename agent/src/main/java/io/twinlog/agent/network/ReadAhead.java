@@ -16,6 +16,7 @@ final class ReadAhead {
     private static final long MOST_BYTES = 8 << 20;
 
     private static final long MOST_BYTES_IN_ALL = Runtime.getRuntime().maxMemory() / 16;
+    private static final long OBJECTS_BYTES = 2048;
     private static final AtomicLong BYTES_IN_ALL = new AtomicLong();
 
     private final Deque<Request> requests = new ArrayDeque<>();
@@ -40,7 +41,7 @@ final class ReadAhead {
             request.releaseBuffer();
         }
         requests.add(request);
-        count(InFlightRequests.weight(request.sizeInBytes()));
+        count(heapBytes(request));
     }
 
     boolean isEmpty() {
@@ -49,7 +50,7 @@ final class ReadAhead {
 
     Request next() {
         Request request = requests.remove();
-        count(-InFlightRequests.weight(request.sizeInBytes()));
+        count(-heapBytes(request));
         return request;
     }
 
@@ -60,6 +61,10 @@ final class ReadAhead {
         if (onHangUp != null) {
             onHangUp.run();
         }
+    }
+
+    private static long heapBytes(Request request) {
+        return request.sizeInBytes() + OBJECTS_BYTES;
     }
 
     private void count(long more) {

@@ -9,6 +9,8 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class InFlightRequestsTest {
     private static final int REQUESTS = 200;
@@ -40,7 +42,7 @@ class InFlightRequestsTest {
                 unanswered.add(latest);
                 connection.received();
             } else if (action == 1 && sent.size() <= latest.number()) {
-                connection.waits(latest);
+                connection.waits(latest, 0);
             } else if (action == 2 && !unanswered.isEmpty() && random.nextBoolean()) {
                 Numbered ready = unanswered.remove(random.nextInt(unanswered.size()));
                 connection.turnOf(ready).thenRun(() -> sending.add(ready.number()));
@@ -56,10 +58,11 @@ class InFlightRequestsTest {
         return deepest;
     }
 
-    @Test
-    void nothingIsReadWhileARequestIsHandledAQuotaIsExceededOrTooManyWait() {
+    @ParameterizedTest
+    @CsvSource({"300, 4096", "1048576, 64"})
+    void nothingIsReadWhileARequestIsHandledAQuotaIsExceededOrTooMuchWaits(int bytes, int most) {
         assertThat(requests.mayRead()).isFalse();
-        requests.waits(new Object());
+        requests.waits(new Object(), bytes);
         assertThat(requests.mayRead()).isTrue();
 
         requests.throttleStarted();
@@ -68,10 +71,10 @@ class InFlightRequestsTest {
         assertThat(requests.mayRead()).isFalse();
         requests.throttleEnded();
 
-        for (int waiting = 1; waiting < InFlightRequests.MAX_WAITING; waiting++) {
+        for (int waiting = 1; waiting < most; waiting++) {
             assertThat(requests.mayRead()).isTrue();
             requests.received();
-            requests.waits(new Object());
+            requests.waits(new Object(), bytes);
         }
         assertThat(requests.mayRead()).isFalse();
         requests.sent();
@@ -80,7 +83,7 @@ class InFlightRequestsTest {
 
     @Test
     void aClosedConnectionKeepsNoAnswerWaiting() {
-        requests.waits(new Object());
+        requests.waits(new Object(), 0);
         var behind = requests.turnOf(new Object());
         assertThat(behind).isNotDone();
         requests.closed();
