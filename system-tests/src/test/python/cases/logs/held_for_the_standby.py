@@ -1,15 +1,44 @@
 """On a synchronous link nobody is told of a record that the standby lacks, until the link has degraded.
-A write that is held back is not stored once its client has hung up, since that client sends it again."""
+A write that is held back is not stored once its client has hung up, since that client sends it again.
+One connection may have hundreds of small writes waiting, and `check` names a producer that allows itself only five."""
 
 import os
 import re
 import time
 from pathlib import Path
 
-from lib import comes_true, main, need, pair, read, until, write
+from confluent_kafka import Producer
+
+from lib import QUIET, comes_true, expect, main, need, pair, read, until, write
 from markers import segment
+from nodes import checked
 from synchronous import Write, await_zero_loss, high_watermark, is_stored, make_synchronous, protection
 from wire import Wire
+
+WIDE = 100
+
+
+def producer_at_its_limit(p):
+    """With idempotence, librdkafka sends five partitions in each round trip."""
+    producer = Producer({"bootstrap.servers": p.east, "enable.idempotence": True, "client.id": "wide", **QUIET})
+
+    def is_named():
+        for i in range(3000):
+            producer.produce("wide", b"x", partition=i % WIDE)
+            producer.poll(0.001)
+        return re.search("producers-capped: [^|]*'wide'", checked(p.east)[1])
+
+    p.topics(wide=WIDE)
+    expect(comes_true(is_named, 40), "check does not name a producer whose records queue behind its five requests")
+    need(producer.flush(60) == 0, "its writes did not end")
+
+
+def many_small_requests(p):
+    client = Wire(p.east)
+    client.connect()
+    for i in range(500):
+        client.send(0, 7, client.write("wide", f"small-{i}".encode(), timeout_ms=120_000))
+    expect(comes_true(lambda: is_stored(p, "wide", b"small-499"), 20), "small requests waited for earlier answers")
 
 
 def hang_up_on_held_writes(p):
@@ -45,6 +74,8 @@ def check():
         make_synchronous(p, "never")
         write(p.east, "t", ["first"])
 
+        producer_at_its_limit(p)
+
         p.lag()
         writes = {acks: Write(p.east, "t", f"acks={acks}", acks) for acks in ("all", "1")}
         until(lambda: all(is_stored(p, "t", f"acks={acks}".encode()) for acks in writes), "both writes in the log")
@@ -52,6 +83,7 @@ def check():
             need(not each.is_acknowledged(2), f"a write with acks={acks} was acknowledged behind a cut line")
         need(read(p.east, "t") == ["first"], "a record was read that the standby lacks")
         need(high_watermark(p.east, "t") == 1, "the log's end was shown beyond the standby's")
+        many_small_requests(p)
 
         p.act("heal", "east")
         need(all(each.is_acknowledged(60) for each in writes.values()), "the writes did not go on with the line")

@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * drops at their append. One thread has it at a time.
  */
 public final class Write {
+    private static final int TIMESTAMP_OFFSET = 27;
     private static final int PRODUCER_ID_OFFSET = 43;
     private static final int PRODUCER_EPOCH_OFFSET = 51;
 
@@ -57,6 +58,7 @@ public final class Write {
     private final ProduceRequest body;
     private List<Topic> topics = List.of();
     private @Nullable Epoch producer;
+    private long firstTimestamp;
     private @Nullable LinkView readIn;
     private @Nullable Set<Noted> notes;
     private String pacedUpTo = "";
@@ -81,7 +83,7 @@ public final class Write {
                 read.add(new Topic(name, view.linkOfTopic(name), bytes));
             }
             topics = read;
-            producer = producerOf(body);
+            readFirstBatch();
             readIn = view;
         }
         return this;
@@ -96,20 +98,21 @@ public final class Write {
         return known == null ? "" : known.name();
     }
 
-    /** That of the first batch; null if there is none. Read in place, since a malformed batch is for Kafka to refuse. */
-    private static @Nullable Epoch producerOf(ProduceRequest body) {
+    /** In place, since a malformed batch is for Kafka to refuse. */
+    private void readFirstBatch() {
         for (var topic : body.data().topicData()) {
             for (var part : topic.partitionData()) {
                 if (part.records() instanceof MemoryRecords records
                         && records.sizeInBytes() >= DefaultRecordBatch.RECORD_BATCH_OVERHEAD) {
                     ByteBuffer batch = records.buffer();
-                    return new Epoch(
+                    firstTimestamp = batch.getLong(batch.position() + TIMESTAMP_OFFSET);
+                    producer = new Epoch(
                             batch.getLong(batch.position() + PRODUCER_ID_OFFSET),
                             batch.getShort(batch.position() + PRODUCER_EPOCH_OFFSET));
+                    return;
                 }
             }
         }
-        return null;
     }
 
     /** Looks the links up anew, since an answer is judged by their state as it leaves. */
@@ -155,6 +158,12 @@ public final class Write {
         return topics.stream().mapToInt(topic -> topic.bytes().size()).sum();
     }
 
+    /** Of its first record, by the client's clock. */
+    public long firstTimestamp() {
+        return firstTimestamp;
+    }
+
+    /** That of its first batch; null if it has none. */
     public @Nullable Epoch producer() {
         return producer;
     }

@@ -9,7 +9,7 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * The unanswered requests of one connection. Kafka still works on one at a time, but those before it may be waiting for
- * their answers. Only {@link #turnOf} is called outside the connection's network thread.
+ * their answers. Only {@link #turnOf} and {@link #count} are called outside the connection's network thread.
  */
 final class InFlightRequests {
     /** An idempotent producer sends five requests. The limit bounds what any other appends while nothing is answered. */
@@ -91,6 +91,10 @@ final class InFlightRequests {
 
     synchronized void throttleEnded() {
         throttles--;
+    }
+
+    synchronized int count() {
+        return waiting.size();
     }
 
     synchronized boolean isHandling() {

@@ -100,6 +100,12 @@ public final class Pipelining {
         return true;
     }
 
+    /** From any thread, for the request that Kafka is working on: how many earlier ones wait for their answers. */
+    public static int waitingBefore(Request request) {
+        Connection connection = CONNECTIONS.get(request.context().connectionId);
+        return connection == null ? 0 : connection.requests.count();
+    }
+
     /** From any thread. Ends once the connection's earlier answers have been sent. */
     public static CompletableFuture<Void> turnOf(Request request) {
         Connection connection = CONNECTIONS.get(request.context().connectionId);

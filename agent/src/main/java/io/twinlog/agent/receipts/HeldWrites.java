@@ -21,14 +21,21 @@ final class HeldWrites {
 
     private final RequestChannel channel;
     private final Writes writes;
+    private final CappedProducers capped;
     private final Predicate<String> held;
     private final BooleanSupplier allLinked;
 
     /** @param held whether a topic's clients may have to wait for the standby */
-    HeldWrites(RequestChannel channel, Writes writes, Predicate<String> held, BooleanSupplier allLinked) {
+    HeldWrites(
+            RequestChannel channel,
+            Writes writes,
+            CappedProducers capped,
+            Predicate<String> held,
+            BooleanSupplier allLinked) {
         this.allLinked = allLinked;
         this.channel = channel;
         this.writes = writes;
+        this.capped = capped;
         this.held = held;
     }
 
@@ -56,6 +63,7 @@ final class HeldWrites {
         if (write != null
                 && results.size() == write.partitionCount()
                 && results.values().forall(result -> result.error() == Errors.NONE)) {
+            capped.appended(write, Pipelining.waitingBefore(write.request()));
             Pipelining.readPast(channel, write.request());
         }
     }

@@ -45,6 +45,8 @@ import org.slf4j.LoggerFactory;
  * write's connection meanwhile, so the order stays.
  */
 public final class PacedWrites {
+    static final String SLOWED = "producers-slowed";
+
     private static final Logger LOG = LoggerFactory.getLogger(PacedWrites.class);
     private static final long MOST_HELD_BYTES = Runtime.getRuntime().maxMemory() / 8;
     private static final Duration NOTABLE = Duration.ofSeconds(1);
@@ -299,7 +301,7 @@ public final class PacedWrites {
             report.problems()
                     .add(
                             new Problem(
-                                    "producers-slowed",
+                                    SLOWED,
                                     false,
                                     "Producers are held back, so that the standby can catch up or keep up.",
                                     "Widen the line, or run 'twinlog link alter --mode async' to give up the protection instead."));

@@ -9,6 +9,7 @@ import io.twinlog.core.report.Problem;
 import io.twinlog.core.sync.Names;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.IntSupplier;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.config.TopicConfig;
@@ -71,8 +72,30 @@ final class ClusterProblems {
         }
         if (standby) {
             problems.addAll(ofReplicas(unwritable, unwritableOwn, alone));
+        } else if (link.spec().synchronous()) {
+            needingEveryReplica(view, link, defaultMinInSync).ifPresent(problems::add);
         }
         return problems;
+    }
+
+    /** Without a link, such a topic's producers get through a restart with {@code acks=1}. */
+    private static Optional<Problem> needingEveryReplica(LinkView view, Link link, int defaultMinInSync) {
+        List<String> names = view.topics(link).stream()
+                .filter(topic -> {
+                    int least = minInSync(view, topic, defaultMinInSync);
+                    return topic.partitions().values().stream()
+                            .anyMatch(partition -> partition.replicas.length > 1 && partition.replicas.length <= least);
+                })
+                .map(TopicImage::name)
+                .toList();
+        return names.isEmpty()
+                ? Optional.empty()
+                : Optional.of(new Problem(
+                        "no-spare-replica",
+                        false,
+                        "min.insync.replicas asks for every replica of " + Names.some(names)
+                                + ". On a synchronous link, writes with acks=1 are then refused too while a broker restarts.",
+                        "Add a replica, or lower min.insync.replicas."));
     }
 
     private static List<Problem> ofReplicas(List<String> unwritable, List<String> unwritableOwn, List<String> alone) {

@@ -14,7 +14,7 @@ class HeldWritesTest {
     @CsvSource({"linked, true, 5000", "linked, false, 1000", "other, false, 30000"})
     @SuppressWarnings("NullAway")
     void aSlowMarkerIsRepeatedEarlyOnlyForTheSakeOfBystanders(String topic, boolean allLinked, long timeoutMs) {
-        HeldWrites writes = new HeldWrites(null, null, "linked"::equals, () -> allLinked);
+        HeldWrites writes = new HeldWrites(null, null, null, "linked"::equals, () -> allLinked);
         var marker = new Map.Map1<>(new TopicIdPartition(Uuid.ONE_UUID, 0, topic), "marker");
 
         assertThat(writes.timeoutMs(30_000, AppendOrigin.COORDINATOR, marker)).isEqualTo(timeoutMs);
