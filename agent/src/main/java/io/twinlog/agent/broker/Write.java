@@ -141,6 +141,11 @@ public final class Write {
         return body.acks() != 0;
     }
 
+    /** Whether it would be stored twice, if its client gave up on it and sent it again. */
+    public boolean mayBeDoubled() {
+        return wantsAnswer() && producerId() < 0;
+    }
+
     public int timeoutMs() {
         return body.timeout();
     }

@@ -64,6 +64,7 @@ public final class PacedWrites {
     private final Runnable onWait;
     private final Map<String, OfLink> links = new ConcurrentHashMap<>();
 
+    private final ImpatientClients impatient = new ImpatientClients();
     private final AtomicLong heldBytes = new AtomicLong();
 
     private @Nullable Loop resumer;
@@ -114,7 +115,8 @@ public final class PacedWrites {
         }
         for (var each : byLink.tailMap(write.pacedUpTo(), false).entrySet()) {
             OfLink known = links.computeIfAbsent(each.getKey(), first -> new OfLink());
-            if (!isInFirstCopy(view, view.link(each.getKey())) && !known.pushback.admits(write, each.getValue())) {
+            if (!isInFirstCopy(view, view.link(each.getKey()))
+                    && !known.pushback.admits(write, each.getValue(), impatient.deadlineNanos(write))) {
                 began(each.getKey(), known, write);
                 return true;
             }
@@ -135,12 +137,13 @@ public final class PacedWrites {
     }
 
     private void began(String link, OfLink known, Write write) {
-        // If its client gave up and sent it again, it would be stored twice.
-        if (write.wantsAnswer() && write.producerId() < 0) {
-            Pipelining.watch(
-                    channel(),
-                    write.request(),
-                    () -> known.pushback.withdraw(write::equals).forEach(left -> drop(left, Duration.ZERO)));
+        if (write.mayBeDoubled()) {
+            Pipelining.watch(channel(), write.request(), () -> {
+                for (Write left : known.pushback.withdraw(write::equals)) {
+                    impatient.hungUpOn(left);
+                    drop(left, Duration.ZERO);
+                }
+            });
         }
         if (heldBytes.addAndGet(write.request().sizeInBytes()) > MOST_HELD_BYTES) {
             for (Write excess : known.pushback.withdraw(write::equals)) {

@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
@@ -29,8 +30,11 @@ public final class Pushback<L, W> {
     /** A write that has not shown in its log by then was refused, or was a duplicate. */
     private static final double APPENDING_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
+    /** What a client's deadline may be out by. */
+    private static final double SLACK_NANOS = TimeUnit.SECONDS.toNanos(1);
+
     private final Map<L, Amounts> logs = new HashMap<>();
-    private final Map<W, Map<L, Integer>> waiting = new LinkedHashMap<>();
+    private final Map<W, Asked<L>> waiting = new LinkedHashMap<>();
     private final Amounts all = new Amounts();
     private final LineShare line = new LineShare();
     private final Draining<L> draining;
@@ -58,6 +62,8 @@ public final class Pushback<L, W> {
      * @param queued those of which the standby says that they wait for the line
      */
     public record Sight<L>(Map<L, Flow.Look> looks, Set<L> uncopied, Set<L> queued, boolean degraded) {}
+
+    private record Asked<L>(Map<L, Integer> bytes, OptionalLong deadlineNanos) {}
 
     private static final class Amounts {
         final Shrinkage shrinkage = new Shrinkage();
@@ -106,11 +112,38 @@ public final class Pushback<L, W> {
 
     /** Whether the write may be appended now. Otherwise it waits until a review returns it. */
     public synchronized boolean admits(W write, Map<L, Integer> bytes) {
-        boolean admitted = tryToAdmit(bytes);
+        return admits(write, bytes, OptionalLong.empty());
+    }
+
+    /** @param deadlineNanos after which its client would send it again, so that it is better never appended than answered later */
+    public synchronized boolean admits(W write, Map<L, Integer> bytes, OptionalLong deadlineNanos) {
+        Asked<L> asked = new Asked<>(bytes, deadlineNanos);
+        boolean admitted = tryToAdmit(asked);
         if (!admitted) {
-            waiting.put(write, bytes);
+            waiting.put(write, asked);
         }
         return admitted;
+    }
+
+    private boolean tryToAdmit(Asked<L> write) {
+        return !wouldBeLate(write) && tryToAdmit(write.bytes());
+    }
+
+    private boolean wouldBeLate(Asked<L> write) {
+        if (degraded || write.deadlineNanos().isEmpty()) {
+            return false;
+        }
+        double leftNanos = write.deadlineNanos().getAsLong() - reviewedNanos;
+        // A client that is still there well after it has more patience than was thought.
+        return leftNanos > -SLACK_NANOS
+                && write.bytes().entrySet().stream()
+                        .anyMatch(part -> crossingNanos(of(part.getKey()), part.getValue()) > leftNanos - SLACK_NANOS);
+    }
+
+    /** With nothing before it a write counts as prompt, or a rate that has faded would keep it out for good. */
+    private double crossingNanos(Amounts log, int bytes) {
+        double before = log.awaiting + log.admitted;
+        return before == 0 ? 0 : MEMORY_NANOS * (before + log.shrinkage.stored(bytes)) / Math.max(1, log.crossed);
     }
 
     private boolean tryToAdmit(Map<L, Integer> write) {

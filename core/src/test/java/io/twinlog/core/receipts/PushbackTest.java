@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
@@ -51,6 +52,13 @@ class PushbackTest {
         final Map<Log, Integer> write = new HashMap<>();
         int everyMs = STEP_MS;
         int waits;
+
+        /** With one, it has a single write under way, and the broker takes it for 5 s. */
+        long patienceMs;
+
+        long sentAt;
+        long answeredFrom;
+        int doubled;
         boolean held;
         long wroteAt;
         long longestWait;
@@ -60,9 +68,21 @@ class PushbackTest {
             producers.add(this);
         }
 
+        boolean isUnanswered() {
+            return write.keySet().iterator().next().receipt < answeredFrom;
+        }
+
         void send() {
-            if (!held && now % everyMs == 0) {
-                held = !pushback.admits(this, write);
+            if (patienceMs > 0 && now - sentAt >= patienceMs) {
+                doubled += !held && isUnanswered() ? 1 : 0;
+                pushback.withdraw(this::equals);
+                held = false;
+                answeredFrom = 0;
+            }
+            if (!held && now % everyMs == 0 && !isUnanswered()) {
+                sentAt = now;
+                long deadline = nanos() + TimeUnit.SECONDS.toNanos(5);
+                held = !pushback.admits(this, write, patienceMs > 0 ? OptionalLong.of(deadline) : OptionalLong.empty());
                 waits += held ? 1 : 0;
                 if (!held) {
                     append();
@@ -73,6 +93,7 @@ class PushbackTest {
 
         void append() {
             write.forEach((log, bytes) -> log.end += bytes / compression);
+            answeredFrom = patienceMs > 0 ? write.keySet().iterator().next().end : 0;
             held = false;
             wroteAt = now;
         }
@@ -379,5 +400,22 @@ class PushbackTest {
 
         run(4);
         assertThat(busy.wroteAt).isGreaterThan(now - 1000);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"5000", "60000"})
+    void aWriteIsNotAppendedWhereItsAnswerWouldJustMissItsClient(long realPatienceMs) {
+        Log log = new Log(0);
+        for (int i = 0; i < 8; i++) {
+            new Producer(MB, log).patienceMs = realPatienceMs;
+        }
+        run(10);
+        producers.forEach(producer -> producer.doubled = 0);
+        long before = copied();
+
+        run(100);
+
+        assertThat(producers).allMatch(producer -> producer.doubled == 0);
+        assertThat(copied() - before).isGreaterThan(60L * MB);
     }
 }
