@@ -45,5 +45,8 @@ One run each, on a busy machine. Nothing here has run at full size.
 | Case | 0.5.1 | Now |
 |---|---|---|
 | 2 x 3, 1.5 MB/s on a line of 2.3, the standby dead for 100 s. The first 50 s of its return | Producers got as little as 0.28 MB/s, and a quiet topic's write took 2.0 s | All 1.5 MB/s. No write took over 0.14 s |
+| 20 MB/s to a topic that the broker compresses | 13.2 MB/s | 19.9 MB/s |
 
-`PushbackTest` simulates each rule.
+`PushbackTest` fails if the line always counts as full, or without the watching, the letting go or `Shrinkage`. Letting go, and `not-catching-up`, have not run on real processes.
+
+On 2 x 12 separate machines at 500 MB/s the link never degraded, so that run says nothing of these rules.

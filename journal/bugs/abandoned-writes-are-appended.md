@@ -23,14 +23,26 @@ The abandoned write was appended, and so were those behind it in the socket.
 
 It is done only for a write that wants an answer and has no producer ID. An idempotent one does no harm, and a client with `acks=0` may close its socket at once.
 
+That was not enough. The oldest held write is admitted first, and it is the next to be abandoned. So a broker now learns from a hang-up how long that client waits (`ImpatientClients`).
+For a minute it appends none of that client's writes whose answer would come too late. If the client is still there a second after the expected time, the write goes on.
+
+| One run each, of 2,000 records | Acknowledged | Copies in the log |
+|---|---|---|
+| 0.5.1 | A quarter in 75 s | 11,624 |
+| Dropping abandoned writes | 948 in 75 s | 7,389 |
+| **And learning the client's patience** | All in 33 s | 2,693 |
+| With idempotence, and neither needed | All in 24 s | 2,000 |
+
 The manual now advises idempotence together with that timeout.
 
 ## Left
 
-A write that is already in the log when its client gives up is stored twice, as on stock Kafka. The broker cannot know a client's own timeout. So a full line and a timeout of 5 s still need idempotence.
+A write that is already in the log when its client gives up is stored twice, as on stock Kafka. The broker does not know a client's own timeout before its first hang-up. So a full line and a timeout of 5 s still need idempotence.
 
 A hang-up stays unseen behind more than 8 MiB, or 4,000 small requests, or once all connections together have read ahead a sixteenth of the heap.
 
+A write with `acks=0` is dropped too, if it was sent behind a held one that wanted an answer.
+
 ## Test
 
-`logs/held_for_the_standby.py`.
+`logs/held_for_the_standby.py` and `PushbackTest`.

@@ -85,12 +85,13 @@ final class CappedProducers {
         if (!names.isEmpty()
                 && report.problems().stream().noneMatch(each -> each.code().equals(PacedWrites.SLOWED))) {
             report.problems()
-                    .add(new Problem(
-                            "producers-capped",
-                            false,
-                            "Records queue in the producers " + Names.some(names)
-                                    + ", which send only five requests in each round trip to the standby.",
-                            "Raise batch.size for Java's producer, or linger.ms for librdkafka."));
+                    .add(
+                            new Problem(
+                                    "producers-capped",
+                                    false,
+                                    "Records queue in the producers " + Names.some(names)
+                                            + ", which send only five requests in each round trip to the standby.",
+                                    "Raise batch.size for Java's producer. With librdkafka, give each producer fewer partitions."));
         }
     }
 }
