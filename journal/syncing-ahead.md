@@ -47,6 +47,8 @@ Its kernel writes dirty pages back only after 600 s, so each broker of the old b
 The first old run also waited for its host's processors, so it is no fair sample. Forcing cost the writes nothing that shows on this disk, which is fast. A slow cloud disk was not tried.
 The two halves were not timed apart here. The spike was the sync on silence alone, and the model the steady writing alone.
 
+On separate machines, at 2 x 12 and 500 MB/s, one lossless failover opened after 0.46 s with a `sync` step of 0.11. All twelve brokers had synced 1.3 to 2.1 s after the writer's death.
+
 ## Left
 
 A broker that leads no copy hears no silence, and begins at the order. One slow follower still holds up the opening.

@@ -38,6 +38,17 @@ One sandbox, with a switch for each change, on a machine at a load of 60 to 190.
 
 The steady 5 s between the first and the last in that table is how the refused call was found.
 
+| A second sandbox of that size, in this order | `retire_transactions` | Aligned: first / half / last | Rejoin | Load |
+|---|---|---|---|---|
+| All | 3.0 | 3.4 / 3.8 / 5.1 | 7.6 | 87 |
+| None | 3.7 | 3.2 / 4.9 / 7.9 | 10.0 | 73 |
+| Present version | 4.9 | 6.1 / 7.6 / 8.8 | 11.5 | 68 |
+| All | 7.3 | 5.9 / 6.7 / 11.6 | 18.0 | 121 |
+| None | 6.8 | 6.9 / 10.1 / 12.9 | 20.2 | 182 |
+| All | 4.5 | 5.0 / 6.1 / 9.6 | 16.7 | 182 |
+
+At like loads all of them together took a fifth to a quarter off, which is less than the load's own effect. The present version alone shortened the tail, but not that rejoin. **No idle machine has timed any of this.**
+
 | 8 brokers, 1,000 suffixes, at a load of 62 to 90 | `retire_transactions` | First aligned | Rejoin |
 |---|---|---|---|
 | None | 3.2; 4.0 | 3.8; 4.8 | 8.2; 10.9 |
@@ -70,4 +81,5 @@ The log simulation should break the quarantine's promise if a suffix is dropped 
 
 - Any other passing failure of a save, such as a lost answer from the new writer, still costs its partition 5 s.
 - A change of version during the saves makes the batch's notes fail, and it is compared again.
-- Nothing here ran with a backlog, or on separate machines.
+- Nothing here ran with a backlog, or on separate machines. One run at 2 x 12 and 500 MB/s, from just before these changes, shows that they are the smaller part. With 32 s of backlog, `retire_transactions` took 2.5 s and `partitions` 8.6.
+  But `usable_point` took 34, the writer began to hold again 11 s after that, and levelling took 5. Those are next.

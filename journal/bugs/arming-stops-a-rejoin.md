@@ -19,4 +19,4 @@ The call names the link's present version, if the generation is the same, and is
 
 ## Test
 
-No test forces the moment. `system-tests/by-hand/time_of_a_rejoin.py` shows it in its time; see [the entry](../time-of-a-rejoin.md).
+No test forces the moment. `system-tests/by-hand/time_of_a_rejoin.py` can show it in its time. With the fix the last partition came 1.7 and 2.7 s after the first on a quieter machine, and about 5 s on an overloaded one, whose logs were not kept; see [the entry](../time-of-a-rejoin.md).
