@@ -26,7 +26,7 @@ and each broker had one thread for the optimizing compiler, C2. The times are th
 **The dear part is warm code that is thrown away, and not cold code.** New code costs the quick compiler 2 to 3 s. But over nine tenths of C2's time goes to methods that it had finished, and that met a branch or a class of the other role:
 `unstable_if`, `class_check` and `bimorphic_or_optimized_type_check`. About a third of the deoptimized methods are Twinlog's, a third Kafka's, and the rest the JDK's and libraries'. Until C2 gets back to them, the hottest paths run in slower code.
 
-The dearest were `UnifiedLog.analyzeAndValidateRecords` and `updateProducers`, `DelayedOperationPurgatory.checkAndComplete`, `Processor.processCompletedReceives`, `LocalLog.read`, `ReplicaCoverage.readable`, `Wakes.begin`
+The dearest were `UnifiedLog.analyzeAndValidateRecords` and `updateProducers`, `DelayedOperationPurgatory.checkAndComplete`, the network threads' `Processor`, `LocalLog.read`, `ReplicaCoverage.readable`, `Wakes.begin`
 and Jackson's `BeanDeserializer`, at about 0.5 to 3 s each.
 
 ## Options

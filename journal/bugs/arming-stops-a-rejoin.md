@@ -5,7 +5,7 @@ Found by: a model timing a rejoin
 
 ## How it showed
 
-In a rejoin with open transactions, about a quarter of the partitions were aligned 5 s after the first. Brokers logged "its suffix cannot be quarantined (broker N is not at version N of link main)", 415 times in seven rejoins.
+In a rejoin with open transactions, about a quarter of the partitions were aligned 5 s after the first. Brokers logged "its suffix cannot be quarantined (broker N is not at version N of link main)", 415 times in the rejoins of one sandbox.
 By reading, `check` meanwhile failed with `mirror-stopped`.
 
 ## Cause
