@@ -58,6 +58,18 @@ One copy that stands still for 10 s degrades the link as before. `Lateness` used
 So the controller takes the broker out of the copies' ISRs alone, by the same step of Kafka's that fencing uses. That plan was once given up, since a watermark also waits for an unfenced replica that was caught up lately.
 `AbsentFollowers` now forgets that of any replica that has just left the ISR. A dead driver still stands until its session ends, which delays changes of topics but no receipt.
 
+## Figures
+
+Each is one run. The first is of 2 x 3 brokers 60 ms apart, on one machine at a load of about 70.
+
+| Run | Degraded periods | Also |
+|---|---|---|
+| One broker frozen for 2 s, three times | 0 | Acknowledgements paused for 1.6 s at most |
+| 2 x 12 machines at 500 MB/s, five minutes from a cold start, with two switchovers, a kill and a freeze of 6 s | 0, where 0.5.1 had seven in two minutes | No sound broker was fenced. **This draw lost only 4% to its hosts, so it is the kinder one.** It also had the new pacing, so no change's gain is known by itself |
+
+There, spares replaced 60 connections in nine minutes. Of 19 in steady running, 11 were between one pair of brokers, after 300 to 500 ms. Thirty were in a rejoin's catching up, where the writer was only busy.
+With the old rule put back, `logs/standby_broker_dies.py` fails at its first pause.
+
 ## Left
 
 1. Nobody watches the brokers of a standby that is `DEGRADED`. If its writer holds already, a death then stalls writes for Kafka's session.
@@ -65,4 +77,5 @@ So the controller takes the broker out of the copies' ISRs alone, by the same st
 3. If one broker of the standby leads every copy and shadow, its loss looks like the standby's, and degrades the link after 1 s.
 4. A line that is cut for only some of the writer's brokers costs their partitions 10 s.
 5. A broker that is slow, but answers, slows its partitions for as long as it is. [A design](round-a-gray-broker.md) goes round it.
-6. `Width` still doubles the lanes whether or not that helped. Writers at 2 GB/s had a median of 11. Strain that comes and goes looks like help, so a rule needs a measurement on a lossy line first.
+6. A spare's answer does not show that the writer is free to read, so a busy one's lanes are replaced in vain, and their bytes sent again. A degraded link could do without spares.
+7. `Width` still doubles the lanes whether or not that helped. Writers at 2 GB/s had a median of 11. Strain that comes and goes looks like help, so a rule needs a measurement on a lossy line first.
