@@ -60,11 +60,12 @@ So the controller takes the broker out of the copies' ISRs alone, by the same st
 
 ## Figures
 
-Each is one run. The first is of 2 x 3 brokers 60 ms apart, on one machine at a load of about 70.
+Each is one run. The first two are of 2 x 3 brokers 60 ms apart, on one machine at a load of 70 to 150.
 
 | Run | Degraded periods | Also |
 |---|---|---|
 | One broker frozen for 2 s, three times | 0 | Acknowledgements paused for 1.6 s at most |
+| `by-hand/routine_keeps_zero_loss.py`: a kill, a lasting freeze, a loss of power | 0 | The longest writes took 1.25, 1.75 and 0.78 s. **The restarts stalled longer than the deaths:** 2.6 s after the kill, and 1.75 after the loss of power. That was not traced |
 | 2 x 12 machines at 500 MB/s, five minutes from a cold start, with two switchovers, a kill and a freeze of 6 s | 0, where 0.5.1 had seven in two minutes | No sound broker was fenced. **This draw lost only 4% to its hosts, so it is the kinder one.** It also had the new pacing, so no change's gain is known by itself |
 
 There, spares replaced 60 connections in nine minutes. Of 19 in steady running, 11 were between one pair of brokers, after 300 to 500 ms. Thirty were in a rejoin's catching up, where the writer was only busy.
