@@ -102,35 +102,7 @@ public final class Settlement {
             clear(moving, guests);
         }
         if (described) {
-            if (reader.hasLostPower()) {
-                CopiedStarts.recover(coordinator, reader, cuts.generation() - 1);
-            }
-            Map<String, WriterGroup<CoordinatorRecord>> groups =
-                    reader.ledger().copy(reader.ledger().names());
-            displaceShareGroups(groups, guests);
-            lostNames = coordinator.read(shard -> Copies.withoutOwn(shard, groups, guests).entrySet().stream()
-                    .anyMatch(group -> Copies.isTaken(shard, group.getKey(), group.getValue())));
-            boolean whole = reader.isWhole();
-            Map<String, WriterGroup.Cut<CoordinatorRecord>> cut = coordinator.run(unlessOpen(
-                    Map.of(),
-                    (shard, records) -> writeOffsets(
-                            shard, Copies.withoutOwn(shard, toKeep(shard, groups, rewound), guests), records)));
-            cut.entrySet().stream()
-                    .filter(group -> group.getValue().readLostRecords())
-                    .forEach(group -> rewound.add(ShareOffsets.owner(group.getKey())));
-            if (cuts.lossy()) {
-                coordinator.noteApplications(cuts.generation(), cut);
-                cut.forEach((name, group) -> away.cut(name, group.kept().membership(), group.keepsMembers()));
-            }
-            // The members of a shadow that is not whole may be only some of a group's, so all of them rejoin.
-            if (whole) {
-                installMembers(link, cut, moving);
-            } else {
-                LOG.warn("An offsets shadow of link {} is not whole, so its groups' members will rejoin", link.name());
-            }
-            if (!cuts.ending().leadersAbort()) {
-                installOpenOffsets(link);
-            }
+            takeGroups(link, guests, moving, rewound);
         } else {
             LOG.warn(
                     "An offsets shadow of link {} is incomplete, so its groups keep the offsets last copied",
@@ -148,6 +120,39 @@ public final class Settlement {
         }
         mark(reader.mark(), cuts.lossy() ? Set.of() : reader.shareMembers());
         return rewound;
+    }
+
+    /** @param rewound gains the groups that had read lost records */
+    private void takeGroups(Link link, Set<String> guests, Set<String> moving, Set<String> rewound) {
+        if (reader.hasLostPower()) {
+            CopiedStarts.recover(coordinator, reader, cuts.generation() - 1);
+        }
+        Map<String, WriterGroup<CoordinatorRecord>> groups =
+                reader.ledger().copy(reader.ledger().names());
+        displaceShareGroups(groups, guests);
+        lostNames = coordinator.read(shard -> Copies.withoutOwn(shard, groups, guests).entrySet().stream()
+                .anyMatch(group -> Copies.isTaken(shard, group.getKey(), group.getValue())));
+        boolean whole = reader.isWhole();
+        Map<String, WriterGroup.Cut<CoordinatorRecord>> cut = coordinator.run(unlessOpen(
+                Map.of(),
+                (shard, records) -> writeOffsets(
+                        shard, Copies.withoutOwn(shard, toKeep(shard, groups, rewound), guests), records)));
+        cut.entrySet().stream()
+                .filter(group -> group.getValue().readLostRecords())
+                .forEach(group -> rewound.add(ShareOffsets.owner(group.getKey())));
+        if (cuts.lossy()) {
+            coordinator.noteApplications(cuts.generation(), cut);
+            cut.forEach((name, group) -> away.cut(name, group.kept().membership(), group.keepsMembers()));
+        }
+        // The members of a shadow that is not whole may be only some of a group's, so all of them rejoin.
+        if (whole) {
+            installMembers(link, cut, moving);
+        } else {
+            LOG.warn("An offsets shadow of link {} is not whole, so its groups' members will rejoin", link.name());
+        }
+        if (!cuts.ending().leadersAbort()) {
+            installOpenOffsets(link);
+        }
     }
 
     /** Whether a share group has kept a name, and so cost the old writer's group its offsets. */

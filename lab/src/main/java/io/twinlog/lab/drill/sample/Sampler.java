@@ -45,7 +45,7 @@ public final class Sampler implements AutoCloseable {
 
     private void every(long ms, Counters counters, Path file) throws IOException {
         Files.createDirectories(file.toAbsolutePath().getParent());
-        var unused = threads.scheduleWithFixedDelay(new Series(counters, file), 0, ms, TimeUnit.MILLISECONDS);
+        threads.scheduleWithFixedDelay(new Series(counters, file), 0, ms, TimeUnit.MILLISECONDS);
     }
 
     @Override
