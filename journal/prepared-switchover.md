@@ -30,6 +30,18 @@ A trace of twelve switchovers, 2 x 3 brokers, 48 partitions, in round trips. The
 
 The first three were in one run of six flips, against one run without them under a higher load. So each figure is only the step that its change acts on, and none is proof. The drain's is one run.
 
+On an idle machine of 32 cores, `reference` on a synchronous link 60 ms apart, the three together ran in turn with the commit before them. Each figure is the median of a run's four warm flips, in ms.
+
+| | Before | After |
+|---|---|---|
+| From the order to the last write | 644, 624, 622 | 518, 574, 544 |
+| Of that, after the open | 238, 230, 249 | 168, 180, 171 |
+| The last transaction | 1,301, 1,171, 1,192 | 1,052, 1,110, 1,124 |
+| From the point's adoption to the promotion | 82, 80, 80 | 80, 86, 80 |
+| The last write of the two cold flips | 1,118, 782, 812 | 759, 850, 846 |
+
+The first run before had a busy host. So the gain lies after the open, about one round trip, and **the kept question gains nothing in the median at 60 ms.** Cold flips gained nothing. The three were not timed apart.
+
 **Why the news was late.** A call needs a connection of its own, and at the handover the mirror takes every idle one to the driver's peer. The news then dials, or the next heartbeat overtakes it.
 I read that from the code, and the delays fit; I did not log the dials. A pool of its own would still dial whenever a heartbeat is under way, so the standby asks instead.
 
