@@ -53,7 +53,7 @@ Two more bugs of this window: [an ID that changes links](bugs/id-changes-links-a
 
 `CoordinatorSimulationTest` now switches over up to three times in a run. It fails if a stale shadow gives receipts, is read, is renewed before the settlement, or lets its coordinator retire. It models that for the transaction log only.
 
-`SynchronousTest.anOldWriterThatHasNotRejoinedCannotFailOverWithoutLoss` was replaced by four `anOldWriter` stories. A helper who did not write them found them stricter, and recorded six such deaths of its own, all lossless.
+`SynchronousTest.anOldWriterThatHasNotRejoinedCannotFailOverWithoutLoss` was replaced by four `anOldWriter` stories. A model that did not write them found them stricter, and recorded six such deaths of its own, all lossless.
 
 The refusal after a switchover that aborts gave way to `anOldWriterWhoseTransactionsWereAbortedFailsOverWithoutLoss`. Another model read it and found it as strict. It noted that no aborting round of the case hides both logs.
 
