@@ -36,6 +36,9 @@ def check_answers(p, wire, when):
         new = Wire(p.east, idempotent(broker).producer_id)
         expect(new.produce("t", 0) == REFUSED, f"{when}, a new producer was not refused for good")
     expect(wire.produce("t", 1) == NOT_LEADER, f"{when}, a stored batch was refused for good")
+    wire.epoch += 1
+    expect(wire.produce("t", 0) == NOT_LEADER, f"{when}, a stored batch that was numbered anew was refused for good")
+    wire.epoch -= 1
     expect(wire.produce("t", 2) == NOT_LEADER, f"{when}, the batch behind a stored one was refused for good")
     expect(wire.produce("t", 0, 1) == NOT_LEADER, f"{when}, its first in another partition was refused for good")
     stranger = Wire(p.east, idempotent(p.west).producer_id)

@@ -26,6 +26,11 @@ def check():
         p.act("heal", "east")
         until(lambda: start(p.east) == 3, "the writer applies the deletion")
         need(read(p.east, TOPIC) == CARDS[3:], "the writer has other records")
+        p.lag()
+        order_deletion(p, 5)
+        until(lambda: fetch(p.east, 4) == NOT_LEADER, "the writer withholds the next records")
+        p.act("heal", "east")
+        until(lambda: start(p.east) == 5, "the same leader applies the deletion")
         return "the records were withheld, and then deleted"
 
 

@@ -74,7 +74,8 @@ def check():
             p.act("resume", "west/201")
 
         steady.stop()
-        need("so it is fenced" in Path(p.folder, "west/291/node.log").read_text(), "nobody was fenced")
+        log = Path(p.folder, "west/291/node.log").read_text()
+        need(all(f"so it is fenced: broker={node}" in log for node in (201, 202)), "a silent broker was not fenced")
         need(degradings(p) == before, f"one broker degraded the link: {degradings(p)}")
         await_zero_loss(p)
         report, _ = p.fail_over()

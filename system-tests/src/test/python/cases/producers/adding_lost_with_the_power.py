@@ -77,6 +77,10 @@ def check():
         short.begin("east", crosses=False)
         short.payer.add_offset("other", 1)
         unlisted.begin("east", crosses=False)
+        # The start that follows syncs the same log.
+        added = offset_of(list(batches(segment(p, "east", STATE)))[-1])
+        await_checkpoint(folder)
+        expect(synced_offset(folder, STATE) > added, "an adding was answered before it was synced")
         issued = Payer(p.east, "restarted", 2, "plain").epoch
         await_checkpoint(folder)
 

@@ -12,7 +12,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** What kind of sandbox to start. The defaults give a small pair with an asynchronous link, on free ports. */
+/** What kind of sandbox to start. The defaults give a small pair with a default link, on free ports. */
 @JsonAutoDetect(fieldVisibility = Visibility.ANY)
 public final class SandboxOptions {
     int brokers = 3;
