@@ -1,0 +1,9 @@
+# Some writes wait for a frozen standby broker until it wakes
+
+State: open
+Found by: a model running [a drill on 2 x 12](../protected-at-full-load.md)
+
+At 500 MB/s on 02c53401, one broker of the standby was frozen for 6 s. The controller fenced it after 1 s, and after 2 s its partner on the writer took records at the full rate again.
+Yet over 1% of the stock producers' writes in that half minute took 6.9 s or more, and the longest 7.7. After a kill the longest took 2.9 s. The link stayed level, and no promise broke.
+
+It was seen once, and is untraced. A guess: some followers or feeds stay in a call to the frozen broker, which a kill would have ended.
