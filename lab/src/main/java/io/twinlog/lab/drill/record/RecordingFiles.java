@@ -5,6 +5,7 @@ import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.EOFException;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -14,11 +15,15 @@ import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import java.util.zip.GZIPInputStream;
 
-/** Reads what every {@link Recorder} under a directory wrote. */
+/** Reads what every {@link Recorder} under a directory wrote. Its files may since have been packed by gzip. */
 public final class RecordingFiles implements Recording {
     /** An event takes about ten times its size on disk once it is objects in lists and maps. */
     private static final int HEAP_BYTES_A_FILE_BYTE = 16;
+
+    private static final String GZIP = ".gz";
+    private static final int GZIP_RATIO = 3;
 
     private final List<Path> shards;
     private final boolean whole;
@@ -36,7 +41,7 @@ public final class RecordingFiles implements Recording {
         this.whole = whole;
         String general = Recorder.fileName(Recorder.GENERAL_BUCKET);
         try (Stream<Path> files = Files.walk(directory)) {
-            shards = files.filter(file -> file.endsWith(general))
+            shards = files.filter(file -> file.endsWith(general) || file.endsWith(general + GZIP))
                     .map(Path::getParent)
                     .sorted()
                     .toList();
@@ -68,15 +73,30 @@ public final class RecordingFiles implements Recording {
 
     private long bytes(int bucket) {
         return shards.stream()
-                .mapToLong(s -> s.resolve(Recorder.fileName(bucket)).toFile().length())
+                .map(shard -> file(shard, bucket))
+                .mapToLong(file -> file.toFile().length() * (packed(file) ? GZIP_RATIO : 1))
                 .sum();
+    }
+
+    private static Path file(Path shard, int bucket) {
+        Path plain = shard.resolve(Recorder.fileName(bucket));
+        Path packed = Path.of(plain + GZIP);
+        return Files.exists(packed) ? packed : plain;
+    }
+
+    private static boolean packed(Path file) {
+        return file.toString().endsWith(GZIP);
+    }
+
+    private static InputStream open(Path file) throws IOException {
+        return packed(file) ? new GZIPInputStream(Files.newInputStream(file), 1 << 16) : Files.newInputStream(file);
     }
 
     private List<Event> read(int bucket) {
         List<Event> events = new ArrayList<>();
         for (Path shard : shards) {
-            Path file = shard.resolve(Recorder.fileName(bucket));
-            try (var in = new DataInputStream(new BufferedInputStream(Files.newInputStream(file)))) {
+            Path file = file(shard, bucket);
+            try (var in = new DataInputStream(new BufferedInputStream(open(file)))) {
                 if (in.readInt() != Recorder.FORMAT) {
                     throw new IOException("unknown format");
                 }

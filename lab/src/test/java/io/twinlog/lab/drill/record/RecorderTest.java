@@ -23,6 +23,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -48,6 +49,13 @@ class RecorderTest {
     void mergesWhatSeveralShardsRecorded() throws IOException {
         record("a", GENERAL);
         record("b", OF_PARTITION);
+        for (int bucket = 0; bucket <= Recorder.GENERAL_BUCKET; bucket++) {
+            Path file = dir.resolve("b").resolve(Recorder.fileName(bucket));
+            try (var packed = new GZIPOutputStream(Files.newOutputStream(Path.of(file + ".gz")))) {
+                Files.copy(file, packed);
+            }
+            Files.delete(file);
+        }
 
         Recording recording = new RecordingFiles(dir);
         Map<Integer, List<Event>> partitions = new ConcurrentHashMap<>();
