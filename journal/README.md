@@ -3,7 +3,7 @@
 Each entry records one design decision: the problem, the options with their numbers, the wrong guesses, and the choice. An entry tells of the time when it was written,
 and [the manual](../docs/README.md) tells of the product today. One about code that the product lacks says so in its title.
 
-[The state of 0.5.1](state-of-0.5.1.md) lists what is done and what is left, and follows [that of 0.5.0](state-of-0.5.md). [bugs/](bugs) has a file for each bug, whose `State:` line says whether it is open.
+[The state of 0.6.0](state-of-0.6.0.md) lists what is done and what is left, and follows those of [0.5.1](state-of-0.5.1.md) and [0.5.0](state-of-0.5.md). [bugs/](bugs) has a file for each bug, whose `State:` line says whether it is open.
 
 These are the entries to read first. Each links to its neighbours.
 

@@ -77,3 +77,9 @@ The same model read 63e30e41, 09bee85f, 39d65667 and 0c3fe56d, and found nothing
 - **`Ending`.** Each of the six endings is stored with the flags that 118dde69 gave it, and is read back as itself. A stored `RESUMPTION` differs from a `SWITCHOVER` only by `takenBack`.
   That holds because a cluster that has handed over is never `whole`. A prepared switchover that changes this would have a resumption read as a switchover, whose late cuts are not synced.
 - **`Write`.** The steps have their old order on arrival, at the gate and as the answer leaves.
+
+## Afterwards
+
+The five weaker tests got the checks that the second reader named, and `by-hand/failed_deletion_at_a_failover.py` is back as an expected failure of a race. That script was not run again.
+
+`by-hand/upgrade.py` leaves a switchover's `lossless` out of what it compares across the upgrade. A model that did not write that change read it: the field is the only one left out, only for switchovers, and its change is intended. It is as strict otherwise.

@@ -42,5 +42,6 @@ Each of the last three failed with one rule taken out: further offsets let in, t
 
 ## Left
 
+- By reading, [one can commit without its offsets](bugs/kept-without-its-offsets.md) if their topic left the link while it was open.
 - A rehearsal's clone aborts kept transactions, so a Flink job that is rehearsed from a checkpoint loses its last one there.
 - `switchover --abort-open-transactions` aborts them too, as its name says.
