@@ -83,3 +83,5 @@ The same model read 63e30e41, 09bee85f, 39d65667 and 0c3fe56d, and found nothing
 The five weaker tests got the checks that the second reader named, and `by-hand/failed_deletion_at_a_failover.py` is back as an expected failure of a race. That script was not run again.
 
 `by-hand/upgrade.py` leaves a switchover's `lossless` out of what it compares across the upgrade. A model that did not write that change read it: the field is the only one left out, only for switchovers, and its change is intended. It is as strict otherwise.
+
+`FetchPathIT`'s test of lag paused a follower of the standby, and relied on its staying in the ISR. It now leaves within a second, so nothing lagged. The topic now has `min.insync.replicas=3`, which keeps it there. The assertion and its limits are unchanged. A model that did not write the change read it, and found it as strict.

@@ -216,7 +216,8 @@ class FetchPathIT {
 
     @Test
     void recordsThatOnlyTheStandbysLeaderHasCountAsLagInTimeToo() {
-        TopicPartition partition = east.create("unreplicated", Map.of(), 101, 102, 103);
+        // Otherwise the copy would go on without the paused replica.
+        TopicPartition partition = east.create("unreplicated", Map.of("min.insync.replicas", "3"), 101, 102, 103);
         east.write(partition, List.of("a=1"));
         awaitSameBytes(partition);
         sandbox.pause("west/203");
