@@ -3,9 +3,10 @@ that broker had only been killed, and must not be if it had lost power."""
 
 import json
 import subprocess
+from pathlib import Path
 
 from books import address, answer, brief, other, stop_mirroring
-from lib import JARS, PROGRAMS, main, named, need, pair, write
+from lib import JARS, PROGRAMS, main, named, need, pair, until, write
 from synchronous import await_zero_loss
 
 
@@ -14,6 +15,12 @@ def replace_broker(p, cluster):
     old, new = json.load(open(f"{p.folder}/sandbox.json"))["clusters"][cluster]["brokers"]
     servers = p.layout["clusters"][cluster]["direct"] = f"127.0.0.1:{new['ports']['DIRECT']}"
     setattr(p, cluster, servers)
+    # The other cluster lists this one's brokers every 10 s, and must hear of the new one while it can still ask the old.
+    advertised, peer = f"127.0.0.1:{new['ports']['RELAY']}".encode(), Path(p.folder, other(cluster))
+    until(
+        lambda: any(advertised in file.read_bytes() for file in peer.glob("**/__cluster_metadata-0/*.log")),
+        "the other cluster knows the new broker",
+    )
     drain = [f"{PROGRAMS}/Drain.java", servers, str(new["id"])]
     subprocess.run(["java", "-cp", JARS, *drain], check=True, capture_output=True, timeout=180)
     p.act("stop", f"{cluster}/{old['id']}")

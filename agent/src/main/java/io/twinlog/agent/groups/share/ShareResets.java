@@ -62,7 +62,17 @@ final class ShareResets {
             Map<Slot, Commit> uncut,
             Map<PartitionId, ShareState> states,
             Map<PartitionId, Slot> slots,
-            @Nullable Cuts cuts) {}
+            @Nullable Cuts cuts) {
+        /** What Kafka is to be given. */
+        Given given() {
+            Map<Slot, Long> starts = new HashMap<>();
+            cut.forEach((slot, start) -> starts.put(slot, start.offset()));
+            uncut.keySet().forEach(slot -> starts.put(slot, ShareGroups.NO_START));
+            return new Given(Map.copyOf(starts), Map.copyOf(states));
+        }
+    }
+
+    private record Given(Map<Slot, Long> starts, Map<PartitionId, ShareState> states) {}
 
     ShareResets(Broker broker) {
         this.broker = broker;
@@ -92,9 +102,8 @@ final class ShareResets {
             }
             return found;
         });
-        Map<Slot, Long> offsets = new HashMap<>();
-        crossed.cut().forEach((slot, start) -> offsets.put(slot, start.offset()));
-        crossed.uncut().keySet().forEach(slot -> offsets.put(slot, ShareGroups.NO_START));
+        Given given = crossed.given();
+        Map<Slot, Long> offsets = new HashMap<>(given.starts());
         Map<Slot, ShareState> own = ownStates(name, crossed, generation);
         own.entrySet().removeIf(each -> each.getValue().start() < offsets.getOrDefault(each.getKey(), Long.MAX_VALUE));
         offsets.keySet().removeAll(own.keySet());
@@ -102,6 +111,10 @@ final class ShareResets {
         alter(name, offsets);
         writeRuns(name, crossed.states());
         return () -> ShareGroups.write(coordinator, generation, (shard, records) -> {
+            // Another link's lossy failover may have opened since, and Kafka would count new records as acknowledged.
+            if (!crossed(shard, holder).given().equals(given)) {
+                throw new NoAnswer("the state of share group " + name + " changed while it was installed");
+            }
             crossed.uncut().forEach((slot, start) -> ShareStarts.defer(shard, name, slot, start, records));
             // Its members may have died with their region, after they had begun in another topic.
             Note returned = Note.on(Note.Kind.RETURNED, name);
