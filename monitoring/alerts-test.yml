@@ -304,6 +304,36 @@ tests:
               summary: Writes of link bad wait for the standby.
               description: "Bring the standby back, or run 'twinlog link disarm' on the writer."
 
+  - name: a slow broker, which is not named in every sample
+    interval: 30s
+    input_series:
+      - {series: 'twinlog_slow_broker{link="bad", broker="standby-202"}', values: 1 1 1 stale 1 1 1 1 1}
+      - {series: 'twinlog_slow_broker{link="ok", broker="standby-202"}', values: 1 1 stale}
+      - {series: 'twinlog_problem{link="bad", code="line-lossy"}', values: 1x8}
+      - {series: 'twinlog_problem{link="bad", code="cannot-connect"}', values: 1x8}
+    alert_rule_test:
+      - alertname: TwinlogSlowBroker
+        eval_time: 4m
+        exp_alerts:
+          - exp_labels: {link: bad, broker: standby-202, severity: warning}
+            exp_annotations:
+              summary: The broker standby-202 slows link bad.
+              description: "'twinlog status --by broker' says why."
+      - alertname: TwinlogSlowLine
+        eval_time: 4m
+        exp_alerts:
+          - exp_labels: {link: bad, code: line-lossy, severity: warning}
+            exp_annotations:
+              summary: "The line of link bad delays its records: line-lossy."
+              description: "'twinlog status --by broker' says between which brokers."
+      - alertname: TwinlogCannotConnect
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {link: bad, severity: critical}
+            exp_annotations:
+              summary: A node of link bad is up, but new connections to it fail.
+              description: "'twinlog check' names the node and the error."
+
   - name: a witness that keeps restarting
     interval: 1m
     input_series:

@@ -141,6 +141,27 @@ groups:
         annotations:
           summary: "Writes of link {{ $labels.link }} wait for the standby."
           description: "Bring the standby back, or run 'twinlog link disarm' on the writer."
+      - alert: TwinlogSlowBroker
+        expr: max by (link, broker) (max_over_time(twinlog_slow_broker[1m])) == 1
+        for: 3m
+        labels: {severity: warning}
+        annotations:
+          summary: "The broker {{ $labels.broker }} slows link {{ $labels.link }}."
+          description: "'twinlog status --by broker' says why."
+      - alert: TwinlogSlowLine
+        expr: max by (link, code) (max_over_time(twinlog_problem{code=~"line-lossy|line-slow"}[1m])) == 1
+        for: 3m
+        labels: {severity: warning}
+        annotations:
+          summary: "The line of link {{ $labels.link }} delays its records: {{ $labels.code }}."
+          description: "'twinlog status --by broker' says between which brokers."
+      - alert: TwinlogCannotConnect
+        expr: max by (link) (twinlog_problem{code="cannot-connect"}) == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "A node of link {{ $labels.link }} is up, but new connections to it fail."
+          description: "'twinlog check' names the node and the error."
       - alert: TwinlogWitnessRestarts
         expr: max by (job) (resets(twinlog_witness_uptime_seconds[30m])) > 2
         labels: {severity: warning}

@@ -154,3 +154,19 @@ rules:
     type: GAUGE
     valueFactor: 0.001
     labels: {link: "$1", topic: "$2"}
+  - pattern: 'twinlog<type=Broker, name=Slow, link=([^,>]+), broker=([^,>]+)><>Value'
+    name: twinlog_slow_broker
+    help: 1 for each broker that check names as slow
+    type: GAUGE
+    labels: {link: "$1", broker: "$2"}
+  - pattern: 'twinlog<type=Wait, name=Count, link=([^,>]+), stage=([^,>]+), le=([^,>]+)><>Value'
+    name: twinlog_waits_total
+    help: This broker's timed waits of at most le seconds
+    type: COUNTER
+    labels: {link: "$1", stage: "$2", le: "$3"}
+  - pattern: 'twinlog<type=Wait, name=TotalMs, link=([^,>]+), stage=([^,>]+)><>Value'
+    name: twinlog_waited_seconds_total
+    help: The sum of this broker's timed waits
+    type: COUNTER
+    valueFactor: 0.001
+    labels: {link: "$1", stage: "$2"}

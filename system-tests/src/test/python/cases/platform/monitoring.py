@@ -1,4 +1,4 @@
-"""On a secured pair, gauges show traffic, held records and degraded time; the witness is scraped; and a webhook hears of flips."""
+"""On a secured pair, gauges show traffic, waits, held records and degraded time; the witness is scraped; and a webhook hears of flips."""
 
 import queue
 import threading
@@ -25,11 +25,17 @@ class Gauges:
         self.program = Java(p, f"gauges-{cluster}", "Gauges", open(f"{folder}/pid").read().strip())
 
     def read(self, name, topic=None):
+        bean = f"type=Topic,name={name},link=main,topic={topic}" if topic else f"type=Link,name={name},link=main"
+        return self.bean(bean)
+
+    def waits(self, stage, up_to):
+        return self.bean(f"type=Wait,name=Count,link=main,stage={stage},le={up_to}")
+
+    def bean(self, bean):
         count = len(self.program.lines)
         self.program.tell("read")
         until(lambda: len(self.program.lines) > count, "the gauges")
         gauges = dict(gauge.rsplit(":", 1) for gauge in self.program.lines[-1].split())
-        bean = f"type=Topic,name={name},link=main,topic={topic}" if topic else f"type=Link,name={name},link=main"
         return float(gauges.get(bean, "nan"))
 
 
@@ -46,6 +52,17 @@ def scrape_witness():
     direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
     lines = direct.open(f"http://127.0.0.1:{BASE + 151}/metrics", timeout=30).read().decode().splitlines()
     return {name: float(value) for name, value in (line.split() for line in lines if not line.startswith("#"))}
+
+
+def shows_waits(shown):
+    """No receipt is quicker than the line's 10 ms."""
+    (writer,), (standby,) = shown["brokers"], shown["standby_brokers"] or [{"stages": {}}]
+    return (
+        writer["standby"] == 201
+        and (writer["wait_p50_ms"] or 0) >= 10
+        and {"write", "queue", "append", "replication", "receipt", "pause"} <= set(writer["stages"])
+        and {"round_trip", "line_queue", "append", "replication", "pause"} <= set(standby["stages"])
+    )
 
 
 def check():
@@ -76,6 +93,8 @@ def check():
         until(lambda: west.read("ZeroLoss") == 1 and east.read("DegradedMs") == 0, "zero loss")
         gauge = west.read("LossMs")
         need(gauge == 0, f"LossMs is {gauge} at zero loss")
+        until(lambda: shows_waits(run("status", p.east, "--by", "broker")), "status shows each stage")
+        until(lambda: east.waits("receipt", "Inf") > 0 and west.waits("replication", "Inf") > 0, "histograms")
         periods = east.read("DegradedPeriodCount")
         say("traffic is shown")
 

@@ -42,7 +42,7 @@ final class CheckCommand extends ClusterCommand {
                     json.set("problems", Json.TEXT.valueToTree(problems(status)));
                     return json.put("ready", isReady(status))
                             .put("code", isReady(status) ? null : ErrorCode.NOT_READY)
-                            .without("lags");
+                            .without(List.of("lags", "by_broker"));
                 },
                 status -> StatusText.alarm(status)
                         + verdict(isReady(status), status)

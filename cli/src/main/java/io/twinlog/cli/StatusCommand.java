@@ -1,5 +1,6 @@
 package io.twinlog.cli;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.twinlog.core.Futures;
 import io.twinlog.core.NoAnswer;
 import io.twinlog.core.Refusal;
@@ -8,6 +9,7 @@ import java.time.Duration;
 import java.time.LocalTime;
 import java.time.temporal.ChronoUnit;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -16,6 +18,7 @@ import picocli.CommandLine.Option;
         description = "Show this cluster's view of its links, the worst first.",
         footer = {
             "  twinlog status --bootstrap-server west-1:9092 --watch",
+            "  twinlog status --bootstrap-server west-1:9092 --by broker",
             "  twinlog status --bootstrap-server west-1:9092 --json"
         })
 final class StatusCommand extends ClusterCommand {
@@ -30,6 +33,14 @@ final class StatusCommand extends ClusterCommand {
             paramLabel = "TIME",
             description = "The time between refreshes (${DEFAULT-VALUE}).")
     Duration interval;
+
+    enum By {
+        BROKER
+    }
+
+    @Option(names = "--by", paramLabel = "broker", description = "Show where each broker's writes wait.")
+    @Nullable
+    By by;
 
     @Override
     protected void run(Remote cluster) throws InterruptedException {
@@ -52,7 +63,12 @@ final class StatusCommand extends ClusterCommand {
             cluster.learnBrokers();
         }
         clear();
-        statuses.print(output, Json.TEXT::valueToTree, StatusText::of);
+        if (by == null) {
+            statuses.print(
+                    output, status -> Json.TEXT.<ObjectNode>valueToTree(status).without("by_broker"), StatusText::of);
+        } else {
+            statuses.print(output, BrokerTables::json, BrokerTables::text);
+        }
     }
 
     private void clear() {

@@ -7,6 +7,7 @@ import io.twinlog.core.Refusal;
 import io.twinlog.core.link.LinkStatus;
 import io.twinlog.core.link.Phase;
 import io.twinlog.core.report.PartitionLag;
+import io.twinlog.core.waits.ByBroker;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -83,6 +84,7 @@ class CatchingUpTest {
                 Map.of(),
                 doubt == null ? "zero-loss" : "degraded",
                 doubt,
-                List.of());
+                List.of(),
+                ByBroker.NONE);
     }
 }

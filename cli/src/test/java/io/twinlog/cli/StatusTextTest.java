@@ -7,6 +7,7 @@ import io.twinlog.core.link.Phase;
 import io.twinlog.core.report.PartitionLag;
 import io.twinlog.core.report.Problem;
 import io.twinlog.core.report.SyncHealth;
+import io.twinlog.core.waits.ByBroker;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -76,6 +77,7 @@ class StatusTextTest {
                 Map.of("broker 1", "0.3.0", "witness", "0.3.0"),
                 "degraded",
                 "the standby is behind",
-                List.of());
+                List.of(),
+                ByBroker.NONE);
     }
 }

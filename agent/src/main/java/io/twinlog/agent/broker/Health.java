@@ -7,6 +7,7 @@ import io.twinlog.core.report.PartitionLag;
 import io.twinlog.core.report.Problem;
 import io.twinlog.core.report.SyncHealth;
 import io.twinlog.core.report.TopicTraffic;
+import io.twinlog.core.waits.BrokerWaits;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -32,9 +33,11 @@ public final class Health {
             Map<String, Long> figures,
             List<SyncHealth> syncs,
             List<Problem> problems,
-            List<TopicTraffic> traffic) {
+            List<TopicTraffic> traffic,
+            List<BrokerWaits> waits) {
         public Report {
             traffic = Objects.requireNonNullElse(traffic, List.of());
+            waits = Objects.requireNonNullElse(waits, List.of());
         }
     }
 
@@ -51,8 +54,13 @@ public final class Health {
     }
 
     public Report report(Link link) {
-        Report report =
-                new Report(new ArrayList<>(), new TreeMap<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+        Report report = new Report(
+                new ArrayList<>(),
+                new TreeMap<>(),
+                new ArrayList<>(),
+                new ArrayList<>(),
+                new ArrayList<>(),
+                new ArrayList<>());
         sources.forEach(source -> source.accept(link, report));
         return report;
     }

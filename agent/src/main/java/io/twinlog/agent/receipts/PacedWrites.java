@@ -45,7 +45,7 @@ import org.slf4j.LoggerFactory;
  * write's connection meanwhile, so the order stays.
  */
 public final class PacedWrites {
-    static final String SLOWED = "producers-slowed";
+    static final String SLOWED = Problem.PRODUCERS_SLOWED;
 
     private static final Logger LOG = LoggerFactory.getLogger(PacedWrites.class);
     private static final long MOST_HELD_BYTES = Runtime.getRuntime().maxMemory() / 8;

@@ -120,6 +120,7 @@ final class WritePath {
         abortable.soften(write, answers);
         earlyAcks.note(write, answers);
         connectLeaders.noteEnding(write.transactionalId(), response);
+        broker.waits().answered(write);
         return response;
     }
 

@@ -48,7 +48,7 @@ final class LinkMetrics {
                         .newGauge(series.name(), () -> samples.getOrDefault(series, Double.NaN), series.tags()));
     }
 
-    private static KafkaMetricsGroup group(Metric.Series series) {
+    static KafkaMetricsGroup group(Metric.Series series) {
         return new KafkaMetricsGroup(Metric.DOMAIN, series.type());
     }
 }

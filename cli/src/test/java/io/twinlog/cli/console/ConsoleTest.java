@@ -13,6 +13,7 @@ import io.twinlog.core.report.PartitionLag;
 import io.twinlog.core.report.Problem;
 import io.twinlog.core.report.SyncHealth;
 import io.twinlog.core.report.TopicTraffic;
+import io.twinlog.core.waits.ByBroker;
 import java.io.File;
 import java.io.IOException;
 import java.net.Socket;
@@ -113,7 +114,8 @@ class ConsoleTest {
                 Map.of("broker 1", MARKUP),
                 "degraded",
                 MARKUP,
-                List.of(new TopicTraffic(MARKUP + 0, 2_500_000, 100)));
+                List.of(new TopicTraffic(MARKUP + 0, 2_500_000, 100)),
+                ByBroker.NONE);
         return new Picture(
                 MARKUP,
                 MARKUP,

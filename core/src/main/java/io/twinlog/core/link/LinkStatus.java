@@ -4,6 +4,7 @@ import io.twinlog.core.report.PartitionLag;
 import io.twinlog.core.report.Problem;
 import io.twinlog.core.report.SyncHealth;
 import io.twinlog.core.report.TopicTraffic;
+import io.twinlog.core.waits.ByBroker;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -43,11 +44,13 @@ public record LinkStatus(
         Map<String, String> releases,
         String protection,
         @Nullable String doubt,
-        List<TopicTraffic> traffic) {
+        List<TopicTraffic> traffic,
+        ByBroker byBroker) {
     public static final String ASYNCHRONOUS = "asynchronous";
 
     public LinkStatus {
         traffic = Objects.requireNonNullElse(traffic, List.of());
+        byBroker = Objects.requireNonNullElse(byBroker, ByBroker.NONE);
         releases = Objects.requireNonNullElse(releases, Map.of());
         protection = Objects.requireNonNullElse(protection, ASYNCHRONOUS);
     }

@@ -41,6 +41,11 @@ public final class Progress {
             broker = beat.broker();
         }
 
+        /** Null for one of release 0.5.1. */
+        public @Nullable Integer broker() {
+            return broker;
+        }
+
         public String address() {
             return address;
         }

@@ -13,6 +13,7 @@ public record Problem(String code, boolean blocking, String text, String remedy)
     public static final String TOO_FEW_REPLICAS = "too-few-replicas";
     public static final String GROUP_NAME_TAKEN = "group_name_taken";
     public static final String LINE_CUT = "line-cut";
+    public static final String PRODUCERS_SLOWED = "producers-slowed";
     public static final String REFUSED_CHANGES = "refused-changes";
 
     /** Who takes writes comes first, and then what blocks a failover. */

@@ -5,6 +5,7 @@ import io.twinlog.core.report.PartitionLag;
 import io.twinlog.core.report.Problem;
 import io.twinlog.core.report.SyncHealth;
 import io.twinlog.core.report.TopicTraffic;
+import io.twinlog.core.waits.BrokerWaits;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -28,7 +29,8 @@ public record Findings(
         Map<String, Long> figures,
         List<SyncHealth> syncs,
         List<Problem> problems,
-        List<TopicTraffic> traffic) {
+        List<TopicTraffic> traffic,
+        List<BrokerWaits> waits) {
     private static final Comparator<@Nullable Long> UNKNOWN_OR_HIGHEST_FIRST =
             Comparator.nullsFirst(Comparator.<Long>reverseOrder());
 
@@ -40,11 +42,12 @@ public record Findings(
 
     public Findings {
         traffic = Objects.requireNonNullElse(traffic, List.of());
+        waits = Objects.requireNonNullElse(waits, List.of());
     }
 
     public Findings(
             List<PartitionLag> lags, Map<String, Long> figures, List<SyncHealth> syncs, List<Problem> problems) {
-        this(lags, figures, syncs, problems, List.of());
+        this(lags, figures, syncs, problems, List.of(), List.of());
     }
 
     /** One entry for each partition and each kind of sync: the worst that any broker reported. */
@@ -66,7 +69,8 @@ public record Findings(
                 figures,
                 List.copyOf(syncs.values()),
                 List.copyOf(problems),
-                TopicTraffic.sum(brokers.stream().flatMap(broker -> broker.traffic.stream())));
+                TopicTraffic.sum(brokers.stream().flatMap(broker -> broker.traffic.stream())),
+                brokers.stream().flatMap(broker -> broker.waits.stream()).toList());
     }
 
     private static SyncHealth worse(SyncHealth one, SyncHealth other) {
@@ -87,7 +91,12 @@ public record Findings(
                         .filter(index -> !reported.contains(List.<Object>of(topic.name(), index)))
                         .mapToObj(index -> new PartitionLag(topic.name(), index, null, null)));
         return new Findings(
-                Stream.concat(lags.stream(), missing).sorted(WORST_FIRST).toList(), figures, syncs, problems, traffic);
+                Stream.concat(lags.stream(), missing).sorted(WORST_FIRST).toList(),
+                figures,
+                syncs,
+                problems,
+                traffic,
+                waits);
     }
 
     /**
@@ -109,12 +118,17 @@ public record Findings(
                             time.lagMs(),
                             time.keptMs());
         });
-        return new Findings(timed.sorted(WORST_FIRST).toList(), figures, syncs, problems, traffic);
+        return new Findings(timed.sorted(WORST_FIRST).toList(), figures, syncs, problems, traffic, waits);
     }
 
     public Findings withoutLagOf(Set<String> topics) {
         return new Findings(
-                lags.stream().filter(lag -> !topics.contains(lag.topic())).toList(), figures, syncs, problems, traffic);
+                lags.stream().filter(lag -> !topics.contains(lag.topic())).toList(),
+                figures,
+                syncs,
+                problems,
+                traffic,
+                waits);
     }
 
     /** Adds what only the other cluster knows: the standby measures lag, and the writer sees the clients. */
@@ -135,7 +149,8 @@ public record Findings(
                 allFigures,
                 List.copyOf(allSyncs.values()),
                 Stream.concat(problems.stream(), theirs).toList(),
-                traffic);
+                traffic,
+                waits);
     }
 
     /** Null unless every partition's lag is known. */

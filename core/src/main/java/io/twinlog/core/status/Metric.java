@@ -60,6 +60,7 @@ public enum Metric {
             "Topic", "MaxLagMs", "topic", status -> new TopicSeries(status).lag(lag -> number(lag.lagMs()), Math::max)),
     SYNC_AGE_MS("Sync", "SuccessAgeMs", "kind", status -> bySync(status, sync -> number(sync.successAgeMs()))),
     SYNC_FAILING("Sync", "Failing", "kind", status -> bySync(status, sync -> flag(sync.lastError() != null))),
+    SLOW_BROKER("Broker", "Slow", "broker", Metric::slowBrokers),
     PROBLEM(
             "Problem",
             "Present",
@@ -120,6 +121,19 @@ public enum Metric {
                         .max()
                         .orElse(0)
                 : null;
+    }
+
+    private static Map<String, Double> slowBrokers(LinkStatus status) {
+        Map<String, Double> slow = new LinkedHashMap<>();
+        Map.of(
+                        "writer-",
+                        status.byBroker().writers(),
+                        "standby-",
+                        status.byBroker().standbys())
+                .forEach((side, rows) -> rows.stream()
+                        .filter(row -> row.slow() != null)
+                        .forEach(row -> slow.put(side + row.broker(), 1.0)));
+        return slow;
     }
 
     private static Map<String, Double> bySync(LinkStatus status, Function<SyncHealth, Double> value) {

@@ -8,6 +8,8 @@ import io.twinlog.core.link.LinkStatus;
 import io.twinlog.core.mirror.FirstCopy;
 import io.twinlog.core.report.Problem;
 import io.twinlog.core.report.SyncHealth;
+import io.twinlog.core.slowness.Slowness;
+import io.twinlog.core.waits.BrokerWaits;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -87,6 +89,8 @@ public final class Statuses {
         if (problems.stream().noneMatch(problem -> problem.code().equals(UPGRADE))) {
             mixed(releases).ifPresent(problems::add);
         }
+        Slowness slowness = slowness(link, local, peer, found);
+        problems.addAll(slowness.problems());
         problems.sort(Problem.WORST_FIRST);
         boolean measured = peerState != null
                 && (link.phase().mirrors()
@@ -114,7 +118,17 @@ public final class Statuses {
                 releases,
                 protocol.protection(),
                 protocol.doubt(),
-                found.traffic());
+                found.traffic(),
+                slowness.byBroker());
+    }
+
+    private static Slowness slowness(Link link, Findings local, @Nullable Findings peer, Findings both) {
+        List<BrokerWaits> theirs = peer == null ? List.of() : peer.waits();
+        boolean heldBack =
+                both.problems().stream().anyMatch(problem -> problem.code().equals(Problem.PRODUCERS_SLOWED));
+        return link.phase().writerSide()
+                ? Slowness.of(local.waits(), theirs, heldBack)
+                : Slowness.of(theirs, local.waits(), heldBack);
     }
 
     /** On the standby it blocks no more than a silent writer does. */

@@ -6,6 +6,7 @@ import io.twinlog.core.link.LinkStatus;
 import io.twinlog.core.link.Phase;
 import io.twinlog.core.report.PartitionLag;
 import io.twinlog.core.report.TopicTraffic;
+import io.twinlog.core.waits.ByBroker;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -45,7 +46,8 @@ class MetricTest {
                 Map.of(),
                 "zero-loss",
                 null,
-                traffic));
+                traffic,
+                ByBroker.NONE));
 
         assertThat(samples.keySet().stream().filter(series -> series.type().equals("Topic")))
                 .hasSize(4 * (TopicSeries.MOST_TOPICS + 1));

@@ -2,6 +2,8 @@ package io.twinlog.core.status;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twinlog.core.waits.Histogram;
+import io.twinlog.core.waits.Stage;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -11,6 +13,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** The files under monitoring/ and the manual name exactly the metrics that brokers have. */
@@ -22,9 +25,16 @@ class MonitoringFilesTest {
     void everyMetricIsExportedByOneRuleAndListedInTheManual() throws IOException {
         Map<String, String> rules = rules();
         String manual = Files.readString(ROOT.resolve("docs/monitoring.md"));
-        assertThat(rules).hasSize(Metric.values().length);
-        for (Metric metric : Metric.values()) {
-            Metric.Series series = metric.series("main", "some-tag");
+        List<Metric.Series> all = Stream.concat(
+                        Stream.of(Metric.values()).map(metric -> metric.series("main", "some-tag")),
+                        WaitSeries.of("main", Stage.ROUND_TRIP, new Histogram()).keySet().stream())
+                .toList();
+        assertThat(rules)
+                .hasSameSizeAs(all.stream()
+                        .map(series -> series.type() + series.name())
+                        .distinct()
+                        .toList());
+        for (Metric.Series series : all) {
             String tags =
                     series.tags().entrySet().stream().map(tag -> ", " + tag).collect(Collectors.joining());
             String bean = Metric.DOMAIN + "<type=" + series.type() + ", name=" + series.name() + tags + "><>Value";

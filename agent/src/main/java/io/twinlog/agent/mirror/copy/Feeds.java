@@ -7,6 +7,7 @@ import io.twinlog.core.mirror.Width;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -190,6 +191,14 @@ public final class Feeds {
                 .filter(feed -> feed.endpoint().equals(source))
                 .flatMapToLong(feed -> feed.silentNanos().stream())
                 .min();
+    }
+
+    /** The ID of the writer's broker at an address, if it is fetched from. */
+    Optional<Integer> source(Endpoint address) {
+        return feeds.values().stream()
+                .filter(feed -> feed.endpoint().equals(address))
+                .map(feed -> feed.lane().source())
+                .findAny();
     }
 
     /** The brokers that are fetched from, were a moment ago, or will be. */

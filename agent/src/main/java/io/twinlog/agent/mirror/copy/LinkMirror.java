@@ -20,6 +20,7 @@ import io.twinlog.core.link.Phase;
 import io.twinlog.core.link.Shadow;
 import io.twinlog.core.mirror.Throttle;
 import io.twinlog.core.report.SyncClock;
+import io.twinlog.core.waits.LinkWaits;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -126,6 +127,10 @@ public final class LinkMirror {
         }
         feeds.stop();
         wake();
+    }
+
+    LinkWaits waits() {
+        return broker.waits().of(first.name());
     }
 
     /** Whether this is the mirror for a state of a link. */

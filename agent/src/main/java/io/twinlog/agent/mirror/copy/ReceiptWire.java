@@ -151,7 +151,7 @@ final class ReceiptWire {
         Sent sent = inFlight.remove();
         pace.answered(System.nanoTime() - sent.nanos());
         confirmedNanos = sent.nanos();
-        line.answered();
+        line.answered(System.nanoTime() - sent.nanos());
         // A line is dialled ahead of a switchover, and its heartbeats are refused until then.
         if (!sent.call().saysNothing()) {
             reply.open(sent.call());
