@@ -2,9 +2,12 @@
 
 import asyncio
 import json
+import os
+import signal
 import subprocess
 import threading
 import time
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 from confluent_kafka import Producer
@@ -171,6 +174,27 @@ def pids(p, cluster):
     """For a signal that must not wait for a command to start."""
     both = p.layout["clusters"][cluster]
     return [int(open(f"{node['dir']}/pid").read().split()[0]) for node in both["brokers"] + both["controllers"]]
+
+
+@contextmanager
+def stuttering(node, frozen=0.7, awake=0.1):
+    """Freezes it again and again, each time too briefly to count as silent."""
+    pid, ended = int(Path(node["dir"], "pid").read_text().split()[0]), threading.Event()
+
+    def stutter():
+        with suppress(ProcessLookupError):
+            while not ended.wait(awake):
+                os.kill(pid, signal.SIGSTOP)
+                ended.wait(frozen)
+                os.kill(pid, signal.SIGCONT)
+
+    thread = threading.Thread(target=stutter, daemon=True)
+    thread.start()
+    try:
+        yield
+    finally:
+        ended.set()
+        thread.join()
 
 
 def begin(*args):

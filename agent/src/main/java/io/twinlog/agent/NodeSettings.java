@@ -30,6 +30,7 @@ public final class NodeSettings {
     private static final List<String> LOGINS = List.of("peer.", "source.");
     private static final String INTERVAL = "mirror.interval.ms";
     private static final String KEPT = "deleted.topics.retention.ms";
+    private static final String BYPASS = "bypass.slow.brokers";
     private static final String LINK = "link.id";
     private static final String NO_LINK = "none";
     private static final Duration DEFAULT_KEPT = Duration.ofDays(7);
@@ -67,6 +68,7 @@ public final class NodeSettings {
         LOGINS.forEach(settings::checkProtocol);
         settings.checkWebhook();
         settings.deletedTopicsRetention();
+        settings.readBypass();
         return settings;
     }
 
@@ -80,6 +82,7 @@ public final class NodeSettings {
                                 Stream.of(
                                         INTERVAL,
                                         KEPT,
+                                        BYPASS,
                                         LINK,
                                         FORMER_WITNESSES,
                                         "source." + SettingRule.EVERYONE_ALLOWED)))
@@ -146,6 +149,23 @@ public final class NodeSettings {
                     .formatted(file, ms, KEPT));
         }
         return Duration.ofMillis(Long.parseLong(ms));
+    }
+
+    /** Whether a standby may take a slow broker out of its copies' ISRs. In doubt it may not. */
+    public boolean bypassesSlowBrokers() {
+        try {
+            return readBypass();
+        } catch (Refusal unreadable) {
+            return false;
+        }
+    }
+
+    private boolean readBypass() {
+        String value = under("").getOrDefault(BYPASS, "true");
+        if (!value.matches("true|false")) {
+            throw new Refusal("The settings file %s has '%s' for %s; give true or false.".formatted(file, value, BYPASS));
+        }
+        return Boolean.parseBoolean(value);
     }
 
     /** Kafka's client would ignore the keys and the login, and send the records in the clear. */

@@ -65,8 +65,7 @@ final class Leaders {
     }
 
     private static boolean crosses(LinkSpec link, String topic) {
-        return link.coversTopic(topic)
-                || MetadataLog.isShadow(link, topic)
+        return MetadataLog.isCopy(link, topic)
                 || Arrays.stream(Shadow.values())
                         .anyMatch(shadow -> shadow.sourceTopic().equals(topic));
     }

@@ -2,17 +2,23 @@ package io.twinlog.agent.controller;
 
 import io.twinlog.core.NoAnswer;
 import io.twinlog.core.call.Done;
+import io.twinlog.core.gray.Bypasses;
 import io.twinlog.core.link.Internal;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkSpec;
 import io.twinlog.core.receipts.Neighbours.ReportSilence;
 import io.twinlog.core.receipts.SilenceReports;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.apache.kafka.controller.TwinlogSessions;
+import org.apache.kafka.controller.TwinlogSessions.Seat;
+import org.apache.kafka.metadata.Replicas;
 import org.apache.kafka.server.common.ApiMessageAndVersion;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -47,9 +53,10 @@ final class SilentBrokers {
             throw new NoAnswer("not everyone finds broker " + broker + " silent");
         }
         List<Link> links = log.links();
-        Optional<String> objection = objection(broker, links);
+        Predicate<Seat> needed = needed(links);
+        Optional<String> objection = objection(broker, links, needed);
         if (objection.isPresent()) {
-            leaveCopies(broker, links, objection.get(), batch);
+            leaveCopies(broker, links, needed, objection.get(), batch);
             return Done.DONE;
         }
         sessions.fence(broker, batch::addAll);
@@ -61,14 +68,35 @@ final class SilentBrokers {
         return Done.DONE;
     }
 
+    /**
+     * Whether an ISR would stay below its minimum without a seat. A bypassed broker joins as soon as it is needed, but only
+     * under a leader that answers. No receipt is given meanwhile.
+     */
+    private Predicate<Seat> needed(List<Link> links) {
+        Map<LinkSpec, Bypasses> bypasses =
+                links.stream().collect(Collectors.toMap(Link::spec, link -> SlowBrokers.stored(log, link)));
+        return seat -> {
+            long standIns = bypasses.entrySet().stream()
+                    .filter(each -> MetadataLog.isCopy(each.getKey(), seat.topic()))
+                    .flatMap(each -> each.getValue().brokers().stream())
+                    .map(Bypasses.Bypass::broker)
+                    .filter(id -> Replicas.contains(seat.partition().replicas, id)
+                            && !Replicas.contains(seat.partition().isr, id)
+                            && log.quorum().isActive(id))
+                    .count();
+            int others = seat.partition().isr.length - 1;
+            return others == 0 || others + standIns < seat.minInSync();
+        };
+    }
+
     /** Why only Kafka may fence it. */
-    private Optional<String> objection(int broker, List<Link> links) {
+    private Optional<String> objection(int broker, List<Link> links, Predicate<Seat> needed) {
         if (!links.stream().allMatch(link -> link.phase().mirrors())) {
             return Optional.of("this cluster writes a link, whose leaders move only when Kafka says so");
         }
-        for (var replica : sessions.inSyncReplicas(broker)) {
-            String topic = replica.topic();
-            if (replica.needed()) {
+        for (Seat seat : sessions.seats(broker)) {
+            String topic = seat.topic();
+            if (needed.test(seat)) {
                 return Optional.of(topic + " would have too few replicas in sync");
             }
             if (!Internal.isInternal(topic)
@@ -80,15 +108,14 @@ final class SilentBrokers {
     }
 
     /** What does not fit follows at the next report. */
-    private void leaveCopies(int broker, List<Link> links, String objection, Batch batch) {
+    private void leaveCopies(int broker, List<Link> links, Predicate<Seat> needed, String objection, Batch batch) {
         List<LinkSpec> awaited = links.stream()
                 .filter(link -> link.phase().mirrors() && link.spec().synchronous())
                 .map(Link::spec)
                 .toList();
         List<ApiMessageAndVersion> changes = sessions.planLeaving(
                 broker,
-                topic -> awaited.stream()
-                        .anyMatch(link -> link.coversTopic(topic) || MetadataLog.isShadow(link, topic)));
+                seat -> !needed.test(seat) && awaited.stream().anyMatch(link -> MetadataLog.isCopy(link, seat.topic())));
         if (changes.isEmpty()) {
             throw new NoAnswer(objection);
         }

@@ -39,7 +39,17 @@ final class ReceiptAdvice {
                 @Advice.This Partition partition,
                 @Advice.Argument(0) Replica follower,
                 @Advice.Return(readOnly = false) boolean inSync) {
-            inSync = inSync && ReceiptHooks.hasLocalMark(partition, follower);
+            inSync = inSync && IsrGate.hasLocalMark(partition, follower);
+        }
+    }
+
+    static final class Eligible {
+        @Advice.OnMethodExit
+        static void exit(
+                @Advice.This Partition partition,
+                @Advice.Argument(0) int follower,
+                @Advice.Return(readOnly = false) boolean eligible) {
+            eligible = eligible && !IsrGate.bypasses(partition, follower);
         }
     }
 

@@ -1,6 +1,5 @@
 package io.twinlog.agent.receipts;
 
-import io.twinlog.agent.log.LocalMarks;
 import io.twinlog.agent.mirror.Wakes;
 import java.io.IOException;
 import java.util.function.UnaryOperator;
@@ -11,7 +10,6 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.requests.ProduceResponse.PartitionResponse;
 import org.apache.kafka.server.LogAppendResult;
 import org.apache.kafka.server.purgatory.DelayedProduce.ProducePartitionStatus;
-import org.apache.kafka.server.replica.Replica;
 import org.apache.kafka.storage.internals.log.AppendOrigin;
 import org.apache.kafka.storage.internals.log.LogOffsetMetadata;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
@@ -40,12 +38,6 @@ public final class ReceiptHooks {
     public static LogOffsetMetadata watermark(UnifiedLog log, LogOffsetMetadata wanted) throws IOException {
         BoundedWatermarks running = watermarks;
         return running == null ? wanted : running.bound(log, wanted);
-    }
-
-    /** A follower that joined below the local mark could be elected without records that the standby has. */
-    public static boolean hasLocalMark(Partition partition, Replica follower) {
-        var log = partition.leaderLogIfLocal();
-        return log.isDefined() && follower.stateSnapshot().logEndOffset() >= LocalMarks.of(log.get());
     }
 
     /** @param stock whether the watermark has reached a write, and the error to answer it with */

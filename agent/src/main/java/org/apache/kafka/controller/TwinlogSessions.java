@@ -3,12 +3,11 @@ package org.apache.kafka.controller;
 import static org.apache.kafka.metadata.LeaderConstants.NO_LEADER;
 
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.apache.kafka.metadata.PartitionRegistration;
 import org.apache.kafka.server.common.ApiMessageAndVersion;
 import org.apache.kafka.server.common.TopicIdPartition;
 
@@ -29,33 +28,23 @@ public final class TwinlogSessions {
                 : OptionalLong.empty();
     }
 
-    /** @param needed whether the ISR would be below its minimum without it */
-    public record InSyncReplica(String topic, boolean needed) {}
+    /** A broker's place in one ISR. */
+    public record Seat(TopicIdPartition id, String topic, PartitionRegistration partition, int minInSync) {}
 
-    public Set<InSyncReplica> inSyncReplicas(int broker) {
-        Set<InSyncReplica> replicas = new HashSet<>();
-        replication
-                .brokersToIsrs()
-                .partitionsWithBrokerInIsr(broker)
-                .forEachRemaining(id -> replicas.add(describe(id)));
-        return replicas;
-    }
-
-    private InSyncReplica describe(TopicIdPartition id) {
-        String topic = replication.getTopic(id.topicId()).name();
-        int inSync = replication.getPartition(id.topicId(), id.partitionId()).isr.length;
-        return new InSyncReplica(topic, inSync <= replication.getTopicEffectiveMinIsr(topic));
-    }
-
-    /** What fencing would do to the chosen topics, where their ISRs can spare the broker. One record for each partition. */
-    public List<ApiMessageAndVersion> planLeaving(int broker, Predicate<String> topics) {
-        List<TopicIdPartition> left = new ArrayList<>();
+    public List<Seat> seats(int broker) {
+        List<Seat> seats = new ArrayList<>();
         replication.brokersToIsrs().partitionsWithBrokerInIsr(broker).forEachRemaining(id -> {
-            InSyncReplica replica = describe(id);
-            if (!replica.needed() && topics.test(replica.topic())) {
-                left.add(id);
-            }
+            String topic = replication.getTopic(id.topicId()).name();
+            PartitionRegistration partition = replication.getPartition(id.topicId(), id.partitionId());
+            seats.add(new Seat(id, topic, partition, replication.getTopicEffectiveMinIsr(topic)));
         });
+        return seats;
+    }
+
+    /** What fencing would do to the chosen seats. One record for each partition. */
+    public List<ApiMessageAndVersion> planLeaving(int broker, Predicate<Seat> chosen) {
+        List<TopicIdPartition> left =
+                seats(broker).stream().filter(chosen).map(Seat::id).toList();
         List<ApiMessageAndVersion> records = new ArrayList<>();
         replication.generateLeaderAndIsrUpdates("leaveIsrs", broker, NO_LEADER, NO_LEADER, records, left.iterator());
         return records;

@@ -357,6 +357,14 @@ public final class Copy {
         return log.isDefined() ? lagClock.lagNanos(log.get().logEndOffset(), nowNanos) : 0;
     }
 
+    /** How old its newest records were on arriving, or its backlog is. Empty unless the writer answers and nothing throttles it. */
+    public Optional<Duration> trails(long nowNanos) {
+        Tap current = tap;
+        return current == null || !current.feed().isAnswering() || current.feed().parked() > 0
+                ? Optional.empty()
+                : Optional.of(Duration.ofNanos(lagNanos(nowNanos) + current.feed().delayNanos()));
+    }
+
     /** The log start follows the source's as fast as the local followers copy, and as a failover keeps what came before. */
     void followStart() {
         if (state == State.FETCHING) {

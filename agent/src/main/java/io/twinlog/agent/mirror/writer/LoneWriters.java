@@ -21,6 +21,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.apache.kafka.image.MetadataDelta;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
@@ -93,11 +94,21 @@ public final class LoneWriters implements Component {
         }
     }
 
+    /** Whether a replica here has yet to fetch or to sync what a failover kept. It begins the syncs that are due. */
+    public boolean owesSyncs(Link link) {
+        changed.set(true);
+        return unsynced(broker.view(), link, log -> Long.MAX_VALUE).findAny().isPresent();
+    }
+
     private Stream<UnifiedLog> missed(LinkView view, Link link) {
+        return unsynced(view, link, UnifiedLog::logEndOffset);
+    }
+
+    private Stream<UnifiedLog> unsynced(LinkView view, Link link, ToLongFunction<UnifiedLog> upTo) {
         return view.cuts(link).filter(cuts -> !cuts.ending().isSwitchover()).stream()
                 .flatMap(cuts -> SyncedLogs.ofTopics(broker, view, link).filter(log -> {
                     Position cut = cuts.positions().get(LinkView.id(log));
-                    return cut != null && log.recoveryPoint() < Math.min(cut.offset(), log.logEndOffset());
+                    return cut != null && log.recoveryPoint() < Math.min(cut.offset(), upTo.applyAsLong(log));
                 }));
     }
 
