@@ -25,14 +25,23 @@ import org.jspecify.annotations.Nullable;
 
 /** Sends calls to witnesses. No call blocks its caller. */
 public final class WitnessClient {
+    private static final Duration HANG_UP = Duration.ofSeconds(30);
+
     private final Map<URI, CallWindow> windows = new ConcurrentHashMap<>();
     private final Supplier<Map<String, String>> settings;
+    private final Duration hangUp;
     private TlsWatcher.Loaded tls;
     private volatile HttpClient http;
 
     /** @param settings the {@link TlsSettings#NAMES}, or none for plain HTTP */
     public WitnessClient(Supplier<Map<String, String>> settings) {
+        this(settings, HANG_UP);
+    }
+
+    /** @param hangUp how long a request keeps its connection, whoever still waits for it */
+    WitnessClient(Supplier<Map<String, String>> settings, Duration hangUp) {
         this.settings = settings;
+        this.hangUp = hangUp;
         tls = TlsWatcher.load(settings.get(), null);
         http = connect(tls.context());
     }
@@ -68,15 +77,19 @@ public final class WitnessClient {
                 });
     }
 
-    /** The request's own timeout ends with the answer's head, and would wait for its body for ever. */
+    /**
+     * A late exchange goes on, since ending it closes its connection, and the next would cost a witness that is behind another
+     * handshake. The request's own timeout ends with the answer's head, and would wait for its body for ever.
+     */
     private CompletableFuture<HttpResponse<byte[]>> exchange(HttpRequest.Builder request, Duration limit) {
+        Duration longest = limit.compareTo(hangUp) > 0 ? limit : hangUp;
         CompletableFuture<HttpResponse<byte[]>> exchange =
-                http.sendAsync(request.timeout(limit).build(), HttpResponse.BodyHandlers.ofByteArray());
-        return exchange.copy().orTimeout(limit.toNanos(), TimeUnit.NANOSECONDS).whenComplete((answer, failure) -> {
-            if (failure != null) {
-                exchange.cancel(true);
-            }
+                http.sendAsync(request.timeout(longest).build(), HttpResponse.BodyHandlers.ofByteArray());
+        exchange.copy().orTimeout(longest.toNanos(), TimeUnit.NANOSECONDS).exceptionally(failure -> {
+            exchange.cancel(true);
+            return null;
         });
+        return exchange.copy().orTimeout(limit.toNanos(), TimeUnit.NANOSECONDS);
     }
 
     static URI callUri(String url) {
