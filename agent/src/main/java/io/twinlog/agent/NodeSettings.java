@@ -163,7 +163,8 @@ public final class NodeSettings {
     private boolean readBypass() {
         String value = under("").getOrDefault(BYPASS, "true");
         if (!value.matches("true|false")) {
-            throw new Refusal("The settings file %s has '%s' for %s; give true or false.".formatted(file, value, BYPASS));
+            throw new Refusal(
+                    "The settings file %s has '%s' for %s; give true or false.".formatted(file, value, BYPASS));
         }
         return Boolean.parseBoolean(value);
     }

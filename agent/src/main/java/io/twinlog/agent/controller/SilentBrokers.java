@@ -115,7 +115,8 @@ final class SilentBrokers {
                 .toList();
         List<ApiMessageAndVersion> changes = sessions.planLeaving(
                 broker,
-                seat -> !needed.test(seat) && awaited.stream().anyMatch(link -> MetadataLog.isCopy(link, seat.topic())));
+                seat -> !needed.test(seat)
+                        && awaited.stream().anyMatch(link -> MetadataLog.isCopy(link, seat.topic())));
         if (changes.isEmpty()) {
             throw new NoAnswer(objection);
         }

@@ -86,7 +86,8 @@ final class SlowBrokers {
             LinkStore.write(StateCodec.changes(log.quorum().settings(LinkView.STATE), link.name(), note), batch);
             tell(link, before, after);
         }
-        // One broker a batch, since each plan counts on the others' seats. Also one that has come to sit in an ISR again.
+        // One broker a batch, since each plan counts on the others' seats. Also one that has come to sit in an ISR
+        // again.
         after.brokers().stream()
                 .filter(bypass -> Bypasses.mayMove(link))
                 .map(bypass -> planLeaving(link, bypass.broker()))
@@ -117,6 +118,8 @@ final class SlowBrokers {
         before.brokers().stream()
                 .filter(bypass -> !after.has(bypass.broker()))
                 .forEach(bypass -> LOG.info(
-                        "A broker that was slow may be in sync again: link={} broker={}", link.name(), bypass.broker()));
+                        "A broker that was slow may be in sync again: link={} broker={}",
+                        link.name(),
+                        bypass.broker()));
     }
 }

@@ -31,7 +31,8 @@ public final class IsrGate {
         return link != null
                 && log.isDefined()
                 && Bypasses.of(broker, link).has(follower)
-                && Bypasses.isEnough(partition.partitionState().isr().size(), log.get().config().minInSyncReplicas)
+                && Bypasses.isEnough(
+                        partition.partitionState().isr().size(), log.get().config().minInSyncReplicas)
                 && !partition.assignmentState().isAddingReplica(follower);
     }
 }

@@ -11,6 +11,7 @@ import io.twinlog.core.receipts.Neighbours;
 import io.twinlog.core.receipts.Neighbours.AskBrokerEpoch;
 import io.twinlog.core.receipts.Neighbours.BrokerEpoch;
 import java.time.Duration;
+import java.util.Set;
 
 /** Runs {@link Neighbours} in a broker. */
 public final class NeighbourWatch implements Component {
@@ -25,7 +26,10 @@ public final class NeighbourWatch implements Component {
                 Neighbours.LOOK,
                 IDLE_LOOK,
                 () -> neighbours.look(
-                        broker.liveBrokers(), broker.links().stream().anyMatch(NeighbourWatch::isAwaited)));
+                        broker.links().stream().anyMatch(NeighbourWatch::mayBeAwaited)
+                                ? broker.liveBrokers()
+                                : Set.of(),
+                        broker.links().stream().anyMatch(NeighbourWatch::isAwaited)));
         broker.calls()
                 .serve(
                         AskBrokerEpoch.class,
@@ -33,6 +37,10 @@ public final class NeighbourWatch implements Component {
                         (call, caller) -> new BrokerEpoch(
                                 broker.brokerId(),
                                 broker.server().lifecycleManager().brokerEpoch()));
+    }
+
+    private static boolean mayBeAwaited(Link link) {
+        return link.spec().synchronous() || isAwaited(link);
     }
 
     private static boolean isAwaited(Link link) {

@@ -75,7 +75,9 @@ public final class PaceWatch implements Component {
 
     private void warn(Link link, Health.Report report) {
         if (broker.isDriver()) {
-            Bypasses.of(broker, link).brokers().forEach(bypass -> report.problems().add(bypass.problem()));
+            Bypasses.of(broker, link)
+                    .brokers()
+                    .forEach(bypass -> report.problems().add(bypass.problem()));
         }
     }
 

@@ -55,7 +55,8 @@ public final class Neighbours {
     /**
      * Call it once in each {@link #LOOK} while it returns true.
      *
-     * @param level whether the standby is, or is becoming so. A silence that began while it was is followed to its end
+     * @param level whether the standby is, or is becoming so. A silence that began while it was is followed to its end.
+     *     Otherwise it only greets each neighbour, so that it can report one that is dead when writes begin to wait
      */
     public boolean look(Set<Integer> liveBrokers, boolean level) {
         List<Integer> next = liveBrokers.stream()
@@ -63,12 +64,17 @@ public final class Neighbours {
                 .sorted(Comparator.comparing((Integer id) -> id < self).thenComparing(id -> id))
                 .limit(liveBrokers.size() > WATCHERS ? WATCHERS : 0)
                 .toList();
-        watched.values().removeIf(one -> !next.contains(one.id) || !(level || one.isSuspect()));
-        if (level) {
-            next.forEach(id -> watched.computeIfAbsent(id, Neighbour::new));
+        watched.keySet().retainAll(next);
+        next.forEach(id -> watched.computeIfAbsent(id, Neighbour::new));
+        boolean busy = false;
+        for (Neighbour one : watched.values()) {
+            boolean urgent = level || (one.heard != null && one.isSuspect());
+            if (urgent || one.heard == null) {
+                one.look();
+            }
+            busy |= urgent;
         }
-        watched.values().forEach(Neighbour::look);
-        return !watched.isEmpty();
+        return busy;
     }
 
     private final class Neighbour {

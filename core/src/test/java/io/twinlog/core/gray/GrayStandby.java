@@ -65,8 +65,20 @@ final class GrayStandby {
         FailoverPolicy policy = new FailoverPolicy(FailoverPolicy.Mode.OFF, null, 4000, mode, 1000);
         return Fixtures.link(
                 new LinkSpec(
-                        "main", new UUID(1, 1), "peer", List.of(), "", all, all, all, List.of(), 0, false, policy,
-                        List.of(), null),
+                        "main",
+                        new UUID(1, 1),
+                        "peer",
+                        List.of(),
+                        "",
+                        all,
+                        all,
+                        all,
+                        List.of(),
+                        0,
+                        false,
+                        policy,
+                        List.of(),
+                        null),
                 phase);
     }
 
@@ -88,9 +100,12 @@ final class GrayStandby {
         logs = new HashMap<>();
         for (int index = 0; index < replicas.size(); index++) {
             List<Integer> holders = replicas.get(index);
-            int leader = holders.stream().filter(id -> !stored.has(id)).findFirst().orElse(holders.get(0));
+            int leader =
+                    holders.stream().filter(id -> !stored.has(id)).findFirst().orElse(holders.get(0));
             List<Integer> key = List.of(index, leader);
-            Paces.Log log = before.containsKey(key) ? before.get(key) : paces.get(leader).newLog();
+            Paces.Log log = before.containsKey(key)
+                    ? before.get(key)
+                    : paces.get(leader).newLog();
             logs.put(key, log);
             Map<Integer, Long> followers = new HashMap<>();
             holders.stream().filter(id -> id != leader).forEach(id -> followers.put(id, ends.get(id)));
@@ -117,7 +132,9 @@ final class GrayStandby {
         }
         if (news) {
             Bypasses next = rule.decide(link, stored, new HashSet<>(brokers), canLeave, now.toNanos(), now.toMillis());
-            changes += (int) brokers.stream().filter(id -> stored.has(id) != next.has(id)).count();
+            changes += (int) brokers.stream()
+                    .filter(id -> stored.has(id) != next.has(id))
+                    .count();
             mostAtOnce = Math.max(mostAtOnce, next.brokers().size());
             stored = next;
         }

@@ -107,10 +107,20 @@ class NeighboursTest {
     }
 
     @Test
-    void aStandbyThatIsNotLevelSendsNothing() {
+    void aStandbyThatIsNotLevelOnlyGreets() {
         level = false;
         look(10);
-        assertThat(calls).isZero();
+        assertThat(calls).isEqualTo(live.size() * Neighbours.WATCHERS);
+    }
+
+    @Test
+    void aBrokerThatDiedJustBeforeLevellingIsFencedAsThatBegins() {
+        level = false;
+        look(2);
+        strike(Fault.FAILS, (from, to) -> to == 1);
+        assertThat(look(20)).isEmpty();
+        level = true;
+        assertThat(look(3)).containsExactly(1);
     }
 
     /** Ends the last fault. */

@@ -360,9 +360,12 @@ public final class Copy {
     /** How old its newest records were on arriving, or its backlog is. Empty unless the writer answers and nothing throttles it. */
     public Optional<Duration> trails(long nowNanos) {
         Tap current = tap;
-        return current == null || !current.feed().isAnswering() || current.feed().parked() > 0
+        return current == null
+                        || !current.feed().isAnswering()
+                        || current.feed().parked() > 0
                 ? Optional.empty()
-                : Optional.of(Duration.ofNanos(lagNanos(nowNanos) + current.feed().delayNanos()));
+                : Optional.of(
+                        Duration.ofNanos(lagNanos(nowNanos) + current.feed().delayNanos()));
     }
 
     /** The log start follows the source's as fast as the local followers copy, and as a failover keeps what came before. */
