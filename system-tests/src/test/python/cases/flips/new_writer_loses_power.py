@@ -7,7 +7,7 @@ import signal
 
 from lib import committed, main, need, pair
 from logs import commit
-from misspelling import before_west
+from misspelling import before, before_west
 from nodes import SPARE, Log, begin, pids
 from restores import ONE_EACH, await_problem, tear_shadows
 from synchronous import await_zero_loss, make_synchronous
@@ -16,15 +16,17 @@ from wire import Wire
 LOGS = ("__consumer_offsets", "__transaction_state")
 
 
-def lose_power(p, line, cluster, phase):
+def lose_power(p, line, back, cluster, phase):
     """As that cluster enters the phase. Returns a producer that was fenced just before."""
     await_zero_loss(p)
     zombie, successor = Wire(p.east, name="teller"), Wire(p.east, name="teller")
     need(zombie.start() == successor.start() == 0, "inconclusive: no start")
     commit(p.east, phase, "pay", 0)
 
-    line.hidden = {name.encode() for name in LOGS}
-    log, brokers = Log(p, cluster), pids(p, "west")
+    # The new writer must not hear of the handover in the moment before it dies, or it may take over in part.
+    back.untold = {b"REJOINING"} if phase == "REJOINING" else frozenset()
+    line.hidden = {name.encode() for name in LOGS} | back.untold
+    log, own_log, brokers = Log(p, cluster), Log(p, "west"), pids(p, "west")
     switchover = begin("switchover", "--bootstrap-server", p.west, "--timeout", "10m")
     try:
         log.wait_for(f"phase={phase}")
@@ -34,8 +36,9 @@ def lose_power(p, line, cluster, phase):
         switchover.kill()
     p.act("power-loss", "west")
     if phase == "REJOINING":
+        need("phase=PROMOTING" not in own_log.file.read(), "inconclusive: the new writer heard of the handover")
         tear_shadows(p)
-    line.hidden = frozenset()
+    line.hidden = back.untold = frozenset()
     p.act("start", "west")
     await_problem(p.west, "writer-short", *LOGS)
     return zombie
@@ -43,18 +46,19 @@ def lose_power(p, line, cluster, phase):
 
 def check():
     with pair(*ONE_EACH, rtt_ms=200) as p:
-        line = before_west(p)
+        line, back = before_west(p), before(p, "east", port=SPARE + 1)
         p.command("link alter", p.east, "--peer", f"127.0.0.1:{SPARE}")
+        p.command("link alter", p.west, "--peer", f"127.0.0.1:{SPARE + 1}")
         p.topics(pay=1)
         make_synchronous(p, "never")
 
-        zombie = lose_power(p, line, "west", "WRITING")
+        zombie = lose_power(p, line, back, "west", "WRITING")
         need(p.command("failover", p.east, "--depose-live-writer")["lossless"], "the failover was lossy")
         need(zombie.add("pay") != 0, "a fenced producer is back")
         need(committed(p.east, "WRITING", "pay") == 0, "a commit is gone")
         p.command("rejoin", p.west)
 
-        lose_power(p, line, "east", "REJOINING")
+        lose_power(p, line, back, "east", "REJOINING")
         p.command("link accept-restore", p.west)
         need(Wire(p.west, name="teller").start() == 0, "no producer starts on the chosen writer")
         commit(p.west, "later", "pay", 0)

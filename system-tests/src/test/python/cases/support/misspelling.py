@@ -6,9 +6,9 @@ from nodes import SPARE, Gateway, advertise, nodes, restart
 
 
 class Misspelling(Gateway):
-    """The other cluster asks in vain for whatever has a hidden name."""
+    """The other cluster asks in vain for whatever has a hidden name, and cannot read an answer with an untold one."""
 
-    hidden = frozenset()
+    hidden = untold = frozenset()
     only_beside = b""
 
     async def serve(self, reader, writer):
@@ -22,7 +22,7 @@ class Misspelling(Gateway):
         try:
             far_reader, far_writer = await asyncio.open_connection("127.0.0.1", self.to)
             ends.append(far_writer)
-            ways = (pump(reader, far_writer, lambda: self.hidden), pump(far_reader, writer, tuple))
+            ways = (pump(reader, far_writer, lambda: self.hidden), pump(far_reader, writer, lambda: self.untold))
             await next(asyncio.as_completed(ways))
         except OSError:
             pass
@@ -34,10 +34,10 @@ def before_west(p):
     return before(p, "west")
 
 
-def before(p, cluster, hidden=frozenset(), only_beside=b""):
+def before(p, cluster, hidden=frozenset(), only_beside=b"", port=SPARE):
     [broker] = nodes(p, cluster)
-    line = Misspelling(SPARE, broker["ports"]["PEER"])
+    line = Misspelling(port, broker["ports"]["PEER"])
     line.hidden, line.only_beside = hidden, only_beside
-    advertise(broker, f"127.0.0.1:{SPARE}")
+    advertise(broker, f"127.0.0.1:{port}")
     restart(p, cluster)
     return line

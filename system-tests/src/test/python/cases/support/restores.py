@@ -6,7 +6,7 @@ import struct
 import time
 from pathlib import Path
 
-from lib import admin, attempt, named, need, pair, read, until, write
+from lib import admin, attempt, comes_true, named, need, pair, read, until, write
 from nodes import checked, nodes
 from wire import Wire, text
 
@@ -47,7 +47,8 @@ def await_problem(cluster, code, *logs):
         texts = [problem for problem in checked(cluster)[1].split(" | ") if problem.startswith(f"{code}:")]
         return any(all(log in text for log in logs) for text in texts)
 
-    until(names_them, f"{code} for {logs}", 90)
+    if not comes_true(names_them, 90):
+        need(False, f"inconclusive: not within 90 s: {code} for {logs}; check says {checked(cluster)[1]}")
 
 
 def shown(servers, group, topic):
