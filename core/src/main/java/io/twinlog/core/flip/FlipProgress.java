@@ -2,6 +2,7 @@ package io.twinlog.core.flip;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.twinlog.core.Futures;
 import io.twinlog.core.NoAnswer;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.call.Done;
@@ -131,11 +132,17 @@ final class FlipProgress {
     }
 
     private CompletableFuture<Done> checkWriterCarriesOn(Link link) {
-        return pilots.contacts(link).exchange(link, true).thenApply(news -> {
+        return pilots.contacts(link).exchange(link, true).handle((news, failure) -> {
+            if (failure != null) {
+                throw Futures.cause(failure) instanceof Refusal refusal ? refusal : new NoAnswer("the writer is silent (" + Futures.message(failure) + "), and if it is lost, only 'twinlog failover' goes on");
+            }
             Link writer = news.link();
             if (writer == null || (writer.phase() == Phase.WRITING && writer.generation() == link.generation())) {
-                String unfit = pilots.of(link).unfit;
-                throw unfit == null ? Words.switchoverAbandoned(link) : new Refusal(unfit);
+                Pilot pilot = pilots.of(link);
+                if (pilot.unfit != null) {
+                    throw new Refusal(pilot.unfit);
+                }
+                throw pilot.times.hadOrder() ? Words.switchoverAbandoned(link) : Words.orderLost(link);
             }
             return Done.DONE;
         });

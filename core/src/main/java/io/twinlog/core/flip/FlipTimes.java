@@ -27,6 +27,11 @@ final class FlipTimes {
         ordered = new Timeline(site.loop, order);
     }
 
+    /** False on a driver that has taken over since the last order. */
+    boolean hadOrder() {
+        return ordered != null;
+    }
+
     /** The order, with the time that checking it took. */
     Order checked(Order order) {
         if (ordered == null || !ordered.isFor(order)) {

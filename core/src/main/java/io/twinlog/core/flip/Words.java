@@ -1,5 +1,6 @@
 package io.twinlog.core.flip;
 
+import io.twinlog.core.NoAnswer;
 import io.twinlog.core.Futures;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.link.Link;
@@ -36,6 +37,20 @@ final class Words {
         return new Refusal(
                 "The switchover of link '" + link.name() + "' ran out of time, or this cluster did not answer in it, "
                         + "so the writer reopened and nothing changed; 'twinlog history' on the writer says what held it up.");
+    }
+
+    /** For an order that was only in a driver's memory. */
+    static Refusal orderLost(Link link) {
+        return new Refusal("The broker that had the order for the switchover of link '" + link.name()
+                + "' has stopped or handed over. The writer takes writes and nothing changed; run the switchover again.");
+    }
+
+    /** It is said only once the writer is seen to write on. */
+    static String notBegun(Link link, Throwable failure) {
+        return Futures.cause(failure) instanceof NoAnswer
+                ? "The writer gave no answer to the order for the switchover of link '" + link.name() + "' ("
+                        + Futures.message(failure) + "). It takes writes and nothing changed; run the switchover again."
+                : Futures.message(failure);
     }
 
     /** Why a cluster that is not at rest as the writer cannot do what the writer does. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.twinlog.core.call.Operator;
 import io.twinlog.core.link.Phase;
 import io.twinlog.core.report.FlipReport.Kind;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -58,6 +59,46 @@ class OverloadTest extends Stories {
         world.clock.runFor(20_000);
 
         assertThat(outcome).singleElement().asString().contains("writes would pause");
+    }
+
+    /** Strikes in the approach, when the order is only in the memory of the standby's driver. */
+    private int orderThen(Runnable fault) {
+        load.fallBehind(16_000, 0.9);
+        int generation = ((Operator.Progress) ask(world.west, SWITCHOVER)).generation();
+        fault.run();
+        return generation;
+    }
+
+    private Object outcomeOf(int generation) {
+        List<Object> outcome = follow(world.west, Kind.SWITCHOVER, generation);
+        runUntil(() -> !outcome.isEmpty());
+        return outcome.get(0);
+    }
+
+    @Test
+    void anOrderThatDiesWithItsDriverIsNotSaidToHaveTimedOut() {
+        int generation = orderThen(() -> {
+            world.west.brokers.get(Collections.min(SimCluster.BROKER_IDS)).killed = true;
+            world.faults.revive(world.west);
+        });
+
+        assertThat(outcomeOf(generation)).asString().contains("has stopped", "nothing changed", "again");
+        assertThat(world.east.link().phase()).isEqualTo(Phase.WRITING);
+    }
+
+    @Test
+    void anOrderThatTheWriterNeverAnswersSaysWhatToDo() {
+        int generation = orderThen(() -> {
+ world.faults.kill(world.east);
+ load.fallBehind(0, 100);
+ });
+        world.clock.runFor(60_000);
+        assertThat(ask(world.west, new Operator.FollowFlip(null, Kind.SWITCHOVER, generation)))
+                .asString()
+                .contains("the writer is silent", "twinlog failover");
+
+        world.faults.revive(world.east);
+        assertThat(outcomeOf(generation)).asString().contains("gave no answer", "nothing changed", "again");
     }
 
     @Test
