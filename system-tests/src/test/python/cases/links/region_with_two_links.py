@@ -12,6 +12,19 @@ def refusal(*command):
     return done.stdout + done.stderr
 
 
+def commands_for_every_link(p):
+    verified = p.command("verify", p.west, "--all-links")["links"]
+    need({(e["link"], e["identical"]) for e in verified} == {("main", True), ("ledger", True)}, f"{verified}")
+    await_ready(p.west, "main", "ledger")
+    said = refusal("link", "alter", "--bootstrap-server", p.east, "--all-links", "--topics", "x")
+    need("--link" in said, f"one pattern for all links is refused for another reason: {said}")
+    p.command("link alter", p.east, "--all-links", "--throttle", "7MB")
+    throttles = [e["throttle_bytes_per_second"] for e in p.command("link list", p.east)["links"]]
+    need(len(throttles) == 2 and all(throttles), f"the links' throttles are {throttles}")
+    p.command("rehearsal start", p.west, "--link", "ledger", "--port-offset", 50)
+    need("ledger" in str(p.command("rehearsal discard", p.west)), "the only rehearsal was not found without --link")
+
+
 def check():
     with pair("--combined", "--no-link", rtt_ms=10) as p:
         create_topics(p, "main.t", "ledger.t")
@@ -50,6 +63,7 @@ def check():
         p.command("switchover", p.east, "--all-links")
         write(p.east, "main.t", named("r", 60, 70))
         until(lambda: read(p.west, "main.t") == named("r", 0, 70), "the whole copy")
+        commands_for_every_link(p)
         return "the links went over in any order, and back to the old machines on the operator's word"
 
 

@@ -29,7 +29,7 @@ import picocli.CommandLine.Option;
             "  twinlog link alter --bootstrap-server east-1:9092 --exclude-topics 'scratch.*' --dry-run",
             "  twinlog link alter --bootstrap-server east-1:9092 --throttle 50MB"
         })
-final class AlterCommand extends ClusterCommand {
+final class AlterCommand extends EachLinkCommand {
     private static final int NAMES = 8;
 
     @Mixin
@@ -78,26 +78,32 @@ final class AlterCommand extends ClusterCommand {
     record Checked(LinkInfo before, AlterLink alter, ClusterNames.NameClusters naming, Preview preview) {}
 
     @Override
-    protected void run(Remote cluster) {
-        Checked checked = check(cluster);
+    Result run(Remote cluster, @Nullable String link) {
+        Checked checked = check(cluster, link);
         Preview preview = checked.preview();
         if (dryRun) {
             ObjectNode json = Json.TEXT.valueToTree(preview);
             WriteCost cost = cost(cluster, policy.apply(cluster, checked.before(), true));
-            output.result(
+            failIf(!preview.inUse().isEmpty() && !dropInUse);
+            return new Result(
                     cost.addTo(json.put("dry_run", true)),
                     () -> cost.text() + text(checked.before().link().spec(), preview));
-            failIf(!preview.inUse().isEmpty() && !dropInUse);
-            return;
         }
         refuseInUse(checked);
         LinkInfo info = carryOut(cluster, checked);
         WriteCost cost = cost(cluster, info);
-        output.result(cost.addTo(LinkText.json(info, cluster)), () -> LinkText.of(info, cluster) + cost.text());
+        return new Result(cost.addTo(LinkText.json(info, cluster)), () -> LinkText.of(info, cluster) + cost.text());
     }
 
-    Checked check(Remote cluster) {
-        LinkInfo before = cluster.ask(new Operator.DescribeLink(options.link()));
+    @Override
+    void checkAllLinks() {
+        if (Stream.of(filters.topics, filters.excludedTopics, filters.groups, filters.excludedGroups, filters.principals, filters.excludedPrincipals, filters.followingListeners).anyMatch(Objects::nonNull)) {
+            throw new Refusal("Patterns and listeners differ between links; give --link, or use 'twinlog link apply'.");
+        }
+    }
+
+    Checked check(Remote cluster, @Nullable String link) {
+        LinkInfo before = cluster.ask(new Operator.DescribeLink(link));
         LinkSpec now = before.link().spec();
         var naming = new ClusterNames.NameClusters(now.name(), name, peerName);
         policy.check(cluster, before.link());

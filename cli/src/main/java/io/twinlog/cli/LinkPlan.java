@@ -154,7 +154,7 @@ final class LinkPlan {
             add("peer-name", wanted.cluster(there).get(NAME));
         }
         AlterCommand alter = Twinlog.parsed(new AlterCommand(), flags);
-        AlterCommand.Checked checked = alter.check(cluster);
+        AlterCommand.Checked checked = alter.check(cluster, alter.options.link());
         alter.refuseInUse(checked);
         describe(checked.preview());
         order = () -> alter.carryOut(cluster, checked);

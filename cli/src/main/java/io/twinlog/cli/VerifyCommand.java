@@ -27,7 +27,7 @@ import picocli.CommandLine.Option;
             "  twinlog verify --bootstrap-server west-1:9092 --since 15m --share 1/8",
             "  twinlog verify --bootstrap-server west-1:9092 --peer-bootstrap-server east-1:9092 --topics 'orders.*'"
         })
-final class VerifyCommand extends ClusterCommand {
+final class VerifyCommand extends EachLinkCommand {
     private static final int ROWS = 20;
 
     @Mixin
@@ -64,9 +64,9 @@ final class VerifyCommand extends ClusterCommand {
     Share share;
 
     @Override
-    protected void run(Remote cluster) throws InterruptedException {
+    Result run(Remote cluster, @Nullable String name) throws InterruptedException {
         NameFilter chosen = new NameFilter(topics, List.of());
-        Operator.LinkInfo info = cluster.ask(new DescribeLink(options.link()));
+        Operator.LinkInfo info = cluster.ask(new DescribeLink(name));
         LinkSpec link = info.link().spec();
         try (Remote peer = peerOptions.connect(cluster, link, options)) {
             Verdict verdict = new Verifier(cluster, peer, link.peerClusterId(), output::progress)
@@ -84,8 +84,15 @@ final class VerifyCommand extends ClusterCommand {
                 throw new Refusal("No topic of link '%s' matches --topics; 'twinlog link describe' lists its topics."
                         .formatted(link.name()));
             }
-            output.result(verdict, () -> text(verdict));
             failIf(!verdict.identical());
+            return new Result(verdict, () -> text(verdict));
+        }
+    }
+
+    @Override
+    void checkAllLinks() {
+        if (!topics.equals(List.of(".*"))) {
+            throw new Refusal("--topics chooses among one link's topics; give --link with it.");
         }
     }
 

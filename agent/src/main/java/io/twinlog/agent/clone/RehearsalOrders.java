@@ -80,8 +80,7 @@ final class RehearsalOrders {
         if (link.phase().writerSide()) {
             throw new Refusal("This cluster writes link " + link.name() + "; start the rehearsal on the standby.");
         }
-        broker.links().stream()
-                .flatMap(any -> recorded(any.name()))
+        recordedOfAll()
                 .filter(other -> other.ending() == null)
                 .findAny()
                 .ifPresent(other -> {
@@ -243,13 +242,26 @@ final class RehearsalOrders {
 
     /** A link that was deleted is still found by its name. */
     private RehearsalReport find(@Nullable String link, @Nullable String id) {
-        String name = link == null ? broker.view().chosen(null).name() : link;
+        String name = link == null ? linkOfLatest(id) : link;
         return recorded(name)
                 .filter(each -> id == null || each.start().id().equals(id))
                 .reduce((earlier, later) -> later)
                 .orElseThrow(() -> new Refusal(
                         "This cluster has had no %srehearsal of link %s; 'twinlog history' lists them, and 'twinlog rehearsal start' on the standby starts one."
                                 .formatted(id == null ? "" : "such ", name)));
+    }
+
+    /** Only one runs at a time, whatever its link. */
+    private String linkOfLatest(@Nullable String id) {
+        return recordedOfAll()
+                .filter(each -> id == null || each.start().id().equals(id))
+                .max(Comparator.comparing((RehearsalReport each) -> each.ending() == null).thenComparing(each -> each.start().id()))
+                .map(each -> each.start().link())
+                .orElseGet(() -> broker.view().chosen(null).name());
+    }
+
+    private Stream<RehearsalReport> recordedOfAll() {
+        return broker.links().stream().flatMap(any -> recorded(any.name()));
     }
 
     private Stream<RehearsalReport> recorded(String link) {

@@ -47,7 +47,7 @@ public interface LinkChecks {
                 "The standby has issued producer IDs that the writer may have issued too, and nothing shows an idle"
                         + " producer. " + when
                         + " restart or stop every producer that has used the standby, and repeat the command"
-                        + " with --vouch-producers-restarted.");
+                        + " with --vouch-producers-restarted. With tiered storage, its brokers are such producers too.");
     }
 
     static Refusal wouldDiscard(String records) {
