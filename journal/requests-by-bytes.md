@@ -29,4 +29,4 @@ A wrong guess: we meant to advise `linger.ms` for an idempotent librdkafka. It g
 `check` names a producer that has had five requests waiting for 10 s, while its records were over half a second old on arrival (`CappedProducers`). Five alone says nothing, since any busy producer has them.
 A Java producer's request must also have 8 KiB, since Kafka Streams gives its records their inputs' times. A client whose clock is behind can still be named wrongly.
 
-`check` does not yet look for a line that loses packets without BBR. The manual names it.
+`check` also names [a line that loses packets](finding-the-slow-machine.md).

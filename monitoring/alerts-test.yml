@@ -307,8 +307,8 @@ tests:
   - name: a slow broker, which is not named in every sample
     interval: 30s
     input_series:
-      - {series: 'twinlog_slow_broker{link="bad", broker="standby-202"}', values: 1 1 1 stale 1 1 1 1 1}
-      - {series: 'twinlog_slow_broker{link="ok", broker="standby-202"}', values: 1 1 stale}
+      - {series: 'twinlog_slow_broker{link="bad", broker="standby-202"}', values: 1 1 1 0 1 1 1 1 1}
+      - {series: 'twinlog_slow_broker{link="ok", broker="standby-202"}', values: 1 1 0x6}
       - {series: 'twinlog_problem{link="bad", code="line-lossy"}', values: 1x8}
       - {series: 'twinlog_problem{link="bad", code="cannot-connect"}', values: 1x8}
     alert_rule_test:
@@ -317,7 +317,7 @@ tests:
         exp_alerts:
           - exp_labels: {link: bad, broker: standby-202, severity: warning}
             exp_annotations:
-              summary: The broker standby-202 slows link bad.
+              summary: The broker standby-202 of link bad is slow.
               description: "'twinlog status --by broker' says why."
       - alertname: TwinlogSlowLine
         eval_time: 4m

@@ -146,7 +146,7 @@ groups:
         for: 3m
         labels: {severity: warning}
         annotations:
-          summary: "The broker {{ $labels.broker }} slows link {{ $labels.link }}."
+          summary: "The broker {{ $labels.broker }} of link {{ $labels.link }} is slow."
           description: "'twinlog status --by broker' says why."
       - alert: TwinlogSlowLine
         expr: max by (link, code) (max_over_time(twinlog_problem{code=~"line-lossy|line-slow"}[1m])) == 1

@@ -156,7 +156,7 @@ rules:
     labels: {link: "$1", topic: "$2"}
   - pattern: 'twinlog<type=Broker, name=Slow, link=([^,>]+), broker=([^,>]+)><>Value'
     name: twinlog_slow_broker
-    help: 1 for each broker that check names as slow
+    help: 1 while check names this broker as slow or bypassed
     type: GAUGE
     labels: {link: "$1", broker: "$2"}
   - pattern: 'twinlog<type=Wait, name=Count, link=([^,>]+), stage=([^,>]+), le=([^,>]+)><>Value'

@@ -97,7 +97,15 @@ final class AlterCommand extends EachLinkCommand {
 
     @Override
     void checkAllLinks() {
-        if (Stream.of(filters.topics, filters.excludedTopics, filters.groups, filters.excludedGroups, filters.principals, filters.excludedPrincipals, filters.followingListeners).anyMatch(Objects::nonNull)) {
+        if (Stream.of(
+                        filters.topics,
+                        filters.excludedTopics,
+                        filters.groups,
+                        filters.excludedGroups,
+                        filters.principals,
+                        filters.excludedPrincipals,
+                        filters.followingListeners)
+                .anyMatch(Objects::nonNull)) {
             throw new Refusal("Patterns and listeners differ between links; give --link, or use 'twinlog link apply'.");
         }
     }

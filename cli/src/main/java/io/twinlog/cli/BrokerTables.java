@@ -77,9 +77,9 @@ final class BrokerTables {
             return "  " + side + ": no figures, since that cluster does not answer or runs an earlier release.\n";
         }
         List<Row> worstFirst = rows.stream()
-                .sorted(Comparator.comparing((Row row) -> row.slow() == null)
+                .sorted(Comparator.comparing((Row row) -> !row.standsOut())
                         .thenComparingDouble(row -> -Stream.ofNullable(row.of(order))
-                                .mapToDouble(Wait::p50Ms)
+                                .mapToDouble(Wait::meanMs)
                                 .sum()))
                 .toList();
         List<String> headings = new ArrayList<>(List.of(side, otherSide));
@@ -90,11 +90,18 @@ final class BrokerTables {
 
     private static List<String> cells(Row row, List<Column> columns) {
         List<String> cells = new ArrayList<>();
-        cells.add(row.broker() + (row.slow() == null ? "" : " SLOW"));
+        cells.add(row.broker() + mark(row));
         cells.add(Objects.toString(row.partner(), NONE));
         columns.forEach(column -> cells.add(cell(row.of(column.stage()))));
         cells.add(row.asFollowerMs() == null ? NONE : String.valueOf(Math.round(row.asFollowerMs())));
         return cells;
+    }
+
+    private static String mark(Row row) {
+        if (row.bypassed() != null) {
+            return " BYPASSED " + Text.time(row.bypassed().forMs());
+        }
+        return row.slow() == null ? "" : " SLOW";
     }
 
     private static String cell(@Nullable Wait wait) {

@@ -206,7 +206,7 @@ public final class Remote implements AutoCloseable {
         return nameOf(link.spec().peerClusterId());
     }
 
-    String nameOf(String clusterId) {
+    public String nameOf(String clusterId) {
         return names().byId().getOrDefault(clusterId, clusterId);
     }
 

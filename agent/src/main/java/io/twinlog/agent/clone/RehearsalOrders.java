@@ -80,13 +80,10 @@ final class RehearsalOrders {
         if (link.phase().writerSide()) {
             throw new Refusal("This cluster writes link " + link.name() + "; start the rehearsal on the standby.");
         }
-        recordedOfAll()
-                .filter(other -> other.ending() == null)
-                .findAny()
-                .ifPresent(other -> {
-                    throw new Refusal("Rehearsal %s of link %s is running; end it with 'twinlog rehearsal discard'."
-                            .formatted(other.start().id(), other.start().link()));
-                });
+        recordedOfAll().filter(other -> other.ending() == null).findAny().ifPresent(other -> {
+            throw new Refusal("Rehearsal %s of link %s is running; end it with 'twinlog rehearsal discard'."
+                    .formatted(other.start().id(), other.start().link()));
+        });
         LinkStatus status = broker.network().await(Address.DRIVER, new Operator.Status(link.name()), STEP_LIMIT);
         if (!status.promotable()) {
             throw new Refusal(
@@ -255,7 +252,8 @@ final class RehearsalOrders {
     private String linkOfLatest(@Nullable String id) {
         return recordedOfAll()
                 .filter(each -> id == null || each.start().id().equals(id))
-                .max(Comparator.comparing((RehearsalReport each) -> each.ending() == null).thenComparing(each -> each.start().id()))
+                .max(Comparator.comparing((RehearsalReport each) -> each.ending() == null)
+                        .thenComparing(each -> each.start().id()))
                 .map(each -> each.start().link())
                 .orElseGet(() -> broker.view().chosen(null).name());
     }

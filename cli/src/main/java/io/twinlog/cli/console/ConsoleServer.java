@@ -11,6 +11,7 @@ import java.io.UncheckedIOException;
 import java.net.HttpURLConnection;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ExecutorService;
@@ -34,13 +35,18 @@ public final class ConsoleServer implements AutoCloseable {
     private final String host;
     private final ExecutorService threads = Executors.newFixedThreadPool(THREADS);
 
-    public ConsoleServer(Endpoint listen, Supplier<Picture> picture) {
+    /** @param pictures by link; the page shows the first unless its address names another */
+    public ConsoleServer(Endpoint listen, Map<String, Supplier<Picture>> pictures) {
         this.host = listen.host();
-        this.resources = Map.of(
+        this.resources = new HashMap<>(Map.of(
                 "/", file("index.html", "text/html"),
                 "/console.css", file("console.css", "text/css"),
-                "/console.js", file("console.js", "text/javascript"),
-                "/picture.json", new Resource("application/json", () -> utf8(Json.write(picture.get()))));
+                "/console.js", file("console.js", "text/javascript")));
+        pictures.forEach((link, picture) -> {
+            Resource json = new Resource("application/json", () -> utf8(Json.write(picture.get())));
+            resources.put("/links/" + link + "/picture.json", json);
+            resources.putIfAbsent("/picture.json", json);
+        });
         System.setProperty("sun.net.httpserver.maxReqTime", STALL_SECONDS);
         System.setProperty("sun.net.httpserver.maxRspTime", STALL_SECONDS);
         try {

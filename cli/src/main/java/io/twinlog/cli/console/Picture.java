@@ -6,17 +6,28 @@ import io.twinlog.core.report.FlipReport;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** All that the page shows. */
+/**
+ * All that the page shows.
+ *
+ * @param links all that the console watches
+ */
 public record Picture(
-        String link, String witness, long nowMs, List<Region> regions, List<Sample> samples, List<Entry> events) {
+        String link,
+        List<String> links,
+        String witness,
+        long nowMs,
+        List<Region> regions,
+        List<Sample> samples,
+        List<Entry> events) {
     /**
      * One cluster's own view.
      *
+     * @param name the operator's name for it, or else its address
      * @param status null if it does not answer now, and then {@code error} says why
      * @param answeredMs when it last answered; null if never
      */
     public record Region(
-            String address,
+            String name,
             @Nullable LinkStatus status,
             @Nullable String error,
             @Nullable Long answeredMs) {}

@@ -31,13 +31,21 @@ public final class Watch implements AutoCloseable {
     private static final int MOST_EVENTS = 50;
 
     private final LinkSpec link;
+    private final List<String> links;
+    private final Remote peer;
     private final List<Poller> pollers;
     private final Deque<Sample> samples = new ArrayDeque<>();
     private final ScheduledExecutorService threads = Executors.newScheduledThreadPool(5);
 
-    public Watch(LinkSpec link, Remote local, Remote peer) {
+    /** It closes the peer. */
+    public Watch(LinkSpec link, List<String> links, Remote local, Remote peer) {
         this.link = link;
-        this.pollers = List.of(new Poller(local), new Poller(peer));
+        this.links = links;
+        this.peer = peer;
+        String peerName = local.nameOf(link.peerClusterId());
+        this.pollers = List.of(
+                new Poller(local, local.name()),
+                new Poller(peer, peerName.equals(link.peerClusterId()) ? peer.address() : peerName));
         for (Poller poller : pollers) {
             threads.scheduleWithFixedDelay(poller::readStatus, 0, INTERVAL_MS, TimeUnit.MILLISECONDS);
             threads.scheduleWithFixedDelay(poller::readHistory, 0, HISTORY_INTERVAL_MS, TimeUnit.MILLISECONDS);
@@ -52,12 +60,19 @@ public final class Watch implements AutoCloseable {
                 .limit(MOST_EVENTS)
                 .toList();
         return new Picture(
-                link.name(), link.witness(), System.currentTimeMillis(), regions(), List.copyOf(samples), events);
+                link.name(),
+                links,
+                link.witness(),
+                System.currentTimeMillis(),
+                regions(),
+                List.copyOf(samples),
+                events);
     }
 
     @Override
     public void close() {
         threads.shutdownNow();
+        peer.close();
     }
 
     private List<Region> regions() {
@@ -83,14 +98,16 @@ public final class Watch implements AutoCloseable {
 
     private final class Poller {
         private final Remote cluster;
+        private final String name;
         private volatile Region latest;
         private volatile List<Entry> events = List.of();
         private volatile long changedMs;
         private long historyReadMs;
 
-        Poller(Remote cluster) {
+        Poller(Remote cluster, String name) {
+            this.name = name;
             this.cluster = cluster;
-            this.latest = new Region(cluster.address(), null, "It has not answered yet.", null);
+            this.latest = new Region(name, null, "It has not answered yet.", null);
         }
 
         /** A silent cluster takes long to time out, and its last answer must not pass for the present. */
@@ -99,7 +116,7 @@ public final class Watch implements AutoCloseable {
             Long answeredMs = now.answeredMs();
             boolean stale =
                     now.status() != null && answeredMs != null && System.currentTimeMillis() - answeredMs > STALE_MS;
-            return stale ? new Region(now.address(), null, "It has stopped answering.", answeredMs) : now;
+            return stale ? new Region(name, null, "It has stopped answering.", answeredMs) : now;
         }
 
         void readStatus() {
@@ -109,9 +126,9 @@ public final class Watch implements AutoCloseable {
                 if (before == null || before.phase() != now.phase() || before.generation() != now.generation()) {
                     changedMs = System.currentTimeMillis();
                 }
-                latest = new Region(cluster.address(), now, null, System.currentTimeMillis());
+                latest = new Region(name, now, null, System.currentTimeMillis());
             } catch (RuntimeException e) {
-                latest = new Region(cluster.address(), null, Futures.message(e), latest.answeredMs());
+                latest = new Region(name, null, Futures.message(e), latest.answeredMs());
             }
         }
 
@@ -123,7 +140,7 @@ public final class Watch implements AutoCloseable {
             }
             try {
                 events = EventLines.of(cluster.ask(new ReadHistory(link.name())).events()).stream()
-                        .map(event -> Entry.of(cluster.address(), event))
+                        .map(event -> Entry.of(name, event))
                         .toList();
                 historyReadMs = nowMs;
             } catch (RuntimeException e) {

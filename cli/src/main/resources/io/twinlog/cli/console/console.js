@@ -4,6 +4,8 @@
 const REFRESH_MS = 1000;
 const ANSWER_LIMIT_MS = 5000;
 const MOST_TOPICS = 10;
+const MOST_BROKERS = 8;
+const LINK = new URLSearchParams(location.search).get("link");
 const byId = (id) => document.getElementById(id);
 const number = (value) => (value == null ? "unknown" : value.toLocaleString("en-US"));
 const clock = (ms) => new Date(ms).toLocaleTimeString();
@@ -55,7 +57,7 @@ function regionCard(region, nowMs) {
   const status = region.status;
   if (!status) {
     const last = region.answered_ms == null ? "never" : `${span(nowMs - region.answered_ms)} ago`;
-    return card(region.address, "bad", "No answer", [["Last answer", last], ["Why", region.error]]);
+    return card(region.name, "bad", "No answer", [["Last answer", last], ["Why", region.error]]);
   }
   const facts = [["Cluster", status.cluster_id], ["Generation", `${status.generation}, ${status.phase.toLowerCase()}`]];
   if (status.activity) facts.push(["Under way", status.activity]);
@@ -64,13 +66,13 @@ function regionCard(region, nowMs) {
   facts.push(["Protection", protection(status)], [status.role === "standby" ? "Copying" : "Writing", rate(status.traffic)]);
   if (status.role === "writer" && status.protection !== "asynchronous") facts.push(["Held for the standby", held(status.figures)]);
   facts.push(["Twinlog", releases(status)]);
-  if (writes(status)) return card(region.address, "good", "Writer", facts);
-  if (status.role === "writer") return card(region.address, "bad", "Writer without a lease", facts);
-  if (status.role === "fenced") return card(region.address, "bad", "Fenced", facts);
+  if (writes(status)) return card(region.name, "good", "Writer", facts);
+  if (status.role === "writer") return card(region.name, "bad", "Writer without a lease", facts);
+  if (status.role === "fenced") return card(region.name, "bad", "Fenced", facts);
   facts.push(["A failover loses", loss(status)], ["Lag in records", number(status.lag_records)], ["Would be cut", number(status.figures.records_at_risk)]);
   return status.promotable
-    ? card(region.address, "good", "Standby, promotable", facts)
-    : card(region.address, "warn", "Standby, not promotable", facts);
+    ? card(region.name, "good", "Standby, promotable", facts)
+    : card(region.name, "warn", "Standby, not promotable", facts);
 }
 
 function witnessCard(picture) {
@@ -94,7 +96,7 @@ function headline(picture, statuses) {
   if (writers.length === 0) return ["bad", "No cluster that answers is the writer."];
   if (writers.length > 1) return ["bad", "Both clusters say that they are the writer."];
   const ready = statuses.some((status) => status.promotable && !status.problems.some((problem) => problem.blocking));
-  return [ready ? "good" : "bad", `${writers[0].address} writes. ${ready ? "The standby is ready to take over." : "No standby is ready."}`];
+  return [ready ? "good" : "bad", `${writers[0].name} writes. ${ready ? "The standby is ready to take over." : "No standby is ready."}`];
 }
 
 function drawProblems(statuses) {
@@ -150,7 +152,8 @@ function toneOf(lag) {
 
 const describe = (lag) => `${lag.topic}-${lag.partition}: lag in records ${number(lag.lag_records)}, in time ${span(lag.lag_ms)}`;
 
-function drawMap(worstFirst) {
+function drawMap(mostRecordsFirst) {
+  const worstFirst = mostRecordsFirst.toSorted((a, b) => (b.lag_ms ?? Number.MAX_VALUE) - (a.lag_ms ?? Number.MAX_VALUE));
   const lags = worstFirst.toSorted((a, b) => (a.topic === b.topic ? a.partition - b.partition : a.topic < b.topic ? -1 : 1));
   const canvas = byId("map");
   const width = byId("pointed").clientWidth;
@@ -192,6 +195,37 @@ function drawTopics(statuses) {
   byId("topics").replaceChildren(...first.slice(0, MOST_TOPICS).map(row));
 }
 
+// Those that stand out come first, and then the longest waits, by tenths of a second so that the rows keep still.
+function drawBrokers(id, rows, stages, order) {
+  const standsOut = (row) => Boolean(row.slow || row.bypassed);
+  const mark = (row) => (row.bypassed ? `, bypassed for ${span(row.bypassed.for_ms)}` : row.slow ? ", slow" : "");
+  const tenths = (row) => Math.floor((row.stages[order]?.mean_ms ?? 0) / 100);
+  const first = rows.toSorted((a, b) => standsOut(b) - standsOut(a) || tenths(b) - tenths(a));
+  const wait = (timed) => (timed ? `${Math.round(timed.p50_ms)} / ${Math.round(timed.p99_ms)}` : "-");
+  const cells = (row) => [
+    `${row.broker}${mark(row)}`,
+    ...stages.map((stage) => wait(row.stages[stage])),
+    row.as_follower_ms == null ? "-" : `${Math.round(row.as_follower_ms)}`,
+  ];
+  const line = (row) => element("tr", standsOut(row) ? "slow" : "", ...cells(row).map((text) => element("td", "", text)));
+  const more = rows.length > MOST_BROKERS ? [element("tr", "quiet", element("td", "", `${rows.length - MOST_BROKERS} more`))] : [];
+  byId(id).replaceChildren(...first.slice(0, MOST_BROKERS).map(line), ...more);
+}
+
+function drawWaits(statuses) {
+  const side = (name) => statuses.map((status) => status.by_broker[name]).find((rows) => rows.length) ?? [];
+  drawBrokers("writers", side("writers"), ["write", "queue", "append", "replication", "receipt", "pause"], "write");
+  drawBrokers("standbys", side("standbys"), ["round_trip", "line_queue", "append", "replication", "pause"], "replication");
+}
+
+// Once, or a link could be replaced under a click.
+function drawLinks(picture) {
+  if (byId("link").hasChildNodes()) return;
+  const anchor = (name) => Object.assign(element("a", "", name), { href: `?link=${encodeURIComponent(name)}` });
+  const others = picture.links.filter((name) => name !== picture.link).flatMap((name) => [" | ", anchor(name)]);
+  byId("link").replaceChildren(`link ${picture.link}`, ...others);
+}
+
 function drawEvents(events) {
   const tones = { switchover: "good", rejoin: "good", failover: "bad", truncation: "warn", gap: "warn" };
   const items = events.map((event) => {
@@ -210,7 +244,7 @@ function say(tone, text) {
 function draw(picture) {
   const statuses = picture.regions.flatMap((region) => region.status ?? []);
   const [local, peer] = picture.regions.map((region) => regionCard(region, picture.now_ms));
-  byId("link").textContent = `link ${picture.link}`;
+  drawLinks(picture);
   say(...headline(picture, statuses));
   byId("sites").replaceChildren(local, witnessCard(picture), peer);
   drawProblems(statuses);
@@ -219,13 +253,14 @@ function draw(picture) {
   drawChart(byId("point"), picture.samples, "point_age_ms");
   drawMap((statuses.find((status) => status.role === "standby") ?? statuses[0])?.lags ?? []);
   drawTopics(statuses);
+  drawWaits(statuses);
   drawEvents(picture.events);
 }
 
 async function refresh() {
   let picture = null;
   try {
-    picture = await (await fetch("picture.json", { signal: AbortSignal.timeout(ANSWER_LIMIT_MS) })).json();
+    picture = await (await fetch(LINK ? `links/${encodeURIComponent(LINK)}/picture.json` : "picture.json", { signal: AbortSignal.timeout(ANSWER_LIMIT_MS) })).json();
   } catch {
     say("bad", "The console does not answer, so this page is out of date.");
   }

@@ -14,6 +14,7 @@ import io.twinlog.core.report.Problem;
 import io.twinlog.core.report.SyncHealth;
 import io.twinlog.core.report.TopicTraffic;
 import io.twinlog.core.waits.ByBroker;
+import io.twinlog.core.waits.Wait;
 import java.io.File;
 import java.io.IOException;
 import java.net.Socket;
@@ -36,12 +37,14 @@ class ConsoleTest {
     private static final String MARKUP = "<u id=planted>text</u>";
 
     @AutoClose
-    private final ConsoleServer server = new ConsoleServer(new Endpoint("127.0.0.1", 0), ConsoleTest::writerDead);
+    private final ConsoleServer server =
+            new ConsoleServer(new Endpoint("127.0.0.1", 0), Map.of("main", ConsoleTest::writerDead));
 
     @Test
     void onlyReadsAndOnlyUnderItsOwnName() throws IOException {
         assertThat(request("GET /", "localhost")).contains("200 OK", "default-src 'none'");
         assertThat(request("POST /", "localhost")).contains("405", "read-only");
+        assertThat(request("GET /links/main/picture.json", "localhost")).contains("200 OK", "planted");
         assertThat(request("GET /other", "localhost")).contains("404");
         assertThat(request("GET /picture.json", "example.invalid"))
                 .contains("403")
@@ -81,6 +84,7 @@ class ConsoleTest {
                 .contains("<dt>Lag in records</dt><dd>unknown</dd>")
                 .contains("Problem &lt;u id=planted&gt;", "Summary &lt;u id=planted&gt;", "Error &lt;u id=planted&gt;")
                 .contains("<dt>Protection</dt><dd>degraded</dd>", "&lt;/u&gt;0</td><td>unknown</td><td>2.5 MB/s</td>")
+                .contains(">202, slow<", ">155 / 399<", "href=\"?link=ledger\"")
                 .containsOnlyOnce("Problem &lt;u")
                 .doesNotContain("<u ");
     }
@@ -115,9 +119,18 @@ class ConsoleTest {
                 "degraded",
                 MARKUP,
                 List.of(new TopicTraffic(MARKUP + 0, 2_500_000, 100)),
-                ByBroker.NONE);
+                new ByBroker(
+                        List.of(),
+                        List.of(new ByBroker.Row(
+                                202,
+                                102,
+                                Map.of("pause", new Wait(100, 160, 155, 399, 1, 160.0)),
+                                173.0,
+                                MARKUP,
+                                null))));
         return new Picture(
                 MARKUP,
+                List.of(MARKUP, "ledger"),
                 MARKUP,
                 3_000,
                 List.of(

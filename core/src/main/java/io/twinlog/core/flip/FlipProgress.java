@@ -134,7 +134,10 @@ final class FlipProgress {
     private CompletableFuture<Done> checkWriterCarriesOn(Link link) {
         return pilots.contacts(link).exchange(link, true).handle((news, failure) -> {
             if (failure != null) {
-                throw Futures.cause(failure) instanceof Refusal refusal ? refusal : new NoAnswer("the writer is silent (" + Futures.message(failure) + "), and if it is lost, only 'twinlog failover' goes on");
+                throw Futures.cause(failure) instanceof Refusal refusal
+                        ? refusal
+                        : new NoAnswer("the writer is silent (" + Futures.message(failure)
+                                + "), and if it is lost, only 'twinlog failover' goes on");
             }
             Link writer = news.link();
             if (writer == null || (writer.phase() == Phase.WRITING && writer.generation() == link.generation())) {

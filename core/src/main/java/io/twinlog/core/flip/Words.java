@@ -1,7 +1,7 @@
 package io.twinlog.core.flip;
 
-import io.twinlog.core.NoAnswer;
 import io.twinlog.core.Futures;
+import io.twinlog.core.NoAnswer;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.link.Link;
 import java.util.Locale;
@@ -41,8 +41,9 @@ final class Words {
 
     /** For an order that was only in a driver's memory. */
     static Refusal orderLost(Link link) {
-        return new Refusal("The broker that had the order for the switchover of link '" + link.name()
-                + "' has stopped or handed over. The writer takes writes and nothing changed; run the switchover again.");
+        return new Refusal(
+                "The broker that had the order for the switchover of link '" + link.name()
+                        + "' has stopped or handed over. The writer takes writes and nothing changed; run the switchover again.");
     }
 
     /** It is said only once the writer is seen to write on. */

@@ -23,6 +23,10 @@ final class SlowLines {
     /** At 60 ms, Reno then gives one connection about 2 MB/s. */
     private static final double LOSSY_PERCENT = 0.03;
 
+    /** BBR keeps its rate at 1%. */
+    private static final double LOSSY_PERCENT_WITH_BBR = 2;
+
+    private static final double QUEUED_MS = 10;
     private static final int THREADS_ON_A_TRIP = 8;
     private static final String BBR = "bbr";
 
@@ -30,6 +34,7 @@ final class SlowLines {
     private final List<BrokerWaits> standbys;
     private final Set<Integer> slowWriters;
     private final Set<Integer> slowStandbys;
+    private final Yardstick routeYardstick;
 
     SlowLines(
             List<BrokerWaits> writers,
@@ -40,11 +45,25 @@ final class SlowLines {
         this.standbys = standbys;
         this.slowWriters = slowWriters;
         this.slowStandbys = slowStandbys;
+        routeYardstick = Yardstick.ROUTE.above(noiseMs());
     }
 
     List<Problem> problems() {
         List<Problem> routes = routes();
-        return routes.isEmpty() ? lossy().or(this::full).stream().toList() : routes;
+        if (!routes.isEmpty()) {
+            return routes;
+        }
+        return (callsQueue() ? full().or(this::lossy) : lossy().or(this::full))
+                .stream().toList();
+    }
+
+    /** A full line drops packets too. But only there do most small calls take longer than they used to. */
+    private boolean callsQueue() {
+        return Pairs.lowerMedian(standbys.stream()
+                                .flatMap(standby -> Stream.ofNullable(standby.of(Stage.ROUND_TRIP)))
+                                .mapToDouble(trip -> trip.p50Ms() - 1.25 * trip.quickestMs()))
+                        .orElse(0)
+                > QUEUED_MS;
     }
 
     private Pairs sound(Stage stage) {
@@ -54,16 +73,15 @@ final class SlowLines {
     private List<Problem> routes() {
         List<String> found = new ArrayList<>();
         Pairs trips = sound(Stage.ROUND_TRIP);
-        Yardstick yardstick = Yardstick.ROUTE.above(noiseMs());
-        var toWriters = trips.outliers(Pair::peer, 2, yardstick);
+        var toWriters = trips.outliers(Pair::peer, 2, routeYardstick);
         toWriters.forEach((id, slow) -> found.add(route("to the writer's broker " + id, slow)));
         Pairs rest = trips.without(Set.of(), toWriters.keySet());
-        var fromStandbys = rest.outliers(Pair::timer, 2, yardstick);
+        var fromStandbys = rest.outliers(Pair::timer, 2, routeYardstick);
         fromStandbys.forEach((id, slow) -> found.add(route("from the standby's broker " + id, slow)));
         Pairs left = rest.without(fromStandbys.keySet(), Set.of());
         double usualMs = left.medianMs().orElse(0);
         for (Pair pair : left.all()) {
-            if (yardstick.standsOut(pair.ms(), usualMs)) {
+            if (routeYardstick.standsOut(pair.ms(), usualMs)) {
                 found.add(route(
                         "between the writer's broker " + pair.peer() + " and the standby's " + pair.timer(),
                         new Pairs.Outlier(pair.ms(), usualMs)));
@@ -97,7 +115,10 @@ final class SlowLines {
         List<Lossy> lossy = new ArrayList<>();
         for (BrokerWaits writer : writers) {
             BrokerWaits.Tcp tcp = writer.tcp();
-            if (tcp != null && tcp.resentPercent() >= LOSSY_PERCENT && !slowWriters.contains(writer.broker())) {
+            if (tcp != null
+                    && tcp.resentPercent()
+                            >= (tcp.congestionControl().startsWith(BBR) ? LOSSY_PERCENT_WITH_BBR : LOSSY_PERCENT)
+                    && !slowWriters.contains(writer.broker())) {
                 lateMs(writer).ifPresent(ms -> lossy.add(new Lossy(writer.broker(), ms, tcp)));
             }
         }
@@ -108,7 +129,7 @@ final class SlowLines {
                         false,
                         String.format(
                                 Locale.ROOT,
-                                "The line seems to lose packets, or is full: records from the writer's broker %s are up to %d ms"
+                                "The line seems to lose packets: records from the writer's broker %s are on average %d ms"
                                         + " late on it, and the machine of %d resends %.2f%% of its TCP segments.",
                                 Names.some(lossy.stream()
                                         .map(one -> "" + one.broker())
@@ -117,31 +138,21 @@ final class SlowLines {
                                 worst.broker(),
                                 worst.tcp().resentPercent()),
                         worst.tcp().congestionControl().startsWith(BBR)
-                                ? "Mend the line, or give it more room."
+                                ? "Mend the line."
                                 : "Set net.ipv4.tcp_congestion_control=bbr on the brokers, in place of "
                                         + worst.tcp().congestionControl() + ", and mend the line."));
     }
 
-    /** What is left of the wait for a receipt, after the round trip and the slowest of the standby's own work. */
+    /** What is left of the wait for a receipt. A few of the standby's copies may replicate slowly, so its slowest count. */
     private Optional<Double> lateMs(BrokerWaits writer) {
-        double tripMs = sound(Stage.ROUND_TRIP).medianMs().orElse(Double.POSITIVE_INFINITY);
+        double usualMs = sound(Stage.ROUND_TRIP).medianMs().orElse(Double.POSITIVE_INFINITY);
         return Pairs.of(List.of(writer), Stage.RECEIPT).without(Set.of(), slowStandbys).all().stream()
                 .flatMap(pair -> standbys.stream()
-                        .filter(standby -> standby.broker() == pair.peer()
-                                && !standby.stages().isEmpty())
-                        .filter(standby -> Yardstick.ROUTE.standsOut(pair.ms(), tripMs + busyMs(standby, writer)))
-                        .map(standby -> pair.ms() - tripMs))
+                        .filter(standby -> standby.broker() == pair.peer())
+                        .flatMap(standby -> Stream.ofNullable(standby.of(Stage.REPLICATION)))
+                        .filter(replication -> pair.ms() - usualMs - replication.p99Ms() >= routeYardstick.leastMs())
+                        .map(replication -> pair.ms() - usualMs - replication.meanMs()))
                 .max(Comparator.naturalOrder());
-    }
-
-    private static double busyMs(BrokerWaits standby, BrokerWaits writer) {
-        return Stream.of(Stage.REPLICATION, Stage.APPEND, Stage.PAUSE)
-                        .flatMap(stage -> Stream.ofNullable(standby.of(stage)))
-                        .mapToDouble(Wait::p99Ms)
-                        .sum()
-                + Stream.ofNullable(writer.of(Stage.PAUSE))
-                        .mapToDouble(Wait::p99Ms)
-                        .sum();
     }
 
     /** Answers also queue behind a standby that is slow to read them. */

@@ -68,7 +68,8 @@ public record Slowness(ByBroker byBroker, List<Problem> problems) {
                         asFollowerMs(broker.broker(), brokers),
                         slow.containsKey(broker.broker())
                                 ? slow.get(broker.broker()).what()
-                                : null))
+                                : null,
+                        broker.bypassed()))
                 .toList();
     }
 

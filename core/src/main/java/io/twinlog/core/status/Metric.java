@@ -130,9 +130,7 @@ public enum Metric {
                         status.byBroker().writers(),
                         "standby-",
                         status.byBroker().standbys())
-                .forEach((side, rows) -> rows.stream()
-                        .filter(row -> row.slow() != null)
-                        .forEach(row -> slow.put(side + row.broker(), 1.0)));
+                .forEach((side, rows) -> rows.forEach(row -> slow.put(side + row.broker(), flag(row.standsOut()))));
         return slow;
     }
 

@@ -57,13 +57,7 @@ public final class Statuses {
         List<Problem> problems = new ArrayList<>();
         writers.problem().ifPresent(problems::add);
         protocol.problems().stream().map(writers::advised).forEach(problems::add);
-        if (topics.isEmpty() && !link.spec().topics().include().contains(".*")) {
-            problems.add(new Problem(
-                    "no-topics",
-                    true,
-                    "The link covers no topic, so a failover would keep nothing.",
-                    "Correct its patterns with 'twinlog link alter --topics', or create the topics."));
-        }
+        noTopics(link, topics).ifPresent(problems::add);
         Set<String> diagnosed = protocol.problems().stream().map(Problem::code).collect(Collectors.toSet());
         if (link.spec().paused() && !diagnosed.contains("replaced")) {
             problems.add(new Problem(
@@ -120,6 +114,16 @@ public final class Statuses {
                 protocol.doubt(),
                 found.traffic(),
                 slowness.byBroker());
+    }
+
+    private static Optional<Problem> noTopics(Link link, List<LocalCluster.Topic> topics) {
+        return topics.isEmpty() && !link.spec().topics().include().contains(".*")
+                ? Optional.of(new Problem(
+                        "no-topics",
+                        true,
+                        "The link covers no topic, so a failover would keep nothing.",
+                        "Correct its patterns with 'twinlog link alter --topics', or create the topics."))
+                : Optional.empty();
     }
 
     private static Slowness slowness(Link link, Findings local, @Nullable Findings peer, Findings both) {

@@ -19,7 +19,12 @@ public record ByBroker(List<Row> writers, List<Row> standbys) {
             @Nullable Integer partner,
             Map<String, Wait> stages,
             @Nullable Double asFollowerMs,
-            @Nullable String slow) {
+            @Nullable String slow,
+            BrokerWaits.@Nullable Bypassed bypassed) {
+        public boolean standsOut() {
+            return slow != null || bypassed != null;
+        }
+
         public @Nullable Wait of(Stage stage) {
             return stages.get(stage.label());
         }

@@ -65,8 +65,21 @@ public final class Histogram {
         long[] all = between(ends.get(0), snapshot());
         return count(all) == 0
                 ? Optional.empty()
-                : Optional.of(
-                        new Wait(count(all), meanMs(all), quantileMs(all, 0.5), quantileMs(all, 0.99), lastingMs()));
+                : Optional.of(new Wait(
+                        count(all),
+                        meanMs(all),
+                        quantileMs(all, 0.5),
+                        quantileMs(all, 0.99),
+                        quickestMs(),
+                        lastingMs()));
+    }
+
+    private long quickestMs() {
+        int first = 0;
+        while (first < BOUNDS_MS.length - 1 && counts.get(first) == 0) {
+            first++;
+        }
+        return BOUNDS_MS[first];
     }
 
     private @Nullable Double lastingMs() {

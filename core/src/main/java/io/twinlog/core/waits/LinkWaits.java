@@ -61,6 +61,6 @@ public final class LinkWaits {
                             .ifPresent(wait -> byPeer.computeIfAbsent(stage.label(), first -> new TreeMap<>())
                                     .put(peer, wait)));
         });
-        return new BrokerWaits(broker, all, byPeer, tcp);
+        return new BrokerWaits(broker, all, byPeer, tcp, null);
     }
 }

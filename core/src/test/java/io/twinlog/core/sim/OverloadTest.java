@@ -89,9 +89,9 @@ class OverloadTest extends Stories {
     @Test
     void anOrderThatTheWriterNeverAnswersSaysWhatToDo() {
         int generation = orderThen(() -> {
- world.faults.kill(world.east);
- load.fallBehind(0, 100);
- });
+            world.faults.kill(world.east);
+            load.fallBehind(0, 100);
+        });
         world.clock.runFor(60_000);
         assertThat(ask(world.west, new Operator.FollowFlip(null, Kind.SWITCHOVER, generation)))
                 .asString()

@@ -140,7 +140,23 @@ class SlownessTest {
         assertOnly(late, "line-lossy", "0.10%", "=bbr on the brokers, in place of cubic");
         assertThat(found((stage, timer, peer) -> 0)).isEmpty();
         tcp = new BrokerWaits.Tcp(0.1, "bbr");
+        assertOnly(late, "line-slow");
+        tcp = new BrokerWaits.Tcp(3, "bbr");
         assertOnly(late, "line-lossy", "Mend the line");
+    }
+
+    @Test
+    void aLineThatDropsPacketsBecauseItIsFullIsCalledFull() {
+        tcp = new BrokerWaits.Tcp(0.1, "cubic");
+        Random random = new Random(1);
+        assertOnly(
+                (stage, timer, peer) -> switch (stage) {
+                    case RECEIPT, LINE_QUEUE -> 900;
+                    case ROUND_TRIP -> random.nextInt(20) == 0 ? 0 : 80;
+                    default -> 0;
+                },
+                "line-slow",
+                "is full");
     }
 
     @Test
