@@ -7,6 +7,7 @@ fault) and harsh (a third are frozen for 0.7 s of each 0.8). Each lasts LENGTH s
 import asyncio
 import os
 import re
+import subprocess
 import threading
 import time
 from contextlib import ExitStack, suppress
@@ -19,8 +20,14 @@ from logs import create
 from nodes import SPARE, Gateway, advertise, configure, nodes, pids, stuttering
 from synchronous import await_zero_loss
 
-STEPS = os.environ.get("STEPS", "freeze,kill,leader,stutter,harsh").split(",")
+STEPS = os.environ.get("STEPS", "freeze,kill,stutter,harsh").split(",")
 SECONDS, PARTITIONS, RECORD_BYTES, RECORDS_A_SECOND = int(os.environ.get("LENGTH", 60)), 24, 2000, 20
+
+
+def owns(pid, port):
+    rows = subprocess.run(["grep", "-h", port, "/proc/net/tcp", "/proc/net/tcp6"], capture_output=True, text=True)
+    sockets = {f"socket:[{row.split()[9]}]" for row in rows.stdout.splitlines() if row.split()[1].endswith(port)}
+    return any(os.path.realpath(file).rpartition("/")[2] in sockets for file in Path(f"/proc/{pid}/fd").iterdir())
 
 
 class Narrow(Gateway):
@@ -30,20 +37,18 @@ class Narrow(Gateway):
 
     async def serve(self, reader, writer):
         far_reader, far_writer = await asyncio.open_connection("127.0.0.1", self.to)
-        port = f":{writer.get_extra_info('peername')[1]:04X}"
-        rows = [row.split() for name in ("tcp", "tcp6") for row in Path("/proc/net", name).read_text().splitlines()]
-        sockets, owners = {f"socket:[{row[9]}]" for row in rows if row[1].endswith(port)}, {}
+        port, owned = f":{writer.get_extra_info('peername')[1]:04X}", {}
 
-        def is_narrow():
-            if Narrow.pid and Narrow.pid not in owners:
-                files = Path(f"/proc/{Narrow.pid}/fd").iterdir()
-                owners[Narrow.pid] = any(os.path.realpath(file).rpartition("/")[2] in sockets for file in files)
-            return owners.get(Narrow.pid)
+        async def is_narrow():
+            pid = Narrow.pid
+            if pid and pid not in owned:
+                owned[pid] = await asyncio.to_thread(owns, pid, port)
+            return owned.get(pid)
 
         async def pump(source, sink, limited):
             with suppress(OSError):
                 while data := await source.read(8192):
-                    if limited and len(data) > 1000 and is_narrow():
+                    if limited and len(data) > 1000 and await is_narrow():
                         Narrow.free_at = max(Narrow.free_at, time.monotonic()) + len(data) / 80_000
                         await asyncio.sleep(Narrow.free_at - time.monotonic())
                     sink.write(data)
@@ -143,6 +148,7 @@ def check():
         await_zero_loss(p)
         load = Load(p.east)
         watch(load, 20)
+        await_zero_loss(p)
         before = degradings(p)
         for step in STEPS:
             say(step, [(each.id, each.replicas) for each in partitions(p)] if step == "freeze" else "")

@@ -156,10 +156,9 @@ public final class PaceWatch implements Component {
             for (Copy copy : mirror.copies(link)) {
                 long end = copy.sourceEnd();
                 sourceEnds.put(copy, end);
-                if (end != before.getOrDefault(copy, end) || copy.isBehind()) {
-                    copy.trails(loop.nanos()).ifPresent(paces::led);
-                    busy = true;
-                }
+                boolean grew = end != before.getOrDefault(copy, end);
+                Duration trails = copy.trails(loop.nanos()).orElse(null);
+                busy |= trails != null && paces.led(trails, grew);
             }
             return busy;
         }

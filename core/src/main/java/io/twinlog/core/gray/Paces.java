@@ -69,9 +69,17 @@ public final class Paces {
         return new Log();
     }
 
-    /** For each copy that has grown since the last look, or lacks records: by how much it trails the writer. */
-    public void led(Duration trails) {
-        leading.count(trails.compareTo(LATE_LEADER) >= 0);
+    /**
+     * Returns whether the copy could show its leader's pace. A late one does so at every look, since its answers may be seconds apart.
+     *
+     * @param grew whether it has heard of new records since the last look
+     */
+    public boolean led(Duration trails, boolean grew) {
+        boolean late = trails.compareTo(LATE_LEADER) >= 0;
+        if (late || grew) {
+            leading.count(late);
+        }
+        return late || grew;
     }
 
     /** @param bypasses for those, standing still is no excuse: nobody else would deal with it */

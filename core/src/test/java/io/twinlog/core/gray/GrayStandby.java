@@ -110,7 +110,9 @@ final class GrayStandby {
             Map<Integer, Long> followers = new HashMap<>();
             holders.stream().filter(id -> id != leader).forEach(id -> followers.put(id, ends.get(id)));
             log.followed(followers);
-            paces.get(leader).led(Paces.LOOK.multipliedBy(leaderLag.applyAsInt(leader)));
+            int lag = leaderLag.applyAsInt(leader);
+            // The later its answers are, the larger and rarer.
+            paces.get(leader).led(Paces.LOOK.multipliedBy(lag), look % (lag + 1) == 0);
         }
         paces.values().forEach(each -> each.endLook(stored));
     }

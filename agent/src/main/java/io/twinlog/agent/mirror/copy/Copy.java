@@ -361,7 +361,7 @@ public final class Copy {
     public Optional<Duration> trails(long nowNanos) {
         Tap current = tap;
         return current == null
-                        || !current.feed().isAnswering()
+                        || !(current.feed().isAnswering() || current.feed().isReceiving())
                         || current.feed().parked() > 0
                 ? Optional.empty()
                 : Optional.of(
