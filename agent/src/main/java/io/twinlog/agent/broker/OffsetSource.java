@@ -1,5 +1,6 @@
 package io.twinlog.agent.broker;
 
+import io.twinlog.core.Call;
 import io.twinlog.core.link.Link;
 import java.util.Collection;
 import java.util.List;
@@ -16,6 +17,11 @@ import org.jspecify.annotations.Nullable;
  * different times, so these are sent and kept by name, and whoever judges the transaction finds all owners in one view.
  */
 public record OffsetSource(String group, String topic) {
+    /** To the leader of one log of that shadow: which offsets has this producer's open transaction committed there? */
+    public record ListShadowed(String shadow, int log, long producerId) implements Call<Shadowed> {}
+
+    public record Shadowed(Set<OffsetSource> sources) {}
+
     public static Set<OffsetSource> in(LinkView view, TxnOffsetCommitRequestData commit) {
         return commit.topics().stream()
                 .map(topic -> of(view, commit.groupId(), topic.name(), topic.topicId()))

@@ -61,6 +61,12 @@ final class CommitAdmission {
 
     void install() {
         broker.calls().serve(ListOffsetOwners.class, Access.NODE, (call, caller) -> list(call));
+        broker.calls()
+                .serve(
+                        OffsetSource.ListShadowed.class,
+                        Access.NODE,
+                        (call, caller) -> new OffsetSource.Shadowed(
+                                openOffsets(new TopicPartition(call.shadow(), call.log()), call.producerId())));
         broker.requests().before(ApiKeys.END_TXN, this::intercept);
     }
 
@@ -107,7 +113,12 @@ final class CommitAdmission {
     }
 
     private OffsetOwners list(ListOffsetOwners call) {
-        TopicPartition name = new TopicPartition(Shadow.OFFSETS.sourceTopic(), call.log());
+        Set<OffsetSource> sources =
+                openOffsets(new TopicPartition(Shadow.OFFSETS.sourceTopic(), call.log()), call.producerId());
+        return new OffsetOwners(Admission.owners(broker.view(), sources), sources);
+    }
+
+    private Set<OffsetSource> openOffsets(TopicPartition name, long producerId) {
         scala.Option<UnifiedLog> led =
                 broker.server().replicaManager().onlinePartition(name).flatMap(Partition::leaderLogIfLocal);
         if (led.isEmpty()) {
@@ -116,17 +127,17 @@ final class CommitAdmission {
         UnifiedLog log = led.get();
         long end = log.logEndOffset();
         long start = log.activeProducers().stream()
-                .filter(producer -> producer.producerId() == call.producerId() && producer.currentTxnStartOffset() >= 0)
+                .filter(producer -> producer.producerId() == producerId && producer.currentTxnStartOffset() >= 0)
                 .mapToLong(ProducerState::currentTxnStartOffset)
                 .findAny()
                 .orElse(end);
         Set<OffsetSource> sources = new HashSet<>();
         Logs.find(log, start, end, batch -> {
-            if (batch.producerId() == call.producerId()) {
+            if (batch.producerId() == producerId) {
                 OffsetRecords.forEach(batch, (key, value) -> sources.add(new OffsetSource(key.group(), key.topic())));
             }
             return false;
         });
-        return new OffsetOwners(Admission.owners(broker.view(), sources), sources);
+        return sources;
     }
 }

@@ -33,6 +33,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.kafka.coordinator.transaction.TransactionStateManagerConfig;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -113,11 +114,12 @@ final class Settlement {
                 .filter(entry ->
                         entry.isRetiredBy(link) || (terms.lossy() && entry.id().mark() != null))
                 .forEach(entry -> names.add(entry.name()));
+        Predicate<Entry> goesOn = kept.goingOn(terms.ending().coordinatorsAbort() ? theirs.entries() : Stream.empty());
         shard.replace(names, (name, ours) -> {
             Logged own = theirs.ids().get(name);
             Entry last = own == null || terms.ending().leadersAbort() ? null : atFinalPoint(own);
             if (last != null && last.unfinished() != null) {
-                return crossed(ours, last, exact);
+                return crossed(ours, last, exact, goesOn);
             }
             Logged newest = latest.get(name);
             if (ours == null
@@ -130,16 +132,17 @@ final class Settlement {
             return mayReplace(ours) ? carried(succession, ours, newest) : null;
         });
         return theirs.entries()
-                .filter(entry -> terms.ending().coordinatorsAbort() && kept.aborts(entry))
+                .filter(entry -> terms.ending().coordinatorsAbort() && entry.isToAbort() && !goesOn.test(entry))
                 .map(entry -> entry.id().producerId())
                 .collect(Collectors.toSet());
     }
 
     /** The other cluster's coordinator has told nobody anything since the handover, so this one's entries stand. */
     private Set<Long> interruptOwn() {
-        Predicate<Entry> ends = entry ->
-                first && entry.unfinished() != null && entry.belongsTo(link, broker.view()) && !kept.goesOn(entry);
         List<Entry> own = shard.entries();
+        Predicate<Entry> goesOn = kept.goingOn(own.stream());
+        Predicate<Entry> ends = entry ->
+                first && entry.unfinished() != null && entry.belongsTo(link, broker.view()) && !goesOn.test(entry);
         shard.replace(
                 own.stream().filter(ends).map(Entry::name).toList(),
                 (name, ours) -> ours != null && ends.test(ours) ? ours.interrupted() : null);
@@ -276,11 +279,11 @@ final class Settlement {
     }
 
     /** A transaction that goes on here. Another link's, or no link's, stays where it is. */
-    private @Nullable Entry crossed(@Nullable Entry ours, Entry theirs, boolean exact) {
+    private @Nullable Entry crossed(@Nullable Entry ours, Entry theirs, boolean exact, Predicate<Entry> goesOn) {
         if (!theirs.belongsTo(link, broker.view()) || (ours != null && !yields(ours, theirs))) {
             return null;
         }
-        if (terms.ending().coordinatorsAbort() && !kept.goesOn(theirs)) {
+        if (terms.ending().coordinatorsAbort() && !goesOn.test(theirs)) {
             return theirs.interrupted();
         }
         // A shadow that has lost records may not name all its partitions.
