@@ -1,5 +1,6 @@
 """Two applications have a broker's rights on each cluster. What the writer takes from them, the standby must take too, and
-it must give them back only that. A deleted user, by which brokers could log in, must be named. Principals that a protected link
+it must give them back only that. The writer must refuse to withdraw what cannot cross while the standby has it.
+What it withdraws while the standby is away must be named. Principals that a protected link
 gains must have their permissions on the standby whenever it counts as level.
 A standby that must put a revocation off, since the writer has yet to call it, must not confirm that."""
 
@@ -77,14 +78,53 @@ def outdated(p):
     return [problem for problem in checked(p.west)[1].split(" | ") if problem.startswith("access-outdated")]
 
 
+def is_refused(change):
+    try:
+        change()
+    except KafkaException as refusal:
+        need("there first" in refusal.args[0].str(), f"refused for another reason: {refusal}")
+        return True
+    return False
+
+
+def delete_user(client):
+    finish(client.alter_user_scram_credentials([UserScramCredentialDeletion("mighty", SHA)]))
+
+
+def without_the_standby(p, *changes):
+    p.lag()
+    for change in changes:
+        change()
+    p.act("heal", "east")
+    await_zero_loss(p)
+
+
+def check_lesser_rights(east, west):
+    """Those of a principal that is no broker go with the writer's, and return only where they were."""
+    shared, writers = (f"allow plain {right} cluster kafka-cluster" for right in ("alter", "describe"))
+    finish(west.create_acls([acl(shared)]))
+    finish(east.create_acls([acl(shared), acl(writers)]))
+    need(soon(lambda: shared in acls(west)), "inconclusive: the standby's own grant")
+    revoke(east, shared, writers)
+    need(soon(lambda: shared not in acls(west)), "the standby keeps a revoked right on the cluster")
+    for right in writers, shared:
+        finish(east.create_acls([acl(right)]))
+    need(soon(lambda: shared in acls(west)), "a right that is given again stays away")
+    need(writers not in acls(west), "a right on the cluster crossed")
+
+
 def check_what_stays_behind(p, east, west):
-    """Neither a password nor a right on the cluster crosses, so `check` must fail until both are changed on the standby."""
+    """Neither a password nor a right on the cluster crosses, so the standby must go first. If it was away, `check` must fail
+    until both are changed there."""
     right = "allow mighty alter cluster kafka-cluster"
     for client in west, east:
         finish(client.create_acls([acl(right)]))
+    until(lambda: right in acls(east), "the writer's broker has the right")
     need(not outdated(p), "what both clusters were given alike is named")
-    set_password(east, b"new")
-    revoke(east, right)
+    changes = (lambda: set_password(east, b"new"), lambda: revoke(east, right))
+    need(all(map(is_refused, (*changes, lambda: delete_user(east)))), "the writer withdrew what the standby accepts")
+    need(right in acls(east), "a refused revocation took effect")
+    without_the_standby(p, *changes)
     need(
         soon(lambda: any("SCRAM(mighty" in each and "ALTER CLUSTER" in each for each in outdated(p))),
         "the standby keeps an old password or right, and nothing says so",
@@ -93,6 +133,8 @@ def check_what_stays_behind(p, east, west):
     set_password(west, b"new")
     revoke(west, right)
     need(soon(lambda: not outdated(p)), "the standby's own changes do not end the problem")
+    need(not is_refused(lambda: set_password(east, b"new")), "a password is refused after the standby's")
+    need(is_refused(lambda: delete_user(east)), "the standby's new password let the writer delete the user")
 
 
 def check():
@@ -103,10 +145,11 @@ def check():
             set_password(client, b"secret")
         await_zero_loss(p)
         check_what_stays_behind(p, east, west)
+        check_lesser_rights(east, west)
         revoke(west, PRUNED)
         revoke(east, *GRANTS)
         finish(east.create_acls([acl(NEW), acl(DENIAL)]))
-        finish(east.alter_user_scram_credentials([UserScramCredentialDeletion("mighty", SHA)]))
+        without_the_standby(p, lambda: delete_user(east))
         checks = {
             "the standby keeps a revoked grant": soon(lambda: not GRANTS & acls(west)),
             "the standby lacks a denial": soon(lambda: DENIAL in acls(west)),

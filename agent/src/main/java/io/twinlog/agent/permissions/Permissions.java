@@ -66,6 +66,7 @@ public final class Permissions implements Component {
         broker.health().register(this::report);
         broker.provide(PermissionMerges.class, this::awaitMergeBy);
         new NewPasswords(broker, this).register();
+        new StandbyFirst(broker, this).register();
         UsedIds.serve(broker);
     }
 
@@ -205,7 +206,7 @@ public final class Permissions implements Component {
                 PermissionNotes.stored(view.image()), view.image().acls().acls().values());
     }
 
-    private PeerPermissions peer(String clusterId) {
+    PeerPermissions peer(String clusterId) {
         return peers.computeIfAbsent(clusterId, id -> new PeerPermissions(broker, id, inventory, offers, this::change));
     }
 

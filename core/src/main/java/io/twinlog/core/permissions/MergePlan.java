@@ -5,6 +5,7 @@ import io.twinlog.core.sync.AccessEntry;
 import io.twinlog.core.sync.AccessScope;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -91,7 +92,7 @@ public final class MergePlan {
                 stamp.pending() && !carrying.isEmpty() && !theirs.stamp().includes(stamp);
         Permission kept = ours.with(ours.value(), stamp.after(stamp.changed(), pending));
         if (carrying.isEmpty()) {
-            return kept;
+            return isLesserRight(ours.entry()) ? lesserRight(kept, theirs) : kept;
         }
         String peer = carrying.get(0).spec().peerClusterId();
         boolean follows = carrying.stream().anyMatch(this::mirrors);
@@ -113,6 +114,31 @@ public final class MergePlan {
                     : kept;
         }
         return byWriter ? next.with(null, next.stamp().asForfeited(ours.exists() || stamp.forfeited())) : kept;
+    }
+
+    /** A grant on the cluster to a principal that the links share, and that therefore is no broker. */
+    private boolean isLesserRight(AccessEntry entry) {
+        String holder = entry.holder();
+        return entry.kind() == AccessEntry.Kind.ACL
+                && holder != null
+                && !holder.equals("User:*")
+                && !staying.contains(holder)
+                && !AccessScope.selecting(links, entry).isEmpty();
+    }
+
+    /** It is given on each cluster, but goes with the writer's, and returns only with that. */
+    private Permission lesserRight(Permission ours, Permission theirs) {
+        if (ours.exists() && !theirs.exists() && misses(ours, theirs)) {
+            return ours.with(null, ours.stamp().asForfeited(true));
+        }
+        boolean follows = AccessScope.selecting(links, ours.entry()).stream().anyMatch(this::mirrors);
+        return follows && ours.stamp().forfeited() && theirs.exists()
+                ? ours.with(theirs.value(), ours.stamp().asForfeited(false))
+                : ours;
+    }
+
+    private static boolean misses(Permission ours, Permission theirs) {
+        return ours.stamp().ownChanges().miss(theirs.stamp().ownChanges(), theirs.exists());
     }
 
     /** What the writer has deleted of such a principal, and only an operator may here: a user, or a grant of unknown age. */
@@ -153,15 +179,37 @@ public final class MergePlan {
                     && ours != null
                     && ours.exists()
                     && (!theirs.exists() || theirs.kind() == AccessEntry.Kind.SCRAM)
-                    && ours.stamp().ownChanges().miss(theirs.stamp().ownChanges())
-                    && !untouchable.contains(holder)
+                    && misses(ours, theirs)
                     && isApplication.test(holder)
-                    && covering(ours.entry()).isEmpty()
-                    && !AccessScope.selecting(links, ours.entry()).isEmpty()) {
+                    && staysBehind(ours.entry())) {
                 left.add(ours);
             }
         });
         return left;
+    }
+
+    /** Whether it is a password or a grant on the cluster that the links' principal holds, and whose withdrawal does not cross. */
+    public boolean staysBehind(AccessEntry entry) {
+        return !AccessScope.selecting(links, entry).isEmpty()
+                && !untouchable.contains(entry.holder())
+                && restricting(entry).isEmpty()
+                && !isLesserRight(entry);
+    }
+
+    /**
+     * What would be {@link #outdated} here if the other cluster made these changes now. Of two writers, that of the first link
+     * goes last, or each would wait for the other.
+     */
+    public List<Permission> outdatedBy(
+            List<Permission> changes, long nowMs, Map<String, Permission> local, Set<String> nodes) {
+        Stamp now = Stamp.NONE.with(OwnChanges.NONE.withdrawn(nowMs, true));
+        Map<String, Permission> peer = new HashMap<>();
+        changes.stream()
+                .filter(change -> AccessScope.selecting(links, change.entry()).stream()
+                        .limit(1)
+                        .anyMatch(this::mirrors))
+                .forEach(change -> peer.put(change.entry().fingerprint(), change.with(change.value(), now)));
+        return outdated(local, peer, nodes);
     }
 
     /** A broker's login has no grants on linked names. */

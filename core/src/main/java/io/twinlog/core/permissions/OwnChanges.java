@@ -23,8 +23,12 @@ public record OwnChanges(long withdrawnMs, boolean byWriter, long madeMs) {
         return new OwnChanges(withdrawnMs, byWriter, atMs);
     }
 
-    /** Whether the other cluster has withdrawn it as the writer, and nothing here answers to that. */
-    boolean miss(OwnChanges other) {
-        return other.byWriter && other.withdrawnMs > Math.max(madeMs, withdrawnMs + HEAD_START_MS);
+    /**
+     * Whether the other cluster has withdrawn it as the writer, and nothing here answers to that.
+     *
+     * @param replaced whether that set another password, which may have been set here first
+     */
+    boolean miss(OwnChanges other, boolean replaced) {
+        return other.byWriter && other.withdrawnMs > Math.max(madeMs, withdrawnMs + (replaced ? HEAD_START_MS : 0));
     }
 }

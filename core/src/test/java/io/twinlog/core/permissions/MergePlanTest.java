@@ -83,6 +83,51 @@ class MergePlanTest {
         assertThat(plan(phase).between(local, peer)).isEmpty();
     }
 
+    /** In minutes; east asks at 100. */
+    @ParameterizedTest
+    @CsvSource({
+        "app, FOLLOWING, true, 0, 1",
+        "app, FOLLOWING, true, 80, 1",
+        "app, FOLLOWING, true, 90, 0",
+        "app, FOLLOWING, false, 90, 1",
+        "app, WRITING, true, 0, 0",
+        "login, FOLLOWING, true, 0, 0",
+        "plain, FOLLOWING, true, 0, 0"
+    })
+    void aWriterMayWithdrawAPasswordThatDoesNotCrossOnlyAfterItsStandby(
+            String user, Phase phase, boolean replaces, long replacedHere, int left) {
+        var ours = new Permission(
+                AccessEntry.Kind.SCRAM,
+                List.of(user, "SCRAM_SHA_256"),
+                "old",
+                Stamp.NONE.with(new OwnChanges(replacedHere * 60_000, false, 0)));
+        var change = List.of(ours.with(replaces ? "" : null, Stamp.NONE));
+        var local = Map.of(ours.entry().fingerprint(), ours);
+
+        assertThat(plan(phase).outdatedBy(change, 100 * 60_000, local, Set.of())).hasSize(left);
+    }
+
+    /** East revoked it at 100. */
+    @ParameterizedTest
+    @CsvSource({
+        "User:plain, true, 99, false",
+        "User:plain, true, 101, true",
+        "User:plain, false, 99, true",
+        "User:app, true, 99, true",
+        "User:*, true, 99, true"
+    })
+    void aRightOnTheClusterGoesWithTheWritersUnlessBrokersMayNeedIt(
+            String principal, boolean byWriter, long madeHere, boolean stays) {
+        var ours = new Permission(
+                AccessEntry.Kind.ACL,
+                List.of(principal, "ALLOW", "ALTER", "CLUSTER", "LITERAL", "kafka-cluster", "*"),
+                "",
+                Stamp.NONE.with(OwnChanges.NONE.made(madeHere)));
+        Permission revoked = ours.with(null, Stamp.NONE.with(OwnChanges.NONE.withdrawn(100, byWriter)));
+
+        assertThat(merged(Phase.FOLLOWING, ours, revoked).exists()).isEqualTo(stays);
+    }
+
     /** Expected to fail; journal/bugs/all-on-the-cluster.md says why. */
     @Test
     void knownIssueAGrantOutlastsARevocationFromBeforeTheUpgrade() {
