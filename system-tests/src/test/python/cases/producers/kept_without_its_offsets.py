@@ -13,7 +13,7 @@ INPUTS = {"stays": "in", "topic-leaves": "gone", "group-leaves": "in"}
 def check():
     with pair("--combined") as p:
         p.topics(**{"in": 1, "gone": 1, "out": 1})
-        p.command("link alter", p.east, "--degrade-after", "never", "--keep-transactions", "sink-.*")
+        p.command("link alter", p.east, "--keep-transactions", "sink-.*")
         await_zero_loss(p)
         for topic in ("in", "gone"):
             write(p.east, topic, ["a"])
@@ -22,6 +22,8 @@ def check():
             java.must(f"{name} init sink-{name} transaction.timeout.ms=600000", f"{name} begin")
             java.must(f"{name} send out {name}", f"{name} offsets {topic} 1")
         p.command("link alter", p.east, "--exclude-topics", "gone", "--exclude-groups", "group-leaves", "--drop-in-use")
+        await_zero_loss(p)
+        p.command("link alter", p.east, "--degrade-after", "never")
         await_zero_loss(p)
 
         p.act("kill", "east")
