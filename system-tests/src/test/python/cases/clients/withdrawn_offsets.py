@@ -1,12 +1,13 @@
 """A transaction's offsets are not confirmed, since the line is cut. librdkafka keeps a coordinator that says it is loading,
 and waits for it even after a failover has taken it off the list. So it must be told to look again; Java need not be.
 Once the writer has lost its lease, librdkafka's offsets must not stay unanswered, and its look-up of the group must not fail
-within the second in which it would not repeat it."""
+within the second in which it would not repeat it. Once the lease is back, it must be woken: it may have dropped its coordinator."""
 
 import struct
 import time
+from contextlib import suppress
 
-from lib import expect, main, need, pair, until
+from lib import expect, main, need, pair, until, write
 from synchronous import Attempt, make_synchronous
 from wire import HUNG_UP, Wire, text
 
@@ -50,6 +51,17 @@ def after_the_lease(p, wires):
     expect(time.monotonic() - began > 1, "a look-up failed too soon for librdkafka to repeat it")
 
 
+def after_the_return(p):
+    p.act("heal", "east")
+    write(p.east, "t", ["again"])
+    wire = pipeline(p, "returned", "librdkafka")
+    wire.socket.settimeout(30)
+    with suppress(TimeoutError):
+        if not wire.socket.recv(1):
+            return
+    need(False, "a producer that may wait for a dropped coordinator is not woken")
+
+
 def check():
     with pair("--combined") as p:
         p.topics(t=1)
@@ -61,6 +73,7 @@ def check():
         told = {wire.name: wire.error(*offsets(wire)) for wire in wires}
         need(told == right, f"the unconfirmed offsets got {told}")
         after_the_lease(p, [wires[0], second])
+        after_the_return(p)
         return "librdkafka is sent to look for its coordinator again"
 
 

@@ -1,7 +1,7 @@
 """librdkafka producers that commit offsets in transactions must go on after their group's coordinator has left their list of
-brokers: when that broker stopped, and while the writer was isolated. There is no flip.
+brokers, since that broker stopped. There is no flip.
 
-STOCK=1 runs only the stop, on Kafka without the agent, where they stand. DEBUG=eos,broker prints the client's log."""
+STOCK=1 runs Kafka without the agent, where they stand. DEBUG=eos,broker prints the client's log."""
 
 import os
 import time
@@ -10,7 +10,7 @@ from contextlib import suppress
 from confluent_kafka import Consumer, KafkaException, Producer, TopicPartition
 from confluent_kafka.admin import NewTopic
 
-from lib import QUIET, admin, comes_true, create_topic, expect, main, pair, until, write
+from lib import QUIET, admin, comes_true, create_topic, main, need, pair, until
 from nodes import nodes
 from synchronous import Attempt
 
@@ -36,10 +36,9 @@ class Pipeline:
         self.producer.send_offsets_to_transaction([TopicPartition("in", 0, self.offset)], self.group)
         self.producer.commit_transaction()
 
-    def lacks(self, brokers):
-        """Whether its list is without any of them now."""
+    def lacks(self, broker):
         with suppress(KafkaException):
-            return not brokers <= set(self.producer.list_topics(timeout=3).brokers)
+            return broker not in self.producer.list_topics(timeout=10).brokers
         return False
 
 
@@ -49,39 +48,18 @@ def standing(pipelines):
     return [name for name, each in attempts.items() if not each.succeeded()]
 
 
-def start(servers, prefix):
-    pipelines = [Pipeline(servers, f"g{group}", f"{prefix}{group}{name}") for group in GROUPS for name in IDS]
-    expect(not standing(pipelines), "inconclusive: a first transaction did not end")
-    return pipelines
-
-
-def await_shorter_lists(pipelines, brokers):
-    looks = [Attempt(lambda each=each: until(lambda: each.lacks(brokers), "a list", 90)) for each in pipelines]
-    until(lambda: all(each.succeeded() for each in looks), "every producer has dropped a broker", 90)
-
-
-def check_goes_on(pipelines, after):
-    # A connection that still opens or closes would wake them by luck.
-    time.sleep(5)
-    stood = standing(pipelines)
-    expect(not stood, f"after {after} these stand: {stood}")
-
-
 def check():
     with pair("--combined", *THREE_LOGS, *(["--no-agent"] if STOCK else []), brokers=3) as p:
         create_topic(admin(p.east), NewTopic("in", 1, 3))
-        brokers = [node["id"] for node in nodes(p, "east")]
-        if not STOCK:
-            pipelines = start(p.clients, "isolated")
-            p.act("isolate", "east")
-            await_shorter_lists(pipelines, set(brokers))
-            p.act("heal", "east")
-            write(p.clients, "in", ["healed"])
-            check_goes_on(pipelines, "the isolation")
-        pipelines = start(p.east, "stopped")
-        p.act("stop", f"east/{brokers[-1]}")
-        await_shorter_lists(pipelines, set(brokers))
-        check_goes_on(pipelines, "the stop")
+        pipelines = [Pipeline(p.east, f"g{group}", f"sink{group}{name}") for group in GROUPS for name in IDS]
+        need(not standing(pipelines), "inconclusive: a first transaction did not end")
+        stopped = nodes(p, "east")[-1]["id"]
+        p.act("stop", f"east/{stopped}")
+        until(lambda: all(each.lacks(stopped) for each in pipelines), "every producer has dropped the broker", 120)
+        # A connection that still opens or closes would wake them by luck.
+        time.sleep(5)
+        stood = standing(pipelines)
+        need(not stood, f"these stand: {stood}")
         return "every producer went on"
 
 
