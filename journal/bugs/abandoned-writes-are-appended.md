@@ -1,6 +1,6 @@
 # A held write was appended after its client had hung up
 
-State: fixed in part
+State: fixed for the settings that the manual advises. Without idempotence there are still copies, though fewer than on stock Kafka
 Found by: a model checking what the code assumes of clients
 
 ## How it showed
@@ -34,6 +34,17 @@ For a minute it appends none of that client's writes whose answer would come too
 | With idempotence, and neither needed | All in 24 s | 2,000 |
 
 The manual now advises idempotence together with that timeout.
+
+## Against stock Kafka
+
+`by-hand/timeouts_on_a_full_line.py` sends the same burst to stock Kafka, whose one follower fetches at 1 MB/s and must be in sync. One run each, on a busy machine:
+
+| Of 2,000 records | Stock Kafka | Twinlog |
+|---|---|---|
+| The manual's settings, with idempotence | All acknowledged in 22 s; 2,000 copies | All in 24 s; 2,000 copies |
+| The same timeouts without it | 423 in 75 s; 15,531 copies of 1,845 | All in 30 s; 2,587 copies |
+
+So the advice leaves no duplicate. The finder's script still has the earlier advice, and asks for none without idempotence, which no broker can give.
 
 ## Left
 

@@ -1,7 +1,7 @@
 # One cluster's administrator got the other's password
 
 IDs: field-4, 0.5.0 K162, guards-1, guards-2, guards-3
-State: fixed for ACLs on linked names. A user, a password or a right on the cluster stays on the standby, and `check` fails until it is changed there
+State: fixed, unless the standby is away or the change is sent straight to a controller. `check` then fails until it is made on the standby too
 Found by: a model testing permissions and following listeners
 
 ## How it showed
@@ -47,15 +47,30 @@ That covers every right on the cluster, such as `Alter`, of any principal that t
 This had been rejected, since it would accuse an operator who changes the standby first, as following clients need. The standby's change now counts for 15 minutes, and setting the password again always ends the problem.
 The dates are apart from the stamp's history. In it, a standby's own password would have won over the writer's once the principal lost `All`.
 
-## Left
+## The standby goes first
 
-The old password still works until an operator acts. None of these was built:
+A failing `check` left the old password working after the writer had confirmed the new one. The standby cannot tell whether its password is the same, nor whether it is its only way in.
 
-| Option | Why not |
+| Option | Verdict |
 |---|---|
 | Let passwords cross | The manual promises that they do not, and it is this file's first bug again |
-| Delete the standby's credential, or mirror the revoked right | The same name may be the standby's own brokers, or its only administrator. A routine change on the writer would then stop the standby, with nobody left who can mend it |
+| Delete or suspend the standby's credential | The same name may be the standby's own brokers, or its only administrator. A routine change on the writer would then stop the standby, or lock out the operator who has to fail over |
+| The same, after 15 minutes | The old password works meanwhile, and the lock-out only comes later |
 | Count the link as degraded meanwhile | A forgotten password would make a failover lossy |
+| Apply it on the writer, but answer with an error | A tool would keep the old password, and be locked out of the writer |
+| **The writer refuses until the standby has made the change** (`StandbyFirst`) | Chosen, and the only one built. Nobody is locked out, a tool that manages both clusters gets through by repeating, and no confirmed change leaves the old password |
+
+That covers a new password, a deleted user and a revoked right on the cluster. The price is a refused revocation, so the message names both ways on, and a denial still works at once. A request is refused whole.
+The standby judges by its own clock. Of two writers only that of the first link refuses, or each would wait for the other.
+
+A principal without `All` or `ClusterAction` is no broker, and has one password on both clusters. So its other rights on the cluster simply go with the writer's, and return if that gives them again. `User:*` may be the brokers, and is treated as one.
+
+`revocation_of_a_mighty_user.py` fails without the refusal, and `MergePlanTest` has the rules.
+
+## Left
+
+A standby that does not answer in 5 s holds up no change, since a leaked password must be replaceable in an outage. Nor is a request checked that goes straight to a controller, which dials nobody.
+The old password then works until an operator acts, and `check` fails.
 
 A second change on the writer within those 15 minutes is missed. So are changes from before 0.6.0, and those of super users and of brokers' logins.
 

@@ -1,7 +1,7 @@
 # A restored topic lacked the offsets of groups that do not cross
 
 IDs: admin-4, in part
-State: fixed; open for share groups that do not cross
+State: fixed
 Found by: a model testing the operator's tools
 
 ## How it showed
@@ -24,18 +24,26 @@ A model testing this fix restored a topic as a cut line healed. The standby had 
 If the other cluster does not answer, the restore goes on, since waiting would leave no way to restore after a region is lost. The call is then stored with the link, and the driver repeats it until it is answered (`OwedRestores`).
 Such a late call sets only the offsets that a group still lacks. A group that runs there meanwhile can therefore reset first; the command says to keep it stopped. That rule has no test.
 
-**Left:** a share group that does not cross has no offsets in either log, and Kafka deletes its state with the topic. No fix was built. By reading:
+## Share groups
 
-| Way | What stands in it |
+One that does not cross has no offsets in either log, and Kafka deletes its state with the topic. It then began at the end of the restored topic, and skipped its backlog.
+
+| Way | Verdict |
 |---|---|
-| Save its state before the deletion | Both clusters' deletions would wait for every group coordinator and share coordinator, or lose the state when one is silent. And the state can be given back only under the new topic's ID, when members may already have begun; `ShareStarts` closes that gap only for groups that cross |
-| Read it from `__share_group_state` afterwards, as consumer offsets are | It needs no wait, and looks best. It needs a replay of snapshots and updates, and the same way to give it back |
-| Begin such groups at the start of a restored topic | Nothing is skipped, but every acknowledged record is delivered again |
+| Save its state before the deletion | Both clusters' deletions would wait for every group coordinator and share coordinator. Not built |
+| Begin such groups at the start of a restored topic | Every acknowledged record is delivered again, and nobody knows which groups they are. Not built |
+| Collect it with the kept copy, and set it at the restore | The other cluster may keep no copy. And it can be set only once the topic exists, when members may have begun. Not built |
+| **Each cluster notes its own groups' starts, and the leader looks there** (`DeletedPlaces`) | Chosen. A restored topic's ID follows from the deleted one's, so the restore needs no step and no call |
+
+The leaders of `__share_group_state` read it within a second of a linked topic's deletion. A group that has no state in a restored topic begins at its note, or where the copy's records of that leader epoch end.
+
+**Left,** by reading: only the start is kept, so records that were acknowledged beyond it come again. The note is missing if Kafka prunes that log within the second, or if the log has no leader that saw the deletion within a minute.
+It goes with its link, or after twice the retention of deleted topics. The limit at the copy's end has no test.
 
 ## Test
 
-`cases/groups/restored_topic_of_own_groups.py`, which failed before the fix. `by-hand/restore_without_own_groups.py` is expected to fail for what is left.
+`cases/groups/restored_topic_of_own_groups.py`, which failed before the fix. So did `restored_topic_of_own_share_groups.py`, which has a share group on each cluster.
 
 ## Cost
 
-The standby reads its own offsets log once for each batch of deletions. A restore waits up to 10 s for a silent peer. The note of a kept copy has a new field, `apart`.
+The standby reads its own offsets log once for each batch of deletions, and each cluster its share state. A restore waits up to 10 s for a silent peer. The note of a kept copy has a new field, `apart`.
