@@ -1,6 +1,7 @@
 """The writer dies in the middle of a topic's deletion, twice, and nobody repeats the request. After each lossless failover
 the topic must be gone, or whole: with its group's offset, and its part of a commit that was confirmed meanwhile.
-It then dies in a deletion of records and returns without it, and a switchover must keep those records."""
+It then dies in a deletion of records that the standby has stored, and must not serve them when it returns. Kafka Streams'
+purge it returns without, and a switchover must keep those records."""
 
 import signal
 import struct
@@ -18,6 +19,7 @@ from lib import (
     comes_true,
     committed,
     create_topic,
+    expect,
     main,
     need,
     pair,
@@ -25,11 +27,15 @@ from lib import (
     read,
     say,
     until,
+    write,
 )
 from linking import commit
 from nodes import metadata_log, nodes
+from stranded import CARDS, TOPIC, fetch
 from synchronous import Attempt, await_zero_loss, make_synchronous
 from wire import Wire, text
+
+PURGED = "app-cards-repartition"
 
 
 def controllers(p, cluster):
@@ -108,21 +114,31 @@ def after_the_standby_has_deleted(p):
 
 def in_a_deletion_of_records(p):
     """The standby's controller sleeps until the writer is dead, and then stores the new start."""
-    before = read(p.east, "debits")
+    p.topics(**{PURGED: 1, TOPIC: 1})
+    for topic in PURGED, TOPIC:
+        write(p.east, topic, CARDS)
+    await_zero_loss(p)
     send_signal(controllers(p, "west"), signal.SIGSTOP)
-    body = struct.pack(">i", 1) + text("debits") + struct.pack(">iiqi", 1, 0, 3, 30_000)
-    Attempt(lambda: Wire(p.east).error(21, 1, body, 0))
+    streams = Wire(p.east)
+    streams.client_id = "app-admin"
+    parts = (text(topic) + struct.pack(">iiq", 1, 0, offset) for topic, offset in ((PURGED, 3), (TOPIC, 4)))
+    body = struct.pack(">i", 2) + b"".join(parts) + struct.pack(">i", 30_000)
+    Attempt(lambda: streams.error(21, 1, body, 0))
+    expect(comes_true(lambda: b"withheld." in metadata_log(p, "east"), 20), "the writer notes nothing")
     time.sleep(2)
     send_signal(nodes(p, "east"))
     send_signal(controllers(p, "west"), signal.SIGCONT)
     until(lambda: b'"start":{"offset":3' in metadata_log(p, "west"), "the standby stores the start")
     p.act("kill", "east/101")
     p.act("start", "east")
+    until(lambda: fetch(p.east, 4) == 0, "the writer serves again", 90)
+    expect(fetch(p.east, 3) != 0, "the writer serves records that a failover would delete")
     await_zero_loss(p)
-    need(read(p.east, "debits") == before, "inconclusive: the writer deleted the records")
+    need(read(p.east, PURGED) == CARDS, "inconclusive: the writer purged the records")
     comes_true(lambda: b'"start":{"offset":0' in metadata_log(p, "west"), 30)
     p.command("switchover", p.west)
-    need(read(p.west, "debits") == before, "a switchover deleted records that the writer still served")
+    need(read(p.west, PURGED) == CARDS, "a switchover deleted records that the writer still served")
+    need(read(p.west, TOPIC) == CARDS[4:], "the records that the writer withheld are back")
 
 
 def rejoin(p, cluster):

@@ -1,12 +1,14 @@
 package io.twinlog.agent.sync;
 
 import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.broker.Clients;
 import io.twinlog.agent.broker.Leases;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.broker.Openings;
 import io.twinlog.agent.log.Leader;
 import io.twinlog.agent.log.Logs;
 import io.twinlog.agent.sync.Confirmations.Outcome;
+import io.twinlog.agent.sync.TimedOutStarts.Start;
 import io.twinlog.core.Futures;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.PartitionId;
@@ -79,10 +81,16 @@ final class EarlyStarts {
             return false;
         }
         underWay.put(request, starts);
-        Runnable withhold = withholding(starts);
-        CompletableFuture<List<Outcome>> heard = Futures.all(starts.entrySet().stream()
-                .map(of -> confirmations.storedStarts(of.getKey(), of.getValue()))
-                .toList());
+        List<Start> led = led(starts);
+        Runnable withhold = () -> led.forEach(start -> timedOut.add(start.link(), start.leader(), start.offset()));
+        // Kafka Streams purges all the time, and only what it has done with.
+        List<Start> wanted = led.stream()
+                .filter(start -> !(start.leader().name().topic().endsWith("-repartition") && Clients.isFrameworkAdmin(request.context())))
+                .toList();
+        CompletableFuture<List<Outcome>> heard = timedOut.announce(request, wanted)
+                .thenCompose(noted -> Futures.all(starts.entrySet().stream()
+                        .map(of -> confirmations.storedStarts(of.getKey(), of.getValue()))
+                        .toList()));
         // A client gives up by its own clock, and may then look at the log.
         int timeoutMs = request.body(DeleteRecordsRequest.class).data().timeoutMs();
         heard.thenApply(outcomes -> false)
@@ -108,14 +116,17 @@ final class EarlyStarts {
                         },
                         broker.threads().workers())
                 .whenCompleteAsync(
-                        (done, failure) -> underWay.remove(request),
+                        (done, failure) -> {
+                            underWay.remove(request);
+                            timedOut.ended(request);
+                        },
                         CompletableFuture.delayedExecutor(APPLYING.toMillis(), TimeUnit.MILLISECONDS, Runnable::run));
         return true;
     }
 
     /** For the leaders that the request came to. */
-    private Runnable withholding(Map<Link, Map<PartitionId, Long>> starts) {
-        List<Runnable> each = new ArrayList<>();
+    private List<Start> led(Map<Link, Map<PartitionId, Long>> starts) {
+        List<Start> each = new ArrayList<>();
         starts.forEach((link, offsets) -> {
             List<TopicImage> topics = offsets.keySet().stream()
                     .map(PartitionId::topic)
@@ -126,11 +137,11 @@ final class EarlyStarts {
             for (Leader leader : Leader.of(broker, view -> topics)) {
                 Long offset = offsets.get(leader.id());
                 if (offset != null) {
-                    each.add(() -> timedOut.add(link, leader, offset));
+                    each.add(new Start(link, leader, offset));
                 }
             }
         });
-        return () -> each.forEach(Runnable::run);
+        return each;
     }
 
     /** The highest start that a request may yet give a log; 0 if there is none. */

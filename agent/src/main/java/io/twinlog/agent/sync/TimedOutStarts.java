@@ -6,6 +6,7 @@ import io.twinlog.agent.log.Leader;
 import io.twinlog.agent.mirror.writer.ClosedReads;
 import io.twinlog.agent.sync.Confirmations.Outcome;
 import io.twinlog.agent.sync.WithheldStarts.Withheld;
+import io.twinlog.core.call.Done;
 import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.PartitionId;
@@ -18,10 +19,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Collectors;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.OffsetOutOfRangeException;
 import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.network.Request;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,6 +33,8 @@ import org.slf4j.LoggerFactory;
  * The deletions of records that timed out while they waited for the standby. It may have stored one, and a failover would
  * then apply it. So no broker serves a client below such a start, and the leader applies it once the standby has it or the link has
  * degraded. In Kafka too a deletion that timed out has taken effect.
+ *
+ * <p>A leader may die before a timeout. So it stores the note before the standby is asked, and itself goes by it only then.
  */
 final class TimedOutStarts {
     private static final Logger LOG = LoggerFactory.getLogger(TimedOutStarts.class);
@@ -43,8 +49,16 @@ final class TimedOutStarts {
     /** The notes that Kafka has refused for good, until they are removed. */
     private final Set<Withheld> refused = ConcurrentHashMap.newKeySet();
 
+    /** The starts of each request that this broker still decides. */
+    private final Map<Request, List<Start>> underWay = new ConcurrentHashMap<>();
+
+    /** The logs whose note was stored for such a request. */
+    private final Map<TopicPartition, Start> announced = new ConcurrentHashMap<>();
+
+    private final AtomicReference<CompletableFuture<Done>> nextRound = new AtomicReference<>(new CompletableFuture<>());
+
     /** It lasts as long as its leader. The next one finds its note. */
-    private record Start(Link link, Leader leader, long offset) {}
+    record Start(Link link, Leader leader, long offset) {}
 
     TimedOutStarts(Broker broker, Confirmations confirmations) {
         this.broker = broker;
@@ -64,10 +78,28 @@ final class TimedOutStarts {
         }
     }
 
+    /** Ends once these are stored, or could not be: Kafka deletes records without a controller too. */
+    CompletableFuture<Done> announce(Request request, List<Start> asked) {
+        if (asked.isEmpty() || broker.view().protocol() < ProtocolVersion.SEVENTH) {
+            return CompletableFuture.completedFuture(Done.DONE);
+        }
+        underWay.put(request, asked);
+        return nextRound.get();
+    }
+
+    void ended(Request request) {
+        underWay.remove(request);
+    }
+
+    private boolean isAnnounced(TopicPartition name) {
+        Start start = announced.get(name);
+        return start != null && counts(start);
+    }
+
     /** 0 if the log has none. Cheap. */
     private long of(TopicPartition name) {
         Withheld note = withheld.all().get(name);
-        return Math.max(own(name), note == null ? 0 : note.start().offset());
+        return Math.max(own(name), note == null || isAnnounced(name) ? 0 : note.start().offset());
     }
 
     private long own(TopicPartition name) {
@@ -86,27 +118,46 @@ final class TimedOutStarts {
 
     /** Blocks. Stores this broker's starts, takes up those of earlier leaders, and removes what is done. */
     void tend() {
-        refused.retainAll(withheld.all().values());
-        LinkView view = broker.view();
-        for (Link link : view.links()) {
-            List<Withheld> added = new ArrayList<>();
-            List<Withheld> removed = new ArrayList<>();
-            boolean any = view.protocol() >= ProtocolVersion.SEVENTH
-                    && !(starts.isEmpty() && withheld.all().isEmpty());
-            for (Leader leader : any ? Leader.of(broker, link) : List.<Leader>of()) {
-                Withheld note = withheld.all().get(leader.name());
-                if (note != null && note.isOwedBy(link, leader) && !refused.contains(note)) {
-                    add(link, leader, note.start().offset());
-                } else if (note != null) {
-                    removed.add(note);
-                }
-                long offset = own(leader.name());
-                if (offset > (note == null ? 0 : note.start().offset())) {
-                    added.add(Withheld.of(link, leader, offset));
+        CompletableFuture<Done> round = nextRound.getAndSet(new CompletableFuture<>());
+        try {
+            refused.retainAll(withheld.all().values());
+            announced.values().removeIf(start -> !counts(start));
+            Map<TopicPartition, Long> asked = underWay.values().stream()
+                    .flatMap(List::stream)
+                    .filter(this::counts)
+                    .collect(Collectors.toMap(start -> start.leader().name(), Start::offset, Math::max));
+            broker.view().links().forEach(link -> tend(link, asked));
+        } finally {
+            round.complete(Done.DONE);
+        }
+    }
+
+    private void tend(Link link, Map<TopicPartition, Long> asked) {
+        List<Withheld> added = new ArrayList<>();
+        List<Withheld> removed = new ArrayList<>();
+        boolean any = broker.view().protocol() >= ProtocolVersion.SEVENTH
+                && !(starts.isEmpty() && withheld.all().isEmpty() && asked.isEmpty() && announced.isEmpty());
+        for (Leader leader : any ? Leader.of(broker, link) : List.<Leader>of()) {
+            TopicPartition name = leader.name();
+            Withheld note = withheld.all().get(name);
+            boolean isInherited = note != null && !isAnnounced(name);
+            if (note != null && isInherited && note.isOwedBy(link, leader) && !refused.contains(note)) {
+                add(link, leader, note.start().offset());
+            } else if (note != null && (isInherited || (own(name) == 0 && !asked.containsKey(name)))) {
+                removed.add(note);
+                note = null;
+            } else if (note == null && !asked.containsKey(name)) {
+                announced.remove(name);
+            }
+            long offset = Math.max(own(name), asked.getOrDefault(name, 0L));
+            if (offset > (note == null ? 0 : note.start().offset())) {
+                added.add(Withheld.of(link, leader, offset));
+                if (offset > own(name)) {
+                    announced.put(name, new Start(link, leader, offset));
                 }
             }
-            withheld.change(link, added, removed);
         }
+        withheld.change(link, added, removed);
     }
 
     private boolean counts(Start start) {
