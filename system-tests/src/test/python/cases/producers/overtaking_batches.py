@@ -1,12 +1,14 @@
 """Batch n + 1 reaches a new writer before batch n, as librdkafka's can. It must not be stored across the gap, and
 no producer may be told to abort for it. A gap that a failover left is still crossed, also once the link is deleted."""
 
+import time
+
 from confluent_kafka import KafkaException, Producer
 
-from lib import QUIET, Short, main, need, pair, read, say, until
+from lib import QUIET, Short, comes_true, main, need, pair, read, say, until
 from wire import HUNG_UP, NOT_LEADER, OUT_OF_ORDER, Wire
 
-PLAIN, UNKNOWN, BEGUN, BEGINNING, SKIPPING, GAPPED, FORGOTTEN, LATE, INSISTING = range(9)
+PLAIN, UNKNOWN, BEGUN, BEGINNING, SKIPPING, GAPPED, FORGOTTEN, LATE, INSISTING, AWAITED = range(10)
 
 
 def store(wire, partition, sequence):
@@ -26,9 +28,25 @@ def overtake(wire, partition, first):
     return [] if sound else [f"partition {partition}: {codes}"]
 
 
+def check_first_batch_is_awaited(east, west):
+    """The old writer has refused it, so no stall of the client's lets the second pass."""
+
+    def is_held(producer_id):
+        need(Wire(east, producer_id).produce("pay", 0, AWAITED) != 0, "inconclusive: the old writer took a batch")
+        time.sleep(1)
+        wire = Wire(west, producer_id)
+        if comes_true(lambda: wire.produce("pay", 1, AWAITED) == 0, 5):
+            return False
+        until(lambda: wire.produce("pay", 0, AWAITED) == wire.produce("pay", 1, AWAITED) == 0, "both batches")
+        return True
+
+    # Nothing shows when the old writer's word has arrived, and on a busy machine it can be late.
+    need(any(map(is_held, range(780, 788))), "a refused first batch was overtaken")
+
+
 def check():
     with pair() as p:
-        p.topics(pay=9, probe=1)
+        p.topics(pay=10, probe=1)
         east, west = (p.layout["clusters"][name]["clients"] for name in ("east", "west"))
         plain, begun, beginning = Wire(east, 777), Wire(east, name="begun"), Wire(east, name="beginning")
         store(plain, PLAIN, 0)
@@ -51,6 +69,7 @@ def check():
             wrong.append(f"a gap that no loss explains: {retries}")
         need(not wrong, f"after a switchover: {wrong}")
         need(begun.end(True) == 0 and beginning.end(True) == 0, "a transaction cannot commit")
+        check_first_batch_is_awaited(east, west)
 
         errors = []
         real = Producer({"bootstrap.servers": p.clients, "enable.idempotence": True, **QUIET})

@@ -2,8 +2,10 @@ package io.twinlog.agent.producers;
 
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Clients;
+import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.broker.Write;
 import io.twinlog.agent.call.Access;
+import io.twinlog.agent.fence.Listeners;
 import io.twinlog.agent.log.Logs;
 import io.twinlog.core.Call;
 import io.twinlog.core.call.Address;
@@ -12,8 +14,10 @@ import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.producers.Recent;
 import java.time.Duration;
+import java.util.function.BiConsumer;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.resource.ResourceType;
 import org.apache.kafka.metadata.PartitionRegistration;
@@ -21,7 +25,8 @@ import org.apache.kafka.network.Request;
 
 /**
  * A leader cannot tell a batch that has overtaken its producer's first from one of a producer that it has forgotten. So a former
- * leader that is sent such a first batch by librdkafka says so. See journal/bugs/overtaking-batches.md.
+ * leader that is sent such a first batch by librdkafka says so. That includes a leader of the old writer, after a flip that lost
+ * nothing. See journal/bugs/overtaking-batches.md.
  */
 public final class FirstBatches {
     private static final Duration TIMEOUT = Duration.ofSeconds(3);
@@ -30,15 +35,22 @@ public final class FirstBatches {
     private static final long AWAITED_NANOS = Duration.ofMinutes(5).toNanos();
 
     private final Broker broker;
+    private final Listeners listeners;
     private final Recent<AwaitFirstBatch, Long> heardNanos;
-    private final Recent<AwaitFirstBatch, Boolean> told;
+    private final Recent<Call<Done>, Boolean> told;
 
     /** To the leader of that epoch. Under a later one, the batch may have been stored and lost. */
     record AwaitFirstBatch(String topic, int index, int leaderEpoch, long producerId, int producerEpoch)
             implements Call<Done> {}
 
+    /** To any broker of the other cluster, which knows its leader. */
+    record RelayFirstBatch(String topic, int index, long producerId, int producerEpoch) implements Call<Done> {}
+
     FirstBatches(Broker broker, int capacity) {
         this.broker = broker;
+        listeners = new Listeners(broker);
+        broker.requests().before(ApiKeys.PRODUCE, this::arrivedAtOldWriter);
+        broker.calls().serve(RelayFirstBatch.class, Access.NODE, (call, caller) -> relay(call));
         heardNanos = new Recent<>(capacity);
         told = new Recent<>(capacity);
         broker.provide(FirstBatches.class, this);
@@ -49,13 +61,16 @@ public final class FirstBatches {
     }
 
     public void arrived(Write write) {
-        if (!Clients.isLibrdkafka(write.client()) || broker.view().protocol() < ProtocolVersion.SEVENTH) {
-            return;
+        if (Clients.isLibrdkafka(write.client()) && broker.view().protocol() >= ProtocolVersion.SEVENTH) {
+            forEachFirst(write, (name, batch) -> tellLeader(write.request(), name, batch));
         }
+    }
+
+    private static void forEachFirst(Write write, BiConsumer<TopicPartition, RecordBatch> action) {
         write.forEachPart((name, records) -> {
             RecordBatch batch = records == null ? null : records.firstBatch();
             if (batch != null && batch.hasProducerId() && batch.baseSequence() == 0) {
-                tellLeader(write.request(), name, batch);
+                action.accept(name, batch);
             }
         });
     }
@@ -69,17 +84,59 @@ public final class FirstBatches {
                 || state.leader == broker.brokerId()
                 || link == null
                 || !link.phase().takesWrites()
-                || !broker.requests()
-                        .apis()
-                        .authHelper()
-                        .authorize(request.context(), AclOperation.WRITE, ResourceType.TOPIC, name.topic())) {
+                || !mayWrite(request, name)) {
             return;
         }
-        var call = new AwaitFirstBatch(
-                name.topic(), name.partition(), state.leaderEpoch, batch.producerId(), batch.producerEpoch());
-        if (told.put(call, true) == null) {
-            broker.network().call(new Address.Broker(state.leader), call, TIMEOUT);
+        tell(
+                new Address.Broker(state.leader),
+                new AwaitFirstBatch(
+                        name.topic(), name.partition(), state.leaderEpoch, batch.producerId(), batch.producerEpoch()));
+    }
+
+    /** A following listener turns such a write away before its path begins. */
+    private boolean arrivedAtOldWriter(Request request) {
+        Link link = Clients.isLibrdkafka(request.context()) ? listeners.followed(request) : null;
+        if (link != null && !link.state().inOffice() && broker.protocolWith(link) >= ProtocolVersion.SEVENTH) {
+            forEachFirst(broker.writes().of(request).read(broker.view()), (name, batch) -> {
+                if (link.spec().coversTopic(name.topic()) && mayWrite(request, name)) {
+                    tell(
+                            Address.peer(link.spec()),
+                            new RelayFirstBatch(
+                                    name.topic(), name.partition(), batch.producerId(), batch.producerEpoch()));
+                }
+            });
         }
+        return false;
+    }
+
+    /** After a lossy failover it may be a late copy of one that was acknowledged, and will not come. */
+    private Done relay(RelayFirstBatch call) {
+        LinkView view = broker.view();
+        Link link = view.linkOfTopic(call.topic());
+        PartitionRegistration state = Logs.registration(broker, new TopicPartition(call.topic(), call.index()));
+        if (link != null
+                && state != null
+                && state.hasLeader()
+                && view.promotion(link).filter(cuts -> !cuts.lossy()).isPresent()) {
+            tell(
+                    new Address.Broker(state.leader),
+                    new AwaitFirstBatch(
+                            call.topic(), call.index(), state.leaderEpoch, call.producerId(), call.producerEpoch()));
+        }
+        return Done.DONE;
+    }
+
+    private void tell(Address whom, Call<Done> call) {
+        if (told.put(call, true) == null) {
+            broker.network().call(whom, call, TIMEOUT);
+        }
+    }
+
+    private boolean mayWrite(Request request, TopicPartition name) {
+        return broker.requests()
+                .apis()
+                .authHelper()
+                .authorize(request.context(), AclOperation.WRITE, ResourceType.TOPIC, name.topic());
     }
 
     /** Only for a producer that the log does not know. */

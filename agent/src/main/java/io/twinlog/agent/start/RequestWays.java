@@ -10,6 +10,9 @@ import org.apache.kafka.common.protocol.ApiKeys;
  */
 final class RequestWays {
     static final List<Way> ALL = List.of(
+            // It only looks.
+            Way.of(ApiKeys.PRODUCE).before("FirstBatches"),
+
             // Every request.
             Way.of(ApiKeys.values()).before("ClosedCluster", "UnconfirmedLogins", "Following"),
 
