@@ -1,6 +1,6 @@
 # Transactional librdkafka producers stand for minutes after an isolation that healed
 
-State: open; seen three times, and not traced
+State: fixed; stock Kafka has it whenever a group's coordinator leaves
 Found by: a model testing the fixes of losses in 0.6.0
 
 ## How it showed
@@ -19,15 +19,32 @@ Its transaction stays open until its timeout, here 5 minutes, and read-committed
 
 Of the first three, one woke after 7.5 minutes, as a cluster was killed. The others woke after 10 minutes to the second, five flips later. The rest were not followed to their end.
 
-## What is known
+## Cause
 
-It resembles [the first cause of an earlier bug](librdkafka-stays-after-an-isolation.md): the coordinator's broker leaves the list, and the client does not look again. That is a guess, since their debug log was off.
-The third row suggests that stock Kafka has it too, whenever a broker is fenced. An isolated writer drops its other brokers from the list, and so would give it more occasions.
-Neither stock Kafka nor 0.5.1 was run.
+It is [the wait of an earlier bug](librdkafka-pipeline-hangs.md), without a flip. The producer caches its group's coordinator, and that broker leaves its list. It looks for another only when one of its connections opens or closes.
+Ten minutes is when a broker closes an idle connection, which fits those that woke "to the second".
 
-New producers with `debug=eos,broker`, which gave the call no timeout, did not stand: 0 of 16 in the second row's very fault, and 0 of 10 in an isolation without a dead broker.
-So the next trial needs producers that have been through earlier faults, or that give a timeout.
+It can be forced. Six producers commit once, a broker is stopped, and each refreshes its list before it commits again. The two whose group that broker coordinated stand for the 60 s of the test, on stock Kafka as with the agent.
+Their log shows the dropped broker's handle still terminating at the end. The first trials had missed it, probably since a producer is woken by luck while connections still come and go.
 
-## What to do
+## Fix
 
-Make a new producer when the call times out.
+`StalledOffsets` hung up on such a producer only after a flip. It now also does once a broker has been fenced, and once this broker has its lease back, since a writer without one lists no other broker of its own.
+A producer that was already waiting is woken too.
+
+| Other way, not built | Why not |
+|---|---|
+| Hang up on every transaction that stays open for 2.5 s after its offsets | Slow pipelines would be disconnected for ever |
+| Go by the group coordinator's verification, which shows that the offsets arrived | It can be turned off, and comes only for a transaction's first offsets |
+
+## Test
+
+`cases/producers/offsets_after_a_broker_left.py` has the stop, with the real client. `cases/clients/withdrawn_offsets.py` has the hang-up after an isolation. Both fail without the fix.
+
+## Cost
+
+After each such event, a librdkafka producer whose transaction outlasts its offsets by 2.5 s is disconnected once.
+
+## Left
+
+The transaction's coordinator must itself have seen the broker go or the lease lapse. One that started later wakes nobody, unless its cluster has had a flip. Each wait gets one hang-up.

@@ -1,7 +1,7 @@
 # A batch that overtook another was stored across the gap
 
 IDs: history-3, more-1, 0.5.0 K144, ends-1
-State: fixed. Where no live broker of the same cluster has refused the first batch, open for a stall of over 3 s, over 30 s after the election, or just after a lossy failover. Stock Kafka has it at any stall
+State: fixed. Where no live broker has refused the first batch, open for a stall of over 3 s, over 30 s after the election, or just after a lossy failover. Stock Kafka has it at any stall
 Found by: a model testing random load and faults
 
 ## How it showed
@@ -34,11 +34,14 @@ and a send with a timeout of 5 s failed. Now a producer that has waited in vain 
 
 Timing is only evidence, but a former leader that refuses a first batch knows that there is one. It now tells the leader (`FirstBatches`), which then refuses the later batches until that one comes, or its producer takes a new epoch.
 That covers preferred elections, reassignments and rolling restarts, at any stall. It tells instead of being asked, so an idle producer waits for no call, and the usual write costs nothing.
-It cannot cover a batch that never reached a broker, as in `stalled_first_batch.py`, or one whose broker has died. A flip is not covered either: the old writer's refusal would have to cross, in the middle of the switchover's pause.
+It cannot cover a batch that never reached a broker, as in `stalled_first_batch.py`, or one whose broker has died.
+After a switchover or a lossless failover, the old writer's following listener tells the new writer too. Nothing waits for that call, and the 3 s cover its way.
+After a lossy one it is ignored: the refused batch may be a late copy of one that was acknowledged, and would never come.
 
 | Other way | Why not; the last two by librdkafka's source |
 |---|---|
 | Refuse it for good | Every producer that was idle for a day loses a send, after its whole delivery timeout, where it must see only a pause. Built: `through_two_lossless_flips.py` then fails with "an idle producer cannot go on" |
+| Refuse it for good if the producer ID is too young to have expired. Not built | A replica that was built after retention had run, or a topic that was made again, forgets young producers too, and they would lose a send. Producers older than a day gain nothing |
 | Answer "unknown producer", and let the client decide | It dies of that at any retry |
 | Answer "out of order" | It dies of that if the batch is its first, as when its state has expired |
 
@@ -46,7 +49,7 @@ It cannot cover a batch that never reached a broker, as in `stalled_first_batch.
 
 `cases/producers/overtaking_batches.py`. On 0.3.0 three of its four overtaking batches at the switchover were stored, and the
 fourth made its transaction abort. `through_two_lossless_flips.py` has the older batch, and a stall of 2 s. It failed before either form.
-`clients/stored_write_is_refused.py` has the former leader's word.
+`clients/stored_write_is_refused.py` has the former leader's word, and the first case the old writer's.
 `by-hand/stalled_first_batch.py` has the real client. It is the expected failure with `STOCK=1` or `STALL_S=7`.
 
 ## Cost

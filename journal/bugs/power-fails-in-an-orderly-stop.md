@@ -26,4 +26,11 @@ From then on Kafka syncs each append to them, as under `flush.messages=1`. It lo
 ## Test
 
 A step of `cases/links/short_writer_keeps_waiting.py`. The syncs of later appends have no test, since Kafka notes them only at its next checkpoint.
-The finder's script cuts half of a log off whenever the loss of power has spared it. So it destroys synced records, and still fails.
+
+The finder's script still fails, and a second model checked that this is the script's fault. It has two. It cuts half of the log off even if that was synced. And it forbids the link to degrade, which is right once nothing is lost.
+With the cut made only in a log that is not synced, and the kernel asked for the file's dirty pages (`cachestat`), one run each:
+
+| At the kill | Dirty pages | Recovery point | The writer afterwards | Failover |
+|---|---|---|---|---|
+| 0.5.1 | 1 | None | `writer-short` | Refused as lossy |
+| 0.6.0 | 0, and 1 before the stop | 100 of 100 | `check` passes | Lossless, with every record |

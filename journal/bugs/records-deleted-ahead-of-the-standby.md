@@ -1,7 +1,7 @@
 # A deletion of records was shown before the standby had it
 
 IDs: keeps-3, in a form of the fix
-State: fixed, unless the writer's leader dies before the request has timed out
+State: fixed, but for Kafka Streams' purges and a writer whose controller is away
 Found by: a model that read release 0.5.0 for further breaches of its rules
 
 ## How it showed
@@ -27,15 +27,16 @@ Taking it back instead would need proof that no call is still on its way.
 At first only that leader remembered it, so a new leader behind the same cut line served the records again, and so did a follower. The leader now stores such a start in the writer's metadata (`WithheldStarts`).
 Every broker withholds by that note. A new leader takes the deletion up if its log has the same epoch just below the start, and otherwise drops the note.
 
-It is stored only once the request has timed out. Storing every start first would cost each purge of Kafka Streams two more changes of the writer's metadata, which every broker must read.
+At first it was stored only once the request had timed out, so a leader that died before that left none. It is now stored before the standby is asked. The leader that stored it goes on serving until the timeout, and removes it if the request is refused.
+Kafka Streams' purges keep the late note. Each would cost two more changes of the writer's metadata, which every broker must read, and they delete only what their application has done with.
 
-**Left:** a leader that dies before that timeout, or in the moment after it, leaves no note. Its client was cut off, and Java's repeats the request at the next leader, which then stores it. A client from before Kafka 2.3 is still served.
+**Left:** if the note cannot be stored within 5 s, the request goes on without it, as Kafka needs no controller for it. A client from before Kafka 2.3 is still served.
 
 ## Cost
 
-Each such request takes one more round trip and one write to the standby's metadata log. That was not measured. With `--degrade-after never` it frees no disk while the standby is away. Readers of those records wait meanwhile. A switchover that meets such a request takes one more round trip, or 2 s if the old writer has fallen silent.
+Each such request takes one more round trip and one write to the standby's metadata log. Any but a purge also waits up to 250 ms for its note, and all of a broker's notes in that time are one write to the writer's. That was not measured. With `--degrade-after never` it frees no disk while the standby is away. Readers of those records wait meanwhile. A switchover that meets such a request takes one more round trip, or 2 s if the old writer has fallen silent.
 
 ## Test
 
-`links/changes_wait_for_the_standby.py`, which used to require the new start behind the cut line. `links/writer_dies_in_a_deletion.py` has the start that is taken back for a new leader.
+`links/changes_wait_for_the_standby.py`, which used to require the new start behind the cut line. `links/writer_dies_in_a_deletion.py` has the purge that is taken back for a new leader, and the deletion that it takes up.
 `links/switchover_refuses_a_deletion.py` fails without the question at the cut. `links/timed_out_deletion.py` has the withheld records, and `by-hand/stored_deletion_times_out.py` the same once the standby has stored the start. The first of those two also restarts the writer.
