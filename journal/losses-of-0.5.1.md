@@ -24,7 +24,7 @@ An independent check of 0.5.1 and a trial as a user named these. Each bug's file
 | [An unconfirmed revocation returns](bugs/unconfirmed-revocation-returns.md) | Fixed | `permissions/unconfirmed_revocation_returns` |
 | [A deleted share group is refused](bugs/deleted-share-group-is-refused.md) | Fixed | `groups/share_group_has_the_name` |
 | [Power fails in an orderly stop](bugs/power-fails-in-an-orderly-stop.md) | Fixed, unless the sync takes over 10 s. The finder's script is wrong, which was checked | `links/short_writer_keeps_waiting` |
-| [Seed 26966](bugs/take-back-copies-settings.md) | Fixed | `ProtocolSimulationTest` |
+| [Seed 26966](bugs/take-back-copies-settings.md) | Fixed | `NamedCausesTest` |
 | [A switchover says that it is not lossless](bugs/switchover-says-not-lossless.md) | Fixed | `groups/share_group_has_the_name` |
 | Found later: [a kept transaction without its offsets](bugs/kept-without-its-offsets.md) | Forced, and fixed | `producers/kept_without_its_offsets` |
 | Found later: [librdkafka stands](bugs/librdkafka-stands-after-a-healed-isolation.md) | Traced, and fixed. Stock Kafka has it too | `producers/offsets_after_a_broker_left`, `clients/withdrawn_offsets` |
