@@ -20,7 +20,7 @@ from wire import compact
 STATE = "__transaction_state"
 
 
-def compact(p):
+def compact_the_log(p):
     def is_compacted():
         Payer(p.east, "roller", 1, "paid")
         records = [one for batch in batches(os.path.dirname(segment(p, "east", STATE))) for one in batch[-1]]
@@ -59,7 +59,7 @@ def check():
         need(take_next_epoch(earlier).pay().epoch == dead.epoch, "inconclusive: it got another epoch")
         await_problem(p.east, "transactions-hanging", "dead-0")
 
-        compact(p)
+        compact_the_log(p)
         p.act("stop", "east")
         p.act("start", "east")
         successor.pay()
