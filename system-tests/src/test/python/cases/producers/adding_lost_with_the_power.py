@@ -81,7 +81,7 @@ def check():
         added = offset_of(list(batches(segment(p, "east", STATE)))[-1])
         await_checkpoint(folder)
         expect(synced_offset(folder, STATE) > added, "an adding was answered before it was synced")
-        issued = Payer(p.east, "restarted", 2, "plain").epoch
+        issued = Payer(p.east, "restarted", 2, "plain")
         await_checkpoint(folder)
 
         p.act("kill", "east")
@@ -100,7 +100,9 @@ def check():
         need(aborted.payer.finish(True) == 0, "inconclusive: it cannot commit")
         until(lambda: "r1" in read(p.east, "aborted"), "the commit after the abort")
         expect(read(p.east, "aborted") == ["r1"], "the next commit took the aborted record in")
-        expect(Payer(p.east, "restarted", 2, "plain").epoch > issued, "an epoch was issued twice")
+        expect(issued.add("plain") == 0, "the coordinator has lost a start, and would issue its epoch twice")
+        successor = Payer(p.east, "restarted", 2, "plain")
+        expect(successor.producer_id != issued.producer_id or successor.epoch > issued.epoch, "an epoch came twice")
         return "each transaction ended whole"
 
 
