@@ -33,12 +33,8 @@ Each lists what it did not get to. A third [read the changed tests](changed-test
 ## Left, worst first
 
 1. **A gray broker of the standby** [degrades the link](bugs/gray-standby-leader-degrades.md), and probably makes [readers fall behind](bugs/readers-fall-behind-at-full-size.md). Four groups never finished reading, which is not traced. The cure is [designed](round-a-gray-broker.md).
-2. **Wrong answers that remain:**
-   - A write without idempotence [is still stored twice](bugs/abandoned-writes-are-appended.md) if its client gives up after the append.
-   - [An administrator's old password](bugs/all-on-the-cluster.md) works on the standby. `check` now fails for it, which is no fix.
-   - [Overtaking batches](bugs/overtaking-batches.md), [an epoch issued twice](bugs/epoch-issued-twice.md), [deleted records](bugs/records-deleted-ahead-of-the-standby.md) and [share groups at a restore](bugs/restore-forgets-own-groups.md) are fixed only in part. [The start of an unknown ID](bugs/start-of-an-unknown-id.md) waits for patterns of transactional IDs.
-   - By reading, [a kept transaction can commit without its offsets](bugs/kept-without-its-offsets.md).
-3. **Stalls:** [librdkafka after a healed isolation](bugs/librdkafka-stands-after-a-healed-isolation.md), which is not traced; [a frozen standby broker](bugs/writes-outwait-a-frozen-standby-broker.md); [a death as levelling begins](bugs/standby-broker-dies-as-levelling-begins.md); [a swamped witness](bugs/witness-swamped-as-a-link-arms.md); [a standby that awaits a deleted link](bugs/standby-awaits-a-deleted-link.md); [brokers that are all replaced within 10 s](bugs/brokers-replaced-between-two-looks.md).
+2. **Wrong answers that remain** are the open parts of [this table](losses-of-0.5.1.md). [The start of an unknown ID](bugs/start-of-an-unknown-id.md) waits for patterns of transactional IDs.
+3. **Stalls:** [a frozen standby broker](bugs/writes-outwait-a-frozen-standby-broker.md); [a death as levelling begins](bugs/standby-broker-dies-as-levelling-begins.md); [a swamped witness](bugs/witness-swamped-as-a-link-arms.md); [a standby that awaits a deleted link](bugs/standby-awaits-a-deleted-link.md); [brokers that are all replaced within 10 s](bugs/brokers-replaced-between-two-looks.md).
 4. **Flips.** The prepared switchover is only [designed](prepared-switchover.md). [The trace](last-clients-of-a-flip.md) says that most time is lost after the opening, until the old writer copies again, and in [recompiled code](cold-code-at-a-flip.md). A switchover beside a hot partition takes 2.7 s, against 13.6, and still misses its limit.
    A rejoin and the next switchover wait for the recovery point.
 5. **Writes.** Kafka's two replications are [the largest part](protected-at-full-load.md#a-write-by-stage) above the round trip. Push, the level link without a point and two-trip commits are not begun.

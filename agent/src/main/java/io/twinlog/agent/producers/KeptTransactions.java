@@ -82,6 +82,8 @@ record KeptTransactions(Broker broker, LinkView view, Link link, NameFilter ids)
 
     /** Blocks, as {@link #goingOn} does. */
     Stream<Entry> aborted(List<Entry> entries) {
-        return entries.stream().filter(Entry::isToAbort).filter(goingOn(entries.stream()).negate());
+        return entries.stream()
+                .filter(Entry::isToAbort)
+                .filter(goingOn(entries.stream()).negate());
     }
 }

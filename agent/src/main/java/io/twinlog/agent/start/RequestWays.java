@@ -150,10 +150,15 @@ final class RequestWays {
                     .hold("TopicChanges")
                     .gate("ChangeGate"),
             Way.of(ApiKeys.CREATE_ACLS).before("ClusterRequests").gate("ChangeGate"),
-            Way.of(ApiKeys.DELETE_ACLS).before("ClusterRequests", "StandbyFirst").gate("ChangeGate"),
+            Way.of(ApiKeys.DELETE_ACLS)
+                    .before("ClusterRequests", "StandbyFirst")
+                    .gate("ChangeGate"),
             Way.of(ApiKeys.ALTER_REPLICA_LOG_DIRS, ApiKeys.ELECT_LEADERS, ApiKeys.ALTER_PARTITION_REASSIGNMENTS)
                     .before("ClusterRequests"),
-            Way.of(ApiKeys.ALTER_USER_SCRAM_CREDENTIALS).before("StandbyFirst").hold("NewPasswords").gate("ChangeGate"),
+            Way.of(ApiKeys.ALTER_USER_SCRAM_CREDENTIALS)
+                    .before("StandbyFirst")
+                    .hold("NewPasswords")
+                    .gate("ChangeGate"),
             Way.of(ApiKeys.ALTER_CLIENT_QUOTAS).gate("ChangeGate"),
             Way.of(
                             ApiKeys.DESCRIBE_TOPIC_PARTITIONS,

@@ -85,7 +85,8 @@ final class EarlyStarts {
         Runnable withhold = () -> led.forEach(start -> timedOut.add(start.link(), start.leader(), start.offset()));
         // Kafka Streams purges all the time, and only what it has done with.
         List<Start> wanted = led.stream()
-                .filter(start -> !(start.leader().name().topic().endsWith("-repartition") && Clients.isFrameworkAdmin(request.context())))
+                .filter(start -> !(start.leader().name().topic().endsWith("-repartition")
+                        && Clients.isFrameworkAdmin(request.context())))
                 .toList();
         CompletableFuture<List<Outcome>> heard = timedOut.announce(request, wanted)
                 .thenCompose(noted -> Futures.all(starts.entrySet().stream()

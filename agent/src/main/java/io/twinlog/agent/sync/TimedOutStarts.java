@@ -99,7 +99,8 @@ final class TimedOutStarts {
     /** 0 if the log has none. Cheap. */
     private long of(TopicPartition name) {
         Withheld note = withheld.all().get(name);
-        return Math.max(own(name), note == null || isAnnounced(name) ? 0 : note.start().offset());
+        return Math.max(
+                own(name), note == null || isAnnounced(name) ? 0 : note.start().offset());
     }
 
     private long own(TopicPartition name) {

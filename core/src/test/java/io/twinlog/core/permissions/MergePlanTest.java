@@ -104,7 +104,8 @@ class MergePlanTest {
         var change = List.of(ours.with(replaces ? "" : null, Stamp.NONE));
         var local = Map.of(ours.entry().fingerprint(), ours);
 
-        assertThat(plan(phase).outdatedBy(change, 100 * 60_000, local, Set.of())).hasSize(left);
+        assertThat(plan(phase).outdatedBy(change, 100 * 60_000, local, Set.of()))
+                .hasSize(left);
     }
 
     /** East revoked it at 100. */

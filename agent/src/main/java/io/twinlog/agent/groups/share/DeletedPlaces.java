@@ -74,7 +74,9 @@ public final class DeletedPlaces implements Component {
 
     @Override
     public void afterMetadata(LinkView previous, LinkView view, MetadataDelta delta) {
-        for (Uuid id : delta.topicsDelta() == null ? Set.<Uuid>of() : delta.topicsDelta().deletedTopicIds()) {
+        for (Uuid id : delta.topicsDelta() == null
+                ? Set.<Uuid>of()
+                : delta.topicsDelta().deletedTopicIds()) {
             TopicImage topic = previous.image().topics().getTopic(id);
             Link link = topic == null ? null : previous.linkOfTopic(topic.name());
             if (link != null) {

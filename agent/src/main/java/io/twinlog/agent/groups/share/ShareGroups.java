@@ -105,7 +105,11 @@ public final class ShareGroups {
             throw ShareStarts.notYet(partition);
         }
         long start = stored == NO_START
-                ? groups.beginnings.begin(group, partition, () -> groups.starts.begin(group, partition, DeletedPlaces.begin(groups.broker, group, partition, byKafka)))
+                ? groups.beginnings.begin(
+                        group,
+                        partition,
+                        () -> groups.starts.begin(
+                                group, partition, DeletedPlaces.begin(groups.broker, group, partition, byKafka)))
                 : byKafka;
         groups.leaders.began(share, group, start);
         return start;
