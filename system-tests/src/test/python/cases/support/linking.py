@@ -17,12 +17,11 @@ def create_topics(p, *names):
         create_topic(tool, NewTopic(name, 1, p.brokers))
 
 
-def link(p, name, *more):
-    """From east to west."""
-    east, west = (p.layout["clusters"][cluster] for cluster in ("east", "west"))
-    addresses = ["--writer", east["peer"], "--standby", west["peer"]]
-    witness = ["--witness", east["witness_url"], "--standby-witness", west["witness_url"]]
-    return p.command("link create", p.east, "--link", name, *addresses, *witness, *more)
+def link(p, name, *more, way=("east", "west")):
+    writer, standby = (p.layout["clusters"][cluster] for cluster in way)
+    addresses = ["--writer", writer["peer"], "--standby", standby["peer"]]
+    witness = ["--witness", writer["witness_url"], "--standby-witness", standby["witness_url"]]
+    return p.command("link create", writer["direct"], "--link", name, *addresses, *witness, *more)
 
 
 def await_ready(standby, *names):

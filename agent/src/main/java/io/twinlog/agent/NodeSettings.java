@@ -32,6 +32,7 @@ public final class NodeSettings {
     private static final String KEPT = "deleted.topics.retention.ms";
     private static final String BYPASS = "bypass.slow.brokers";
     private static final String LINK = "link.id";
+    private static final String SHARING = "internal.shared.listeners";
     private static final String NO_LINK = "none";
     private static final Duration DEFAULT_KEPT = Duration.ofDays(7);
     private static final int DEFAULT_INTERVAL_MS = 20;
@@ -84,6 +85,7 @@ public final class NodeSettings {
                                         KEPT,
                                         BYPASS,
                                         LINK,
+                                        SHARING,
                                         FORMER_WITNESSES,
                                         "source." + SettingRule.EVERYONE_ALLOWED)))
                 .sorted()
@@ -131,6 +133,15 @@ public final class NodeSettings {
         } catch (Refusal unreadable) {
             return false;
         }
+    }
+
+    /**
+     * Whether a listener may be given a second link, so that one client reads and writes both and they flip apart. It is off because a
+     * lossy failover does not yet lead back the groups of the other link. Turn it on for trials, on every node of both clusters.
+     * See journal/one-listener-for-several-links.md.
+     */
+    public boolean sharesListeners() {
+        return Boolean.parseBoolean(under("").get(SHARING));
     }
 
     /** The URLs of witnesses that were replaced, whatever this cluster's disks say. */

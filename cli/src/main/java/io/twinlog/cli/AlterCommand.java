@@ -104,7 +104,8 @@ final class AlterCommand extends EachLinkCommand {
                         filters.excludedGroups,
                         filters.principals,
                         filters.excludedPrincipals,
-                        filters.followingListeners)
+                        filters.followingListeners,
+                        filters.transactionalIds)
                 .anyMatch(Objects::nonNull)) {
             throw new Refusal("Patterns and listeners differ between links; give --link, or use 'twinlog link apply'.");
         }
@@ -168,7 +169,8 @@ final class AlterCommand extends EachLinkCommand {
                 witness,
                 peerWitness == null ? witness : peerWitness,
                 throttle,
-                null);
+                null,
+                filters.transactionalIds());
     }
 
     private static String commaHint(AlterLink alter) {

@@ -73,7 +73,7 @@ abstract class FlipCommand extends ClusterCommand {
             RegionFlip region = RegionFlip.of(
                     cluster,
                     order(null).kind(),
-                    link -> flip(cluster, order(link).after(startMs, connectMs), link + ": "));
+                    link -> flip(cluster, order(link).after(startMs, connectMs).withTheRest(), link + ": "));
             print(cluster, Json.TEXT.valueToTree(region.json(cluster)), () -> region.text(cluster));
             failIf(region.failed());
         } else {

@@ -142,7 +142,8 @@ final class LinkCommands {
                     filters.discardDifferences,
                     dropInUse,
                     producersRestarted,
-                    wanted));
+                    wanted,
+                    filters.transactionalIds()));
             if (!onlyCheck && (name != null || standbyName != null)) {
                 cluster.name(naming);
             }

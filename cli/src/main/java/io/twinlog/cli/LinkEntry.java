@@ -30,6 +30,7 @@ record LinkEntry(String link, Map<String, Object> settings, Map<String, Map<Stri
             "principals",
             "exclude-principals",
             "follow-listener",
+            "transactional-ids",
             "keep-transactions");
     static final List<String> SINGLES =
             List.of("mode", "degrade-after", "auto-failover", "max-loss", "lease", "throttle");
@@ -63,6 +64,9 @@ record LinkEntry(String link, Map<String, Object> settings, Map<String, Map<Stri
         put(settings, "groups", link.groups());
         put(settings, "principals", link.principals());
         settings.put("follow-listener", link.followingListeners());
+        if (!link.takesOtherIds()) {
+            settings.put("transactional-ids", link.ids().include());
+        }
         FailoverPolicy policy = link.failover();
         settings.put("mode", policy.mode().name().toLowerCase(Locale.ROOT));
         settings.put("degrade-after", policy.degrades() ? time(policy.degradeAfterMs()) : "never");

@@ -73,7 +73,13 @@ final class LinkPlan {
         if (LinkRules.overlap(filter("groups"), other.filter("groups"), List.of())) {
             throw unfit(shares.formatted("groups"));
         }
-        if (!Collections.disjoint(list("follow-listener", ""), other.list("follow-listener", ""))) {
+        // Whether links may share a listener at all, the cluster has said of the one that names its IDs.
+        NameFilter ids = filter("transactional-ids");
+        NameFilter theirs = other.filter("transactional-ids");
+        boolean oneHasTheRest = ids.equals(NameFilter.ALL) != theirs.equals(NameFilter.ALL);
+        if (!Collections.disjoint(list("follow-listener", ""), other.list("follow-listener", ""))
+                && !oneHasTheRest
+                && LinkRules.overlap(ids, theirs, List.of())) {
             throw unfit(shares.formatted("listeners"));
         }
     }

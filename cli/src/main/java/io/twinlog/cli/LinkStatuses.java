@@ -5,10 +5,12 @@ import io.twinlog.core.Futures;
 import io.twinlog.core.call.Operator;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkStatus;
+import io.twinlog.core.link.Phase;
 import io.twinlog.core.report.Problem;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -38,13 +40,45 @@ record LinkStatuses(Remote cluster, List<LinkStatus> all) {
         List<ObjectNode> each = all.stream()
                 .map(status -> json.apply(status)
                         .put("cluster_name", cluster.name())
+                        .put("writer_name", writer(status))
                         .put("peer_name", cluster.nameOf(status.peerClusterId())))
                 .toList();
         output.result(
                 each.size() == 1 ? each.get(0) : Map.of("links", each),
-                () -> all.stream()
-                        .map(status -> named(status, text.apply(status)))
-                        .collect(Collectors.joining("\n")));
+                () -> overview()
+                        + all.stream()
+                                .map(status -> named(status, text.apply(status)))
+                                .collect(Collectors.joining("\n")));
+    }
+
+    /** Their writers may differ. */
+    private String overview() {
+        return all.size() < 2
+                ? ""
+                : Text.table(
+                                all,
+                                Integer.MAX_VALUE,
+                                status -> List.of(
+                                        status.link(),
+                                        Objects.requireNonNullElse(writer(status), "none known"),
+                                        status.generation(),
+                                        status.protection(),
+                                        status.problems().stream()
+                                                .filter(Problem::blocking)
+                                                .count()),
+                                "LINK",
+                                "WRITER",
+                                "GENERATION",
+                                "PROTECTION",
+                                "BLOCKING PROBLEMS")
+                        + "\n";
+    }
+
+    private @Nullable String writer(LinkStatus status) {
+        if (status.writes()) {
+            return cluster.name();
+        }
+        return Phase.WRITING.role().equals(status.peerRole()) ? cluster.nameOf(status.peerClusterId()) : null;
     }
 
     private String named(LinkStatus status, String text) {

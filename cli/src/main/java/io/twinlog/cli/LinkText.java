@@ -65,7 +65,8 @@ final class LinkText {
                         topics.isEmpty() ? "none" : Text.some(topics, TOPICS),
                         filter(spec.groups()),
                         filter(spec.principals()),
-                        orNone(spec.followingListeners()),
+                        orNone(spec.followingListeners())
+                                + (spec.takesOtherIds() ? "" : "; transactional IDs: " + filter(spec.ids())),
                         throttle == 0 ? "none" : Text.count(throttle, "byte") + " a second for each broker",
                         PolicyOptions.describeMode(spec.failover()),
                         PolicyOptions.describe(spec.failover()),

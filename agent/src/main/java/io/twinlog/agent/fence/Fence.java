@@ -12,6 +12,7 @@ import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Done;
 import io.twinlog.core.call.Steps;
 import io.twinlog.core.call.Store;
+import io.twinlog.core.link.Duty;
 import io.twinlog.core.link.EpochBands;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.Phase;
@@ -53,6 +54,7 @@ public final class Fence implements Component {
         broker.provide(Scope.class, new Scope(broker, listeners));
         new Acknowledgements(broker, this, listeners).register();
         new TransactionFence(broker, this, listeners).register();
+        new ForeignNames(broker, listeners).register();
         new ShareFence(broker, this).register();
         new ProducerDescriptions(broker).register();
         new TopicChanges(listeners, this::takesChanges, this::controllersLinks).register(broker.requests());
@@ -87,12 +89,13 @@ public final class Fence implements Component {
         lock.lock();
         boolean admitted = false;
         try {
-            Link link = broker.view().linkOfTopic(partition.topic());
-            admitted = link == null
-                    ? !broker.view().isMigrating(partition.topic())
-                    : takesWrites(link)
-                            && EpochBands.bandOf(leaderEpoch) == link.generation()
-                            && isOpen(link, partition);
+            LinkView view = broker.view();
+            Duty duty = view.duty(partition.topic());
+            admitted = duty instanceof Duty.Writing writing
+                    ? takesWrites(writing.link())
+                            && EpochBands.bandOf(leaderEpoch) == writing.band()
+                            && isOpen(writing.link(), partition)
+                    : duty instanceof Duty.Unlinked && !view.isMigrating(partition.topic());
         } finally {
             if (!admitted) {
                 lock.unlock();

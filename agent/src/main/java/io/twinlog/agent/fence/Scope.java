@@ -2,6 +2,7 @@ package io.twinlog.agent.fence;
 
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
+import io.twinlog.core.link.Followed;
 import io.twinlog.core.link.Internal;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkSpec;
@@ -18,7 +19,7 @@ import org.apache.kafka.server.authorizer.AuthorizableRequestContext;
 
 /**
  * Narrows what the ACLs allow, so that each of Kafka's requests refuses in its own way: nobody reads or writes
- * Twinlog's topics, and a following listener serves only what moves with its link.
+ * Twinlog's topics, and a following listener serves only what moves with its links.
  */
 final class Scope {
     private final Broker broker;
@@ -31,7 +32,7 @@ final class Scope {
         broker.provide(ListenerUse.class, use);
         broker.requests().after(ApiKeys.METADATA, Scope::markInternal);
         broker.requests().after(ApiKeys.LIST_GROUPS, this::listOwnGroups);
-        broker.calls().following(listener -> listeners.followed(listener) != null);
+        broker.calls().following(listener -> listeners.of(listener) != null);
         new ClusterRequests(broker, listeners).register();
     }
 
@@ -39,13 +40,18 @@ final class Scope {
         if (name == null) {
             return true;
         }
-        Link link = listeners.followed(client.listenerName());
-        if (link != null) {
-            if (link.spec().hasJoining() && isIn(broker.view(), link.spec(), type, name)) {
-                use.saw(client.listenerName(), operation, type, name);
+        Followed followed = listeners.of(client.listenerName());
+        if (followed != null) {
+            for (Link link : followed.links()) {
+                if (isIn(broker.view(), link.spec(), type, name)) {
+                    if (link.spec().hasJoining()) {
+                        use.saw(client.listenerName(), operation, type, name);
+                    }
+                    // Kafka checks no name for a client that may act as a broker.
+                    return operation != AclOperation.CLUSTER_ACTION;
+                }
             }
-            // Kafka checks no name for a client that may act as a broker.
-            return operation != AclOperation.CLUSTER_ACTION && isIn(broker.view(), link.spec(), type, name);
+            return false;
         }
         use.saw(client.listenerName(), operation, type, name);
         return type != ResourceType.TOPIC
@@ -55,7 +61,11 @@ final class Scope {
                         && operation != AclOperation.DELETE);
     }
 
-    static boolean isIn(LinkView view, LinkSpec link, ResourceType type, String name) {
+    static boolean isIn(LinkView view, Followed followed, ResourceType type, String name) {
+        return followed.links().stream().anyMatch(link -> isIn(view, link.spec(), type, name));
+    }
+
+    private static boolean isIn(LinkView view, LinkSpec link, ResourceType type, String name) {
         return switch (type) {
             case TOPIC -> link.coversTopic(name);
             case GROUP -> view.hasGroup(link, name);
@@ -65,11 +75,11 @@ final class Scope {
 
     /** Kafka lists every group, unfiltered, to whoever may describe the cluster. */
     private AbstractResponse listOwnGroups(Request request, AbstractResponse response) {
-        Link link = listeners.followed(request);
+        Followed followed = listeners.of(request);
         ListGroupsResponseData data = ((ListGroupsResponse) response).data();
         data.setGroups(data.groups().stream()
                 .filter(group -> !Internal.isTwinlogs(group.groupId())
-                        && (link == null || broker.view().hasGroup(link.spec(), group.groupId())))
+                        && (followed == null || isIn(broker.view(), followed, ResourceType.GROUP, group.groupId())))
                 .toList());
         return response;
     }

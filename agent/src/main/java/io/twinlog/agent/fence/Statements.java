@@ -4,6 +4,7 @@ import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.broker.OffsetSource;
 import io.twinlog.agent.broker.TransactionOwners;
+import io.twinlog.core.link.Followed;
 import io.twinlog.core.link.Internal;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkSpec;
@@ -23,28 +24,17 @@ import java.util.stream.Stream;
 import org.apache.kafka.common.message.AddOffsetsToTxnRequestData;
 import org.apache.kafka.common.message.AddPartitionsToTxnRequestData;
 import org.apache.kafka.common.message.AddPartitionsToTxnResponseData;
-import org.apache.kafka.common.message.AlterShareGroupOffsetsRequestData;
 import org.apache.kafka.common.message.ConsumerGroupDescribeResponseData;
-import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.DeleteGroupsResponseData;
-import org.apache.kafka.common.message.DeleteShareGroupOffsetsRequestData;
 import org.apache.kafka.common.message.DescribeGroupsResponseData;
 import org.apache.kafka.common.message.DescribeShareGroupOffsetsResponseData;
 import org.apache.kafka.common.message.DescribeTransactionsResponseData;
-import org.apache.kafka.common.message.HeartbeatRequestData;
-import org.apache.kafka.common.message.JoinGroupRequestData;
-import org.apache.kafka.common.message.LeaveGroupRequestData;
 import org.apache.kafka.common.message.ListGroupsResponseData;
 import org.apache.kafka.common.message.ListTransactionsResponseData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
-import org.apache.kafka.common.message.OffsetDeleteRequestData;
-import org.apache.kafka.common.message.OffsetFetchRequestData;
 import org.apache.kafka.common.message.OffsetFetchResponseData;
 import org.apache.kafka.common.message.ShareGroupDescribeResponseData;
-import org.apache.kafka.common.message.ShareGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.StreamsGroupDescribeResponseData;
-import org.apache.kafka.common.message.StreamsGroupHeartbeatRequestData;
-import org.apache.kafka.common.message.SyncGroupRequestData;
 import org.apache.kafka.common.message.TxnOffsetCommitRequestData;
 import org.apache.kafka.common.message.WriteTxnMarkersResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -117,7 +107,7 @@ final class Statements {
     /** What a request of one group or transactional ID will be told; null for any other. */
     @Nullable
     Statement expected(Request request) {
-        String group = groupOf(request);
+        String group = Name.groupIn(request);
         if (group != null) {
             return unlinked.include(request.header().apiKey(), group) ? null : ofGroup(group, offsetsIn(request), null);
         }
@@ -172,29 +162,6 @@ final class Statements {
         return !errors.isEmpty() && SAYING_NOTHING.containsAll(errors);
     }
 
-    private static @Nullable String groupOf(Request request) {
-        ApiMessage body = request.body().data();
-        return switch (request.header().apiKey()) {
-            case OFFSET_COMMIT -> ((OffsetCommitRequestData) body).groupId();
-            case OFFSET_FETCH ->
-                request.header().apiVersion() < OffsetFetchRequest.BATCH_MIN_VERSION
-                        ? ((OffsetFetchRequestData) body).groupId()
-                        : null;
-            case OFFSET_DELETE -> ((OffsetDeleteRequestData) body).groupId();
-            case TXN_OFFSET_COMMIT -> ((TxnOffsetCommitRequestData) body).groupId();
-            case JOIN_GROUP -> ((JoinGroupRequestData) body).groupId();
-            case SYNC_GROUP -> ((SyncGroupRequestData) body).groupId();
-            case HEARTBEAT -> ((HeartbeatRequestData) body).groupId();
-            case LEAVE_GROUP -> ((LeaveGroupRequestData) body).groupId();
-            case CONSUMER_GROUP_HEARTBEAT -> ((ConsumerGroupHeartbeatRequestData) body).groupId();
-            case STREAMS_GROUP_HEARTBEAT -> ((StreamsGroupHeartbeatRequestData) body).groupId();
-            case SHARE_GROUP_HEARTBEAT -> ((ShareGroupHeartbeatRequestData) body).groupId();
-            case ALTER_SHARE_GROUP_OFFSETS -> ((AlterShareGroupOffsetsRequestData) body).groupId();
-            case DELETE_SHARE_GROUP_OFFSETS -> ((DeleteShareGroupOffsetsRequestData) body).groupId();
-            default -> null;
-        };
-    }
-
     private List<Statement> parts(Request request, ApiMessage answer) {
         List<Statement> all = new ArrayList<>();
         if (answer instanceof OffsetFetchResponseData fetched) {
@@ -242,8 +209,12 @@ final class Statements {
      * wait for a rejoin.
      */
     private void addListing(List<Statement> all, Request request, Shadow log, Function<LinkSpec, NameFilter> names) {
-        Link followed = listeners.followed(request);
-        List<Link> possible = followed == null ? written() : written(Stream.of(followed));
+        Followed followed = listeners.of(request);
+        // A listener of several links lists none that this cluster has lost.
+        List<Link> possible = followed == null
+                ? written()
+                : written(followed.links().stream()
+                        .filter(link -> !followed.isShared() || link.state().inOffice()));
         List<Link> owners = possible.stream()
                 .filter(link -> followed != null
                         || link.state().inOffice()
@@ -368,9 +339,12 @@ final class Statements {
 
     /** Empty if nothing tells whose an ID's transaction is. */
     private Optional<List<Link>> owners(Request request, String id, Supplier<Stream<String>> topics) {
-        Link followed = listeners.followed(request);
+        Followed followed = listeners.of(request);
         if (followed != null) {
-            return Optional.of(written(Stream.of(followed)));
+            // A transaction may have begun before its ID was given to another link.
+            Stream<@Nullable Link> begun =
+                    followed.isShared() ? topics.get().map(broker.view()::linkOfTopic) : Stream.empty();
+            return Optional.of(written(Stream.concat(Stream.of(followed.ofId(id)), begun)));
         }
         List<Link> written = written();
         if (written.stream().allMatch(link -> link.spec().coversAll())) {

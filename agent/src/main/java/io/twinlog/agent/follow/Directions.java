@@ -131,7 +131,7 @@ final class Directions {
         return response;
     }
 
-    private List<MetadataResponseTopic> topics(Request request, MetadataRequest asked, PeerLayout peer) {
+    List<MetadataResponseTopic> topics(Request request, MetadataRequest asked, PeerLayout peer) {
         List<MetadataResponseTopic> topics = new ArrayList<>();
         Set<String> names = new LinkedHashSet<>(asked.isAllTopics() ? peer.topicNames() : Set.of());
         Set<String> byName = new HashSet<>();

@@ -2,11 +2,13 @@ package io.twinlog.agent.follow;
 
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.core.link.Cuts;
+import io.twinlog.core.link.Followed;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.producers.Recent;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 import org.apache.kafka.common.requests.ProduceRequest;
 import org.apache.kafka.network.Request;
 
@@ -22,11 +24,16 @@ final class EarlyWrites {
     /** For the writes that waited here on a connection without a greeting. */
     private final Map<UUID, Long> lastArrivalNanos = new ConcurrentHashMap<>();
 
-    /** By connection, the generation that this cluster wrote at its greeting. */
-    private final Recent<String, Integer> greetedIn = new Recent<>(MAX_CONNECTIONS);
+    /** By connection, the generation of each link that this cluster wrote at its greeting. */
+    private final Recent<String, Map<UUID, Integer>> greetedIn = new Recent<>(MAX_CONNECTIONS);
 
-    void greeted(Request request, Link link) {
-        greetedIn.put(request.context().connectionId, link.phase().writerSide() ? link.generation() : NONE);
+    void greeted(Request request, Followed followed) {
+        greetedIn.put(
+                request.context().connectionId,
+                followed.links().stream()
+                        .filter(link -> link.phase().writerSide())
+                        .collect(
+                                Collectors.toUnmodifiableMap(link -> link.spec().id(), Link::generation)));
     }
 
     /** For each request that is looked at during a failover. */
@@ -48,7 +55,7 @@ final class EarlyWrites {
         if (view.cuts(link).filter(Cuts::lossy).isEmpty()) {
             return false;
         }
-        Integer generation = greetedIn.get(request.context().connectionId);
-        return generation != null && generation != link.generation();
+        Map<UUID, Integer> written = greetedIn.get(request.context().connectionId);
+        return written != null && written.getOrDefault(link.spec().id(), NONE) != link.generation();
     }
 }

@@ -23,10 +23,9 @@ final class HeldOffsets {
     private final Map<String, Request> byConnection = new ConcurrentHashMap<>();
     private final Dismissals dismissals;
     private final Loop loop;
-    private final Predicate<String> isOutOfTouch;
+    private final Predicate<Request> isOutOfTouch;
 
-    /** @param isOutOfTouch by listener */
-    HeldOffsets(Dismissals dismissals, Loop loop, Predicate<String> isOutOfTouch) {
+    HeldOffsets(Dismissals dismissals, Loop loop, Predicate<Request> isOutOfTouch) {
         this.dismissals = dismissals;
         this.loop = loop;
         this.isOutOfTouch = isOutOfTouch;
@@ -47,7 +46,7 @@ final class HeldOffsets {
         loop.schedule(PAUSE, this::letGo);
         byConnection.values().removeIf(request -> System.nanoTime() - request.startTimeNanos() > KEPT_NANOS);
         byConnection.forEach((connection, request) -> {
-            if (isOutOfTouch.test(Directions.listener(request)) && byConnection.remove(connection, request)) {
+            if (isOutOfTouch.test(request) && byConnection.remove(connection, request)) {
                 dismissals.hangUp(request);
             }
         });

@@ -1,9 +1,13 @@
 package io.twinlog.agent.follow;
 
 import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.broker.Withdrawals;
 import io.twinlog.agent.broker.Write;
 import io.twinlog.agent.fence.Listeners;
+import io.twinlog.agent.fence.Name;
+import io.twinlog.core.link.Duty;
+import io.twinlog.core.link.Followed;
 import io.twinlog.core.link.Link;
 import java.util.List;
 import java.util.function.Consumer;
@@ -62,7 +66,17 @@ public final class LateAnswers {
     }
 
     public void hideLeaders(Write write, ProduceResponse response) {
-        if (isLate(write.request())) {
+        Followed followed = listeners.of(write.request());
+        if (followed != null && followed.isShared()) {
+            LinkView view = broker.view();
+            response.data().responses().stream()
+                    .filter(topic -> view.duty(Name.ofTopic(view, topic.name(), topic.topicId())
+                                    .name())
+                            instanceof Duty.Copying)
+                    .flatMap(topic -> topic.partitionResponses().stream())
+                    .forEach(partition ->
+                            partition.currentLeader().setLeaderId(NONE).setLeaderEpoch(NONE));
+        } else if (isLate(write.request())) {
             response.data().nodeEndpoints().clear();
             response.data().responses().stream()
                     .flatMap(topic -> topic.partitionResponses().stream())
@@ -80,7 +94,14 @@ public final class LateAnswers {
         });
     }
 
+    /** Of several links, a share group reads one. {@link SharedAnswers} and {@link SharedDirections} go by partition for the rest. */
     private boolean isLate(Request request) {
+        Followed followed = listeners.of(request);
+        ApiKeys api = request.header().apiKey();
+        if (followed == null
+                || (followed.isShared() && api != ApiKeys.SHARE_FETCH && api != ApiKeys.SHARE_ACKNOWLEDGE)) {
+            return false;
+        }
         Link link = listeners.followed(request);
         return link != null && link.phase().mirrors();
     }

@@ -49,10 +49,13 @@ final class Stranding {
                 .flatMap(List::stream)
                 .anyMatch(
                         host -> broker.registeredBrokers().contains(host.node().id()))) {
+            boolean shared = broker.view().shared().stream().anyMatch(followed -> followed.includes(link));
             problems.add(new Problem(
                     "equal-node-ids",
-                    false,
-                    "The clusters share node IDs, so at a flip a broker seems to change its address. Some clients move slowly.",
+                    shared,
+                    shared
+                            ? "The clusters share node IDs, so clients of a listener of several links cannot reach both."
+                            : "The clusters share node IDs, so at a flip a broker seems to change its address. Some clients move slowly.",
                     "Give one cluster's brokers other IDs."));
         }
         int version = LocalLayouts.transactionVersion(broker.view().image());
@@ -83,7 +86,7 @@ final class Stranding {
         if (broker.view().image().cluster().broker(broker.brokerId()).node(name).isEmpty()) {
             fault = "does not exist on broker " + broker.brokerId();
         } else if (!listeners.following(link).contains(name)) {
-            fault = "already serves the brokers themselves or another link, so it does not follow this one";
+            fault = "already serves the brokers themselves, so it does not follow this link";
         } else if (name.equals(peerListeners.get(link.name()))) {
             fault = "is also where the other cluster's brokers connect";
         } else if (watch.peerAnswers() && watch.peer().brokers(name).isEmpty()) {

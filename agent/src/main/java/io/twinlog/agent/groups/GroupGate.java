@@ -272,7 +272,7 @@ final class GroupGate {
         List<CoordinatorRecord> claims = new ArrayList<>();
         OwnMembers.claim(shard, request.group(), shard.follows(client), claims);
         claims.forEach(admission::alsoWrite);
-        if (shard.cuts() != null) {
+        if (shard.readsCutLogs()) {
             staleCommits.judge(shard, (RequestContext) client, request);
         }
     }

@@ -1,5 +1,6 @@
 package io.twinlog.agent.links;
 
+import io.twinlog.agent.Agent;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Component;
 import io.twinlog.agent.call.Access;
@@ -25,6 +26,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.resource.ResourceType;
@@ -44,9 +47,11 @@ public final class LinkGuards implements Component {
     record Matched(List<String> groups) {}
 
     private final Broker broker;
+    private final Sharing sharing;
 
     public LinkGuards(Broker broker) {
         this.broker = broker;
+        sharing = new Sharing(broker);
         broker.calls().serve(LinkChecks.FindUse.class, Access.NODE, (call, caller) -> findUse(call.now(), call.next()));
         broker.calls().serve(LinkChecks.FindLockedOut.class, Access.NODE, (call, caller) -> lockedOutHere(call.spec()));
         broker.calls().serve(MatchGroups.class, Access.NODE, (call, caller) -> match(call));
@@ -69,6 +74,7 @@ public final class LinkGuards implements Component {
         if (!spec.followingListeners().isEmpty()) {
             broker.network().await(Address.peer(spec), new LinkChecks.CheckListeners(spec), TIMEOUT);
         }
+        sharing.check(spec);
     }
 
     /**
@@ -113,10 +119,13 @@ public final class LinkGuards implements Component {
                 .toList();
     }
 
-    private LinkChecks.Use lockedOutHere(LinkSpec spec) {
+    private LinkChecks.Use lockedOutHere(LinkSpec spec) throws InterruptedException {
         Set<String> gained = new TreeSet<>(ClosedListeners.following(spec));
         broker.links().forEach(link -> gained.removeAll(ClosedListeners.following(link.spec())));
-        return usedOutside(spec, gained);
+        return new LinkChecks.Use(Stream.concat(
+                        usedOutside(spec, gained).reasons().stream(),
+                        onceLoaded(() -> sharing.strandedIds(spec)).stream())
+                .toList());
     }
 
     private LinkChecks.Use usedOutside(LinkSpec spec, Set<String> listeners) {
@@ -162,17 +171,21 @@ public final class LinkGuards implements Component {
         return groups;
     }
 
-    /** A coordinator may still be loading, as just after the first link has made its log. */
     private Matched match(MatchGroups call) throws InterruptedException {
+        return onceLoaded(() -> new Matched(LiveGroups.names(broker, call.owner())
+                .filter(call.other()::coversGroup)
+                .toList()));
+    }
+
+    /** A coordinator may still be loading, as just after the first link has made its log. */
+    private <T> T onceLoaded(Supplier<T> ask) throws InterruptedException {
         long deadline = System.nanoTime() + TIMEOUT.dividedBy(2).toNanos();
         while (true) {
             try {
-                return new Matched(LiveGroups.names(broker, call.owner())
-                        .filter(call.other()::coversGroup)
-                        .toList());
+                return ask.get();
             } catch (RetriableException loading) {
                 if (deadline - System.nanoTime() <= 0) {
-                    throw new Refusal("A group coordinator on broker " + broker.brokerId() + " is loading; try again.");
+                    throw new Refusal("A coordinator on broker " + broker.brokerId() + " is loading; try again.");
                 }
                 Thread.sleep(LOADING_PAUSE.toMillis());
             }
@@ -203,6 +216,8 @@ public final class LinkGuards implements Component {
             }
             for (Link other : broker.links()) {
                 if (!other.spec().id().equals(spec.id())
+                        && sharing.gains(spec, listener)
+                        && !Agent.settings().sharesListeners()
                         && other.spec().followingListeners().stream().anyMatch(listener::equalsIgnoreCase)) {
                     throw new Refusal(
                             refused + "it follows link '" + other.name() + "'; give each link a listener of its own.");

@@ -2,8 +2,9 @@ package io.twinlog.agent.protocol;
 
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Unconfirmed;
-import io.twinlog.agent.broker.Withdrawals;
 import io.twinlog.agent.fence.Listeners;
+import io.twinlog.agent.fence.Name;
+import io.twinlog.core.link.Followed;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.sync.AccessScope;
 import java.util.EnumSet;
@@ -12,14 +13,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.kafka.common.acl.AclOperation;
-import org.apache.kafka.common.config.ConfigResource;
-import org.apache.kafka.common.message.ConsumerGroupDescribeRequestData;
-import org.apache.kafka.common.message.DescribeConfigsRequestData;
-import org.apache.kafka.common.message.DescribeGroupsRequestData;
-import org.apache.kafka.common.message.DescribeProducersResponseData;
-import org.apache.kafka.common.message.DescribeTopicPartitionsRequestData;
-import org.apache.kafka.common.message.ShareGroupDescribeRequestData;
-import org.apache.kafka.common.message.StreamsGroupDescribeRequestData;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.resource.Resource;
 import org.apache.kafka.common.resource.ResourceType;
 import org.apache.kafka.common.security.auth.KafkaPrincipal;
@@ -31,6 +25,15 @@ import org.apache.kafka.network.Request;
  * no linked group or topic. Metadata is still answered, since a client asks for all of its topics at once.
  */
 final class UnconfirmedLogins {
+    private static final Set<ApiKeys> DESCRIPTIONS = EnumSet.of(
+            ApiKeys.DESCRIBE_GROUPS,
+            ApiKeys.CONSUMER_GROUP_DESCRIBE,
+            ApiKeys.STREAMS_GROUP_DESCRIBE,
+            ApiKeys.SHARE_GROUP_DESCRIBE,
+            ApiKeys.DESCRIBE_CONFIGS,
+            ApiKeys.DESCRIBE_TOPIC_PARTITIONS,
+            ApiKeys.DESCRIBE_PRODUCERS);
+
     private final Broker broker;
     private final Unconfirmed unconfirmed;
     private final Listeners listeners;
@@ -55,49 +58,22 @@ final class UnconfirmedLogins {
     }
 
     private boolean isOnlyFor(Link link, Request request) {
-        Link followed = listeners.followed(request);
+        Followed followed = listeners.of(request);
         return new AccessScope(link.spec(), List.of(), Set.of())
                         .coversPrincipal(request.context().principal().toString())
                 && (followed != null
-                        ? followed.name().equals(link.name())
-                        : (AccessScope.includes(link.spec().topics(), "")
-                                        || describedGroups(request).stream().anyMatch(link.spec()::coversGroup)
-                                        || describedTopics(request).stream().anyMatch(link.spec()::coversTopic))
+                        ? followed.includes(link)
+                        : (AccessScope.includes(link.spec().topics(), "") || describes(request, link))
                                 && !administers(request));
     }
 
-    private static List<String> describedGroups(Request request) {
-        Object asked = request.body().data();
-        return switch (request.header().apiKey()) {
-            case DESCRIBE_GROUPS -> ((DescribeGroupsRequestData) asked).groups();
-            case CONSUMER_GROUP_DESCRIBE -> ((ConsumerGroupDescribeRequestData) asked).groupIds();
-            case STREAMS_GROUP_DESCRIBE -> ((StreamsGroupDescribeRequestData) asked).groupIds();
-            case SHARE_GROUP_DESCRIBE -> ((ShareGroupDescribeRequestData) asked).groupIds();
-            case DESCRIBE_CONFIGS -> settingsOf(ConfigResource.Type.GROUP, (DescribeConfigsRequestData) asked);
-            default -> List.of();
-        };
-    }
-
-    private static List<String> describedTopics(Request request) {
-        Object asked = request.body().data();
-        return switch (request.header().apiKey()) {
-            case DESCRIBE_TOPIC_PARTITIONS ->
-                ((DescribeTopicPartitionsRequestData) asked)
-                        .topics().stream().map(topic -> topic.name()).toList();
-            // The request's own list has another type in Kafka 4.3.
-            case DESCRIBE_PRODUCERS ->
-                ((DescribeProducersResponseData) Withdrawals.answer(request).data())
-                        .topics().stream().map(topic -> topic.name()).toList();
-            case DESCRIBE_CONFIGS -> settingsOf(ConfigResource.Type.TOPIC, (DescribeConfigsRequestData) asked);
-            default -> List.of();
-        };
-    }
-
-    private static List<String> settingsOf(ConfigResource.Type type, DescribeConfigsRequestData asked) {
-        return asked.resources().stream()
-                .filter(resource -> resource.resourceType() == type.id())
-                .map(resource -> resource.resourceName())
-                .toList();
+    private boolean describes(Request request, Link link) {
+        return DESCRIPTIONS.contains(request.header().apiKey())
+                && Name.in(request, broker.view())
+                        .anyMatch(name -> name.type() == ResourceType.GROUP
+                                ? link.spec().coversGroup(name.name())
+                                : name.type() == ResourceType.TOPIC
+                                        && link.spec().coversTopic(name.name()));
     }
 
     /** Rights on the cluster do not cross, so the other cluster cannot have revoked them. */

@@ -14,7 +14,9 @@ final class RequestWays {
             Way.of(ApiKeys.PRODUCE).before("FirstBatches"),
 
             // Every request.
-            Way.of(ApiKeys.values()).before("ClosedCluster", "UnconfirmedLogins", "Following"),
+            Way.of(ApiKeys.values())
+                    .before("ClosedCluster", "UnconfirmedLogins", "Following", "ForeignNames")
+                    .after("SharedAnswers"),
 
             // Records, and where to find them.
             Way.of(ApiKeys.PRODUCE).before("WritePath").gate("WritePath").after("WritePath"),

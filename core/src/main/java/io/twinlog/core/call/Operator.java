@@ -40,7 +40,8 @@ public interface Operator {
             boolean discardDifferences,
             boolean dropInUse,
             boolean producersRestarted,
-            @Nullable FailoverPolicy policy)
+            @Nullable FailoverPolicy policy,
+            @Nullable NameFilter transactionalIds)
             implements Call<LinkInfo> {}
 
     record LinkInfo(Link link, List<LocalCluster.Topic> topics) {}
@@ -65,8 +66,34 @@ public interface Operator {
             @Nullable String witness,
             @Nullable String peerWitness,
             @Nullable Long throttleBytesPerSecond,
-            @Nullable Boolean paused)
-            implements Call<LinkInfo> {}
+            @Nullable Boolean paused,
+            @Nullable NameFilter transactionalIds)
+            implements Call<LinkInfo> {
+        public AlterLink(
+                @Nullable String link,
+                @Nullable NameFilter topics,
+                @Nullable NameFilter groups,
+                @Nullable NameFilter principals,
+                @Nullable List<String> followingListeners,
+                @Nullable List<String> peerBootstrap,
+                @Nullable String witness,
+                @Nullable String peerWitness,
+                @Nullable Long throttleBytesPerSecond,
+                @Nullable Boolean paused) {
+            this(
+                    link,
+                    topics,
+                    groups,
+                    principals,
+                    followingListeners,
+                    peerBootstrap,
+                    witness,
+                    peerWitness,
+                    throttleBytesPerSecond,
+                    paused,
+                    null);
+        }
+    }
 
     /**
      * To the writer: gives the link to a cluster that has lost it. A null address stays as it was.
@@ -125,11 +152,12 @@ public interface Operator {
             boolean abortOpenTransactions,
             boolean deposeLiveWriter,
             @Nullable UUID id,
-            boolean acceptLoss)
+            boolean acceptLoss,
+            boolean allLinks)
             implements Call<Progress> {
         public StartFlip(
                 @Nullable String link, FlipReport.Kind kind, boolean dryRun, long timeoutMs, boolean vouchPeerDead) {
-            this(link, kind, dryRun, timeoutMs, vouchPeerDead, 0, 0, false, false, null, false);
+            this(link, kind, dryRun, timeoutMs, vouchPeerDead, 0, 0, false, false, null, false, false);
         }
 
         public StartFlip after(long startedMs, long connectedMs) {
@@ -144,7 +172,8 @@ public interface Operator {
                     abortOpenTransactions,
                     deposeLiveWriter,
                     id,
-                    acceptLoss);
+                    acceptLoss,
+                    allLinks);
         }
 
         public StartFlip abortingOpenTransactions(boolean abort) {
@@ -159,7 +188,8 @@ public interface Operator {
                     abort,
                     deposeLiveWriter,
                     id,
-                    acceptLoss);
+                    acceptLoss,
+                    allLinks);
         }
 
         public StartFlip acceptingLoss(boolean accept) {
@@ -174,7 +204,8 @@ public interface Operator {
                     abortOpenTransactions,
                     deposeLiveWriter,
                     id,
-                    accept);
+                    accept,
+                    allLinks);
         }
 
         public StartFlip withId(UUID command) {
@@ -189,7 +220,8 @@ public interface Operator {
                     abortOpenTransactions,
                     deposeLiveWriter,
                     command,
-                    acceptLoss);
+                    acceptLoss,
+                    allLinks);
         }
 
         public StartFlip deposingLiveWriter(boolean depose) {
@@ -204,7 +236,25 @@ public interface Operator {
                     abortOpenTransactions,
                     depose,
                     id,
-                    acceptLoss);
+                    acceptLoss,
+                    allLinks);
+        }
+
+        /** As one of the orders that a command gives for all of a cluster's links. */
+        public StartFlip withTheRest() {
+            return new StartFlip(
+                    link,
+                    kind,
+                    dryRun,
+                    timeoutMs,
+                    vouchPeerDead,
+                    startMs,
+                    connectMs,
+                    abortOpenTransactions,
+                    deposeLiveWriter,
+                    id,
+                    acceptLoss,
+                    true);
         }
     }
 

@@ -55,8 +55,10 @@ final class Alteration {
                 || gainsListeners(link, change);
     }
 
+    /** Other transactional IDs count too, since they change what its listeners send where. */
     static boolean gainsListeners(Link link, Change change) {
-        return !link.spec().followingListeners().containsAll(change.spec().followingListeners());
+        return !link.spec().followingListeners().containsAll(change.spec().followingListeners())
+                || !link.spec().ids().equals(change.spec().ids());
     }
 
     private CompletableFuture<Done> askStandby() {

@@ -8,6 +8,7 @@ import io.twinlog.core.call.LeaseCalls.Standing;
 import io.twinlog.core.lease.LeaseRules;
 import io.twinlog.core.link.FailoverPolicy;
 import io.twinlog.core.link.Link;
+import io.twinlog.core.link.Links;
 import io.twinlog.core.link.Order;
 import io.twinlog.core.link.Phase;
 import io.twinlog.core.report.FlipReport.Kind;
@@ -218,6 +219,11 @@ final class AutoFailover {
         }
         if (policy.maxLossMs() == null) {
             return Optional.of("no --max-loss is set, and " + sight.order().doubt());
+        }
+        for (Link other : Links.leftBehindBy(job.site.cluster.links(), link)) {
+            if (other.spec().failover().automatic() != FailoverPolicy.Mode.ON) {
+                return Optional.of("link '" + other.name() + "' shares its listener, and would stay behind");
+            }
         }
         Long lossMs = sight.lossMs();
         long maxLossMs = policy.maxLossMs();

@@ -14,11 +14,14 @@ import io.twinlog.core.link.Arming;
 import io.twinlog.core.link.Change;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkState;
+import io.twinlog.core.link.Links;
 import io.twinlog.core.link.Order;
 import io.twinlog.core.link.Phase;
 import io.twinlog.core.link.Serving;
 import io.twinlog.core.link.Ticket;
 import io.twinlog.core.report.FlipReport.Kind;
+import io.twinlog.core.sync.Names;
+import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -123,11 +126,29 @@ final class FailoverOrder {
 
     /** The writer may degrade until the witness is sealed, and a refusal must not depose it. So a hold comes first. */
     private CompletableFuture<Progress> begin(Order order) {
+        if (!order.lossless()
+                && !call.allLinks()
+                && link.phase() != Phase.PROMOTING
+                && !link.state().takingBack()) {
+            checkLeavesNoneBehind();
+        }
         if (call.dryRun()) {
             return DryRuns.promotion(site, link, contacts, order);
         }
         Order timed = pilot.times.checked(order);
         return order.lossless() ? Hold.begin(site, link, timed).thenCompose(this::outcome) : seal(timed);
+    }
+
+    private void checkLeavesNoneBehind() {
+        List<String> others = Links.leftBehindBy(site.cluster.links(), link).stream()
+                .map(Link::name)
+                .toList();
+        if (!others.isEmpty()) {
+            throw new Refusal(
+                    "A failover of link '" + link.name() + "' may lose records that the groups of " + Names.some(others)
+                            + " have read through the same listener, and those would keep their offsets on the other cluster. Nothing has changed."
+                            + " Repeat with --all-links, or first move those links here without loss.");
+        }
     }
 
     /** If the hold ends without a seal, the order is checked again from the start. */

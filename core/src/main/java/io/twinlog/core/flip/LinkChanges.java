@@ -58,7 +58,8 @@ final class LinkChanges {
 
     /** A promoted standby goes by its own principals and listeners. A pause or throttle matters only once it hears the writer. */
     private CompletableFuture<Done> awaitCopy(Link link, Operator.AlterLink call) {
-        boolean read = call.principals() != null || call.followingListeners() != null;
+        boolean read =
+                call.principals() != null || call.followingListeners() != null || call.transactionalIds() != null;
         return read && link.phase() == Phase.WRITING && link.state().arming().bindsWriter()
                 ? pilots.contacts(link).requireRevision(link.state().agreement().revision(), Site.QUICK)
                 : completedFuture(Done.DONE);

@@ -34,7 +34,8 @@ final class Specs {
                 shared.paused(),
                 shared.failover(),
                 shared.earlier(),
-                shared.earlierGroups());
+                shared.earlierGroups(),
+                shared.transactionalIds());
     }
 
     static LinkSpec withPeer(LinkSpec spec, List<String> peerBootstrap) {
@@ -77,6 +78,7 @@ final class Specs {
                         create.followingListeners(),
                         Math.max(0, create.throttleBytesPerSecond()),
                         false)
+                .withIds(create.transactionalIds())
                 .with(SetFailoverPolicy.checked(requireNonNullElse(create.policy(), FailoverPolicy.DEFAULT)));
     }
 
@@ -99,7 +101,8 @@ final class Specs {
                 requireNonNullElse(alter.paused(), spec.paused()),
                 spec.failover(),
                 spec.earlier(),
-                spec.earlierGroups());
+                spec.earlierGroups(),
+                requireNonNullElse(alter.transactionalIds(), spec.ids()));
     }
 
     /** The same request as the other cluster must read it. One new witness address stands for both. */
@@ -114,7 +117,8 @@ final class Specs {
                 alter.peerWitness() != null ? alter.peerWitness() : alter.witness(),
                 alter.witness(),
                 alter.throttleBytesPerSecond(),
-                alter.paused());
+                alter.paused(),
+                alter.transactionalIds());
     }
 
     /** Whether two sides' settings differ, but only in what changes without disarming. */

@@ -41,7 +41,9 @@ public record ClosedListeners(Set<String> names, Map<String, Set<String>> former
             byLink.remove(current.name());
         }
         if (next != null) {
-            closed.removeAll(following(next));
+            // One that it shared with a deleted link stays noted, for when the last of them has gone.
+            closed.removeIf(listener -> following(next).contains(listener)
+                    && (current == null || !following(current).contains(listener)));
             byLink.put(next.name(), unfollowed);
             byLink.replaceAll((link, listeners) -> listeners.stream()
                     .filter(listener -> !following(next).contains(listener))

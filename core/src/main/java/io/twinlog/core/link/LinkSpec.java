@@ -1,5 +1,6 @@
 package io.twinlog.core.link;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param throttleBytesPerSecond the limit of catching up, for each broker; 0 for none
  * @param earlier the selections of topics before each addition that has yet to join; empty if there is none
  * @param earlierGroups the selection of groups before the first of those; null if one did more than add names that were new to the standby
+ * @param transactionalIds its IDs, where a listener follows several links; null for all that no other link names
  */
 public record LinkSpec(
         String name,
@@ -32,8 +34,10 @@ public record LinkSpec(
         boolean paused,
         FailoverPolicy failover,
         List<NameFilter> earlier,
-        @Nullable NameFilter earlierGroups) {
+        @Nullable NameFilter earlierGroups,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable NameFilter transactionalIds) {
     public LinkSpec {
+        transactionalIds = NameFilter.ALL.equals(transactionalIds) ? null : transactionalIds;
         earlier = Objects.requireNonNullElse(earlier, List.of());
         failover = Objects.requireNonNullElse(failover, FailoverPolicy.DEFAULT);
     }
@@ -64,18 +68,27 @@ public record LinkSpec(
                 paused,
                 FailoverPolicy.DEFAULT,
                 List.of(),
+                null,
                 null);
     }
 
     public LinkSpec with(FailoverPolicy policy) {
-        return with(policy, earlier, earlierGroups);
+        return with(policy, earlier, earlierGroups, transactionalIds);
     }
 
     public LinkSpec withEarlier(List<NameFilter> selections, @Nullable NameFilter ofGroups) {
-        return with(failover, selections, ofGroups);
+        return with(failover, selections, ofGroups, transactionalIds);
     }
 
-    private LinkSpec with(FailoverPolicy policy, List<NameFilter> selections, @Nullable NameFilter ofGroups) {
+    public LinkSpec withIds(@Nullable NameFilter ids) {
+        return with(failover, earlier, earlierGroups, ids);
+    }
+
+    private LinkSpec with(
+            FailoverPolicy policy,
+            List<NameFilter> selections,
+            @Nullable NameFilter ofGroups,
+            @Nullable NameFilter ids) {
         return new LinkSpec(
                 name,
                 id,
@@ -90,7 +103,16 @@ public record LinkSpec(
                 paused,
                 policy,
                 selections,
-                ofGroups);
+                ofGroups,
+                ids);
+    }
+
+    public NameFilter ids() {
+        return Objects.requireNonNullElse(transactionalIds, NameFilter.ALL);
+    }
+
+    public boolean takesOtherIds() {
+        return transactionalIds == null;
     }
 
     public boolean synchronous() {
@@ -135,7 +157,8 @@ public record LinkSpec(
                         paused,
                         failover,
                         List.of(),
-                        null))
+                        null,
+                        transactionalIds))
                 : Optional.empty();
     }
 

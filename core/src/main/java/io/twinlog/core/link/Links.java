@@ -2,6 +2,7 @@ package io.twinlog.core.link;
 
 import io.twinlog.core.ErrorCode;
 import io.twinlog.core.Refusal;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +31,21 @@ public final class Links {
         return links.stream()
                 .filter(other -> other.name().compareTo(link.name()) > 0
                         && !other.state().inOffice())
+                .toList();
+    }
+
+    /**
+     * The links that share a listener with this one, and that the other cluster may go on writing. Their groups may read its
+     * topics, and only the cluster that cuts those lowers offsets. So a lossy failover must take them along.
+     */
+    public static List<Link> leftBehindBy(List<Link> links, Link link) {
+        return links.stream()
+                .filter(other -> !other.name().equals(link.name())
+                        && !other.state().inOffice()
+                        && other.phase() != Phase.PROMOTING
+                        && !other.state().takingBack()
+                        && !Collections.disjoint(
+                                ClosedListeners.following(other.spec()), ClosedListeners.following(link.spec())))
                 .toList();
     }
 

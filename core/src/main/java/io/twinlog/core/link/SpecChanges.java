@@ -1,6 +1,7 @@
 package io.twinlog.core.link;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.twinlog.core.store.Json;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,12 +12,12 @@ public final class SpecChanges {
 
     public static List<String> between(LinkSpec before, LinkSpec after) {
         List<String> changes = new ArrayList<>();
-        compare(
-                "",
-                Json.TEXT.valueToTree(before),
-                Json.TEXT.valueToTree(after.withEarlier(before.earlier(), before.earlierGroups())),
-                changes);
+        compare("", tree(before), tree(after.withEarlier(before.earlier(), before.earlierGroups())), changes);
         return changes;
+    }
+
+    private static JsonNode tree(LinkSpec spec) {
+        return Json.TEXT.<ObjectNode>valueToTree(spec).set("transactional_ids", Json.TEXT.valueToTree(spec.ids()));
     }
 
     /** For the history. */

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +28,11 @@ public final class LinkRules {
      * still end the change, and again when they become the link's, since topics are created meanwhile.
      */
     public static void checkNames(
-            @Nullable Link current, Link next, Collection<Link> links, Collection<String> topics) {
+            @Nullable Link current,
+            Link next,
+            Collection<Link> links,
+            Collection<String> topics,
+            BooleanSupplier mayShare) {
         for (LinkSpec wanted : newClaims(current, next)) {
             checkOverlap(wanted, next.spec().peerClusterId(), links, topics);
             checkUnclaimed(wanted, links, topics);
@@ -35,11 +40,12 @@ public final class LinkRules {
         if (current != null && !current.spec().topics().equals(next.spec().topics())) {
             checkOverlap(next.spec(), links, topics);
         }
-        checkListeners(current, next, links);
+        checkListeners(current, next, links, mayShare);
     }
 
     /** A standby has agreed by its claim, and must be able to copy whatever its writer has stored. */
-    private static void checkListeners(@Nullable Link current, Link next, Collection<Link> links) {
+    private static void checkListeners(
+            @Nullable Link current, Link next, Collection<Link> links, BooleanSupplier mayShare) {
         Set<String> gained = listeners(next);
         if (current != null) {
             gained.removeAll(listeners(current));
@@ -50,12 +56,29 @@ public final class LinkRules {
         for (Link other : links) {
             for (String listener : listeners(other)) {
                 if (gained.contains(listener)
-                        && !other.spec().id().equals(next.spec().id())) {
+                        && !other.spec().id().equals(next.spec().id())
+                        && !mayShare.getAsBoolean()) {
                     throw new Refusal("Listener " + listener + " follows link '" + other.name()
                             + "', or is being given to it; give each link a listener of its own."
                             + " If that command was cut short, the link's next change or flip frees the listener.");
                 }
             }
+        }
+    }
+
+    /** For two links that one listener is to follow. */
+    public static void checkSharing(LinkSpec spec, LinkSpec other, String listener) {
+        String refused =
+                "Links '" + spec.name() + "' and '" + other.name() + "' cannot share listener " + listener + ", since ";
+        if (!spec.peerClusterId().equals(other.peerClusterId())) {
+            throw new Refusal(refused + "they lead to different clusters; give each a listener of its own.");
+        }
+        if (spec.takesOtherIds() && other.takesOtherIds()) {
+            throw new Refusal(refused + "both would have every transactional ID; name those of '" + spec.name()
+                    + "' with --transactional-ids, or give '' if it has no transactions.");
+        }
+        if (!spec.takesOtherIds() && !other.takesOtherIds() && overlap(spec.ids(), other.ids())) {
+            throw new Refusal(refused + "some transactional IDs match both; change --transactional-ids.");
         }
     }
 

@@ -78,6 +78,7 @@ final class GrayStandby {
                         false,
                         policy,
                         List.of(),
+                        null,
                         null),
                 phase);
     }

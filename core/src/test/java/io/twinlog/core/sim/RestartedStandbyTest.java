@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
  */
 class RestartedStandbyTest extends SynchronousStories {
     private static final Operator.StartFlip UNLESS_LOSSY =
-            new Operator.StartFlip(null, Kind.FAILOVER, false, 0, false, 0, 0, false, false, null, false);
+            new Operator.StartFlip(null, Kind.FAILOVER, false, 0, false, 0, 0, false, false, null, false, false);
 
     @BeforeEach
     void beLevel() {

@@ -179,6 +179,7 @@ final class SimOperator {
                             false,
                             false,
                             false,
+                            null,
                             null));
         }
     }

@@ -80,6 +80,19 @@ public final class Shard {
                 .anyMatch(each -> view.cuts(each).filter(Cuts::lossy).isPresent());
     }
 
+    /** Whether a flip may have cut what the link's groups read: its own topics, or those of a link on the same listener. */
+    public static boolean readsCutLogs(LinkView view, Link link) {
+        return cuts(view, link) != null
+                || view.shared().stream()
+                        .filter(followed -> followed.includes(link))
+                        .flatMap(followed -> followed.links().stream())
+                        .anyMatch(other -> cuts(view, other) != null);
+    }
+
+    public boolean readsCutLogs() {
+        return readsCutLogs(view, link);
+    }
+
     public GroupAccess access() {
         return GroupAccess.of(link, cuts() != null, mark());
     }

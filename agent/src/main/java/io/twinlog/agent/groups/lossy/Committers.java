@@ -86,7 +86,7 @@ final class Committers {
         LinkView view = broker.view();
         for (String group : groupsRead(request.body(), response)) {
             Link link = view.linkOfGroup(group);
-            if (link != null && link.phase().writerSide() && Shard.cuts(view, link) != null) {
+            if (link != null && link.phase().writerSide() && Shard.readsCutLogs(view, link)) {
                 informed.put(Committer.of(link, group, request.context().connectionId), true);
                 informed.put(Committer.of(link, group, ANY_CONNECTION), true);
             }

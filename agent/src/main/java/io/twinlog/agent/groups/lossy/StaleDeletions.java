@@ -114,7 +114,7 @@ public final class StaleDeletions implements Component {
         broker.requests().before(ApiKeys.LIST_OFFSETS, request -> {
             Link followed = listeners.followed(request);
             if (followed != null && broker.view().cuts(followed).isPresent()) {
-                informed.put(request.context().connectionId, followed.generation());
+                informed.put(visit(request, followed), followed.generation());
             }
             return false;
         });
@@ -187,9 +187,15 @@ public final class StaleDeletions implements Component {
                 broker.threads().workers());
     }
 
+    /** A connection may serve several links, whose generations are unrelated. */
+    private static String visit(Request request, @Nullable Link followed) {
+        return request.context().connectionId + (followed == null ? "" : "/" + followed.name());
+    }
+
     private List<Deletion> doubted(Request request, LinkView view, int failover) {
-        boolean follows = listeners.followed(request) != null;
-        boolean uninformed = Objects.requireNonNullElse(informed.get(request.context().connectionId), 0) < failover;
+        Link followed = listeners.followed(request);
+        boolean follows = followed != null;
+        boolean uninformed = Objects.requireNonNullElse(informed.get(visit(request, followed)), 0) < failover;
         List<Deletion> doubted = new ArrayList<>();
         for (var topic : request.body(DeleteRecordsRequest.class).data().topics()) {
             Link link = view.linkOfTopic(topic.name());

@@ -1,0 +1,54 @@
+# One listener for several links, behind a setting
+
+## The problem
+
+Two trials as a platform team ranked this first. Nobody moves 3,000 groups in one change window, and applications share topics. A second link needed a listener of its own,
+and its clients could not even read the first link's topics. A throwaway patch of 140 lines had shown that stock clients can work with leaders in two clusters.
+
+## What is built
+
+[The manual](../docs/links.md#one-listener-for-several-links) has the rules, and [the contributors' page](../docs/contributing/moving-clients.md#a-listener-of-several-links) the classes.
+It needs `internal.shared.listeners=true`, because [a lossy failover does not lead back another link's groups](bugs/groups-of-a-neighbouring-link.md), and nobody else has yet tried to break it.
+
+`Duty` and `Followed` are made once for each metadata image. Only the fence, the listener and the coordinators' gate read them. The other packages still ask the link's phase.
+
+## Decisions
+
+None of the rejected options was run, unless it says so.
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| Which link has the unnamed IDs and the users? | The one without `--transactional-ids` | The first by name: a new link `cards` would take them from `main`. The first to join: an order that both clusters must store, and keep through a replaced region |
+| What does a standby say of a topic whose writer it cannot hear? | The last known leaders, if their epochs are in the writer's band | "No leader, no epoch", as designed. Clients take an answer without an epoch over what they know, so behind a cut line each cluster would stop the other's topics |
+| And if it knows none, or a flip is under way? | No leader, under the first epoch of the writer's band | The same. This epoch is never above the writer's, and a client that knows better ignores it |
+| How does a client leave a broker that cannot help it? | A connection is closed if it asks in vain twice with no work between | Closing any connection: it may carry a write without idempotence for another link |
+| Fetch sessions | They end whenever the set of served links changes | Editing answers alone: Kafka never mentions an idle partition, so a deposed writer would keep its reader |
+| Which controller is named while the writers differ? | Either cluster's, at random. Java asks again after `NOT_CONTROLLER` | The home's: no other link's topic could ever be made. Forwarding: the other cluster would see the wrong principal |
+| A description of two links' topics | Answered from the copies, with the writer's leaders | Refusing it, as a change of two links is: `kafka-topics.sh --describe` would never work |
+| When is a lossy failover of one link refused? | While any link of its listener is written elsewhere, unless the order is for all links | Only while that writer is alive: a dead one returns, and goes on with offsets past the cut |
+| Where is a transaction across links refused? | As its request arrives, on every listener | At its coordinator, as for links that share nothing: a write of version 2 reaches the wrong cluster's coordinator, which does not know the ID |
+
+## What was run
+
+The cases are `clients/one_listener_for_two_links.py` and `groups/lossy_failover_beside_a_shared_link.py`.
+
+## Left, worst first
+
+1. [Groups of a neighbouring link](bugs/groups-of-a-neighbouring-link.md) after a lossy failover.
+2. The drill has no profile with two links, and `CoordinatorSimulationTest` no opposite writers. Not run: secured clusters, old clients, franz-go and Sarama, Connect, a silent region, a replaced region, and a pair of mixed releases.
+3. A clone for a rehearsal has one link's topics, so an application that uses two cannot be rehearsed.
+4. librdkafka's admin client does not repeat a request that reached the wrong cluster, and keeps its controller.
+5. A prefixed ACL and a user are changed at the home's writer, and cross only by a link whose `--principals` match and which that cluster writes.
+6. A refused write carries no hint of the other cluster's leader, and no request waits for an opening. So a link's own pause at a flip is longer than on a listener of its own, by the client's back-off.
+7. [The start of an unknown ID](bugs/start-of-an-unknown-id.md) could now go by `--transactional-ids` on direct listeners too, once that flag is no longer behind the setting.
+
+## What `link split`, `move` and `merge` will need
+
+- **Three selections move together:** topics, groups and `LinkSpec#transactionalIds`. The last has no exclusions on the command line, since the home takes the rest. Merging the home away must hand its role on.
+- **IDs change links today by a plain tuning,** guarded only by `Sharing#strandedIds`, which sees the last transaction of each ID. Nothing brings an open transaction to rest. `Owners` marks each entry with its link's tag, so a move must write those marks again, or a flip of the new link leaves the entry behind.
+- **The listener needs nothing.** It routes by each image's `Followed` and `LinkView#linkOfTopic`. But `LocalLayouts` describes one link's topics, so for a moment after a move the other cluster's view of the new link lacks the topic, and `SharedDirections` calls it unknown. That answer must become "no leader", or groups will rebalance.
+- **`EarlyWrites` goes by the links that existed at a connection's greeting.** A link that is split off must inherit its parent's entry.
+- **`Duty` is one for each link.** Names that are closed for a move need a duty of their own, by topic; `Fence#admit` then refuses them with no further change. `LinkView#duty` is the place.
+- **`split` creates a link on a shared listener,** so it needs `Sharing#check`, and the setting until that goes.
+- **The dry run** can take the transactions that span the line from `ForeignNames`' test, run against the proposed `Followed`, and the groups from `LiveGroups#topicsByGroup`.
+- `LinkRules#checkNames` refuses overlapping claims of two links. A move must pass both links through it in one batch.
