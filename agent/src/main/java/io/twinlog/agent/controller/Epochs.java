@@ -45,11 +45,18 @@ final class Epochs {
 
     /** Each batch looks afresh at what is left, so a controller change in between loses nothing. */
     CompletableFuture<Done> raise(Store.RaiseEpochs call) {
-        return log.write("RaiseEpochs", batch -> raise(log.linkAt(call.link()), batch))
+        return log.write("RaiseEpochs", batch -> raise(log.linkAt(call.link()), Integer.MAX_VALUE, batch))
                 .thenCompose(written -> written.answer() ? CompletableFuture.completedFuture(Done.DONE) : raise(call));
     }
 
-    private boolean raise(Link link, Batch batch) {
+    CompletableFuture<Done> raiseSome(Store.RaiseSomeEpochs call) {
+        return log.write("RaiseSomeEpochs", batch -> raise(log.linkAt(call.link()), call.most(), batch))
+                .thenApply(written -> Done.DONE);
+    }
+
+    /** Returns whether none is left. */
+    private boolean raise(Link link, int most, Batch batch) {
+        int raised = 0;
         TwinlogQuorum quorum = log.quorum();
         log.hurry();
         List<Link> only = List.of(link);
@@ -57,7 +64,8 @@ final class Epochs {
             int floor = floor(only, topic.getKey());
             Uuid id = topic.getValue();
             for (int index = quorum.partitionCount(id) - 1; index >= 0; index--) {
-                if (quorum.partition(id, index).orElseThrow().leaderEpoch < floor && !set(id, index, floor, batch)) {
+                if (quorum.partition(id, index).orElseThrow().leaderEpoch < floor
+                        && (raised++ == most || !set(id, index, floor, batch))) {
                     return false;
                 }
             }

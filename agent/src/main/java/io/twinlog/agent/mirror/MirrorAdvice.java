@@ -127,9 +127,11 @@ final class MirrorAdvice {
         static boolean enter(
                 @Advice.This AbstractFetcherThread fetcher,
                 @Advice.Argument(0) TopicPartition partition,
-                @Advice.Argument(2) int leaderEpoch,
+                @Advice.Argument(value = 2, readOnly = false) int leaderEpoch,
                 @Advice.Argument(3) FetchResponseData.PartitionData answer) {
-            return MirrorHooks.beforeFollowerAppend(fetcher, partition, leaderEpoch, answer);
+            boolean skips = MirrorHooks.beforeFollowerAppend(fetcher, partition, leaderEpoch, answer);
+            leaderEpoch = Math.max(leaderEpoch, MirrorHooks.highestCopiedEpoch(partition));
+            return skips;
         }
 
         @Advice.OnMethodExit(onThrowable = RuntimeException.class)

@@ -102,6 +102,17 @@ class LogSimulationTest {
                 .allMatch(failure -> failure.startsWith(promise));
     }
 
+    @Test
+    void aNewWriterAnswersBeforeTheOldOneHasRaisedItsEpoch() throws Exception {
+        String rounds = "ROUND ".repeat(30);
+        String steps = "BURST " + rounds + "TURN_ROUND " + rounds + "ANSWER_BEFORE_THE_RAISE";
+
+        assertThat(failures(SimWeakening.NONE, SimSchedule.SYNCHRONOUS, steps)).isEmpty();
+        assertThat(failures(SimWeakening.FOLLOWER_SKIPS_UNTIL_THE_RAISE, SimSchedule.SYNCHRONOUS, steps))
+                .isNotEmpty()
+                .allMatch(failure -> failure.startsWith("answered-before-the-raise"));
+    }
+
     static Stream<Arguments> scenes() {
         return Stream.of(
                 arguments(

@@ -2,6 +2,7 @@ package io.twinlog.agent.mirror;
 
 import static io.twinlog.agent.mirror.SimPromises.require;
 
+import org.apache.kafka.storage.internals.log.UnifiedLog;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.broker.Protections.Holding;
 import io.twinlog.agent.mirror.SimLedger.Entry;
@@ -121,6 +122,15 @@ final class SimLossless {
                     .filter(entry -> entry.next <= writer.log().highWatermark())
                     .forEach(told::add);
         }
+    }
+
+    void checkAnsweredBeforeTheRaise() {
+        UnifiedLog log = world.writer.leader().log();
+        require(
+                "answered-before-the-raise",
+                world.standby.state().leaderEpoch < log.latestEpoch().orElseThrow()
+                        && log.highWatermark() == log.logEndOffset(),
+                world::describe);
     }
 
     void endLevel() {

@@ -77,6 +77,7 @@ public final class SimSchedule implements BiFunction<Long, BitSet, List<String>>
         if (world.synchronous) {
             bag.replaceAll(step -> step == SimStep.BACK_UP || step == SimStep.RESTORE ? SimStep.FAIL_OVER : step);
             bag.addAll(Collections.nCopies(6, SimStep.RECEIPT));
+            bag.addAll(Collections.nCopies(4, SimStep.TURN_ROUND));
         }
         List<String> story = new ArrayList<>();
         try {
@@ -143,6 +144,8 @@ public final class SimSchedule implements BiFunction<Long, BitSet, List<String>>
             case FAIL_OVER -> world.beginFailover();
             case FENCE -> world.beginSwitchover();
             case SWITCH_OVER -> switchOver();
+            case TURN_ROUND -> turnRound(random);
+            case ANSWER_BEFORE_THE_RAISE -> world.lossless.checkAnsweredBeforeTheRaise();
             case LOSE_WHAT_WAS_DELETED -> loseWhatWasDeleted(random);
             case DELETE_A_TRANSACTION_AND_CUT_ITS_MARKER -> deleteATransactionAndCutItsMarker(random);
             case DELETE_UNHEARD -> deleteUnheard(random);
@@ -252,6 +255,19 @@ public final class SimSchedule implements BiFunction<Long, BitSet, List<String>>
         world.beginSwitchover();
         rounds(4);
         finishFlip();
+    }
+
+    /** Stops where the old writer has copied at its old epochs, so that the next steps strike before the raise. */
+    private void turnRound(RandomGenerator random) {
+        SimEdges.lineIsCut = false;
+        world.beginSwitchover();
+        rounds(4);
+        if (world.writer.link().phase() == Phase.FENCED) {
+            world.drive();
+            world.drive();
+            burst(random);
+            rounds(1 + random.nextInt(6));
+        }
     }
 
     /** The writer's application deletes what it has consumed, and a failover undoes that. */

@@ -56,6 +56,7 @@ enum SimWeakening {
     LOG_OPENS_BELOW_ITS_CUT("DoubtedLogs.endsBelowCut"),
     // The first is an asynchronous link whose failover is called lossless.
     WATERMARK_IGNORES_THE_STANDBY("BOUND_WATERMARK"),
+    FOLLOWER_SKIPS_UNTIL_THE_RAISE("MirrorHooks.highestCopiedEpoch"),
     SHRUNK_COPY_STAYS_LEVEL("IntactCopies.mayHaveShrunk"),
     // These take out no fix, but the waiver for one of Kafka's own faults.
     KEPT_TAIL_COUNTS("SimPromises.noteReturn"),

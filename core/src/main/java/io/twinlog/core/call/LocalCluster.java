@@ -37,6 +37,15 @@ public interface LocalCluster {
     /** The topics that the link covers here, without shadows. */
     List<Topic> topics(String link);
 
+    default int partitions(Link link) {
+        return topics(link.name()).stream().mapToInt(Topic::partitions).sum();
+    }
+
+    /** Whether raising the link's leader epochs takes longer than a promotion. */
+    default boolean isLarge(Link link) {
+        return false;
+    }
+
     /** The partitions without a leader that a flip may need: those of linked and of internal topics. */
     List<String> leaderless();
 

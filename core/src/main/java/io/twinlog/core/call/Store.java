@@ -92,6 +92,9 @@ public interface Store {
     /** Lifts each leader epoch of the link that is below its local band into it. Repeating it changes nothing. */
     record RaiseEpochs(LinkVersion link) implements Call<Done> {}
 
+    /** The same for this many partitions at most. */
+    record RaiseSomeEpochs(LinkVersion link, int most) implements Call<Done> {}
+
     /**
      * Moves what a broker leads for a link to replicas that are in sync, on one of the given brokers. It moves as many as
      * fit one batch.

@@ -52,7 +52,7 @@ final class Rejoin {
         if (order != null && link.state().justHandedOver()) {
             takeBack.afterTimeout(order);
         }
-        if (link.state().turnsRound()) {
+        if (link.state().turnsRound() && !LateRaise.applies(job.site.cluster, link)) {
             // Nothing is copied before the raise.
             job.retry(() -> raise(job));
         }
@@ -63,7 +63,8 @@ final class Rejoin {
                                 && !Reactions.isArmedWrongly(link.state(), peer)))
                 .thenCompose(open -> job.sleep(clientsHeadStart()))
                 .thenCompose(crossed -> takeBack.awaitLeasedWriter())
-                .thenCompose(leased -> progress.once(Step.OWN_GENERATION, () -> endOwnGeneration(job)))
+                .thenCompose(leased -> progress.once(
+                        Step.OWN_GENERATION, () -> LateRaise.run(job).thenCompose(most -> endOwnGeneration(job))))
                 .thenCompose(ended -> progress.once(Step.TOPICS, this::reconcileTopics))
                 .thenCompose(matched -> progress.once(Step.PARTITIONS, this::reconcilePartitions))
                 .thenCompose(truncated -> progress.once(Step.GROUPS, this::reconcileGroups))
@@ -89,10 +90,7 @@ final class Rejoin {
         if (!link.state().justHandedOver() || link.state().turnsRound()) {
             return Duration.ZERO;
         }
-        int partitions = job.site.cluster.topics(link.name()).stream()
-                .mapToInt(LocalCluster.Topic::partitions)
-                .sum();
-        return Duration.ofMillis(Math.min(LONGEST_HEAD_START_MS, partitions / 2));
+        return Duration.ofMillis(Math.min(LONGEST_HEAD_START_MS, job.site.cluster.partitions(link) / 2));
     }
 
     /** Leaves nothing running of what this cluster did as the writer. */

@@ -37,6 +37,8 @@ final class Promises {
         CUT_OR_CLOSED,
         /** P6: a standby has dropped its suffix and its old transactions everywhere before it can be promoted. */
         RECONCILED_BEFORE_FOLLOWING,
+        /** P1: a rejoin ends, in whichever way, only once every leader epoch is above those of the copied batches. */
+        RAISED_BEFORE_LEADING,
         /** A standby fails over by itself only if it is allowed to, and within the bound on the loss. */
         AUTOMATIC_ONLY_WITHIN_BOUND,
         /** No write follows an automatic failover's seal, and a generation that a timeout takes back never had one. */
@@ -216,6 +218,12 @@ final class Promises {
     void stored(SimCluster cluster, Image before, Image after) {
         Link was = before.link();
         Link now = after.link();
+        if (was != null
+                && was.phase() == Phase.REJOINING
+                && (now == null || now.phase() == Phase.FOLLOWING || now.phase() == Phase.PROMOTING)
+                && !isDone(cluster, was, Store.RaiseEpochs.class, 0)) {
+            fail(Invariant.RAISED_BEFORE_LEADING, cluster.id + " left " + was.state());
+        }
         if (now == null || was == null) {
             promotions.removeIf(promoted -> promoted.cluster() == cluster);
             highestGeneration = Math.max(highestGeneration, now == null ? 0 : now.generation());

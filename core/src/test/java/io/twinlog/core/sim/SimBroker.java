@@ -398,6 +398,11 @@ final class SimBroker implements LocalCluster, Loop, Driver.Archive, Driver.Logs
         return view.link() == null ? List.of(TOPIC) : topics(view.link().spec());
     }
 
+    @Override
+    public boolean isLarge(Link link) {
+        return world.large;
+    }
+
     static List<LocalCluster.Topic> topics(LinkSpec spec) {
         return spec.coversTopic(ADDED.name()) ? List.of(TOPIC, ADDED) : List.of(TOPIC);
     }

@@ -185,6 +185,11 @@ final class SimCluster {
         if (call instanceof Store.YieldLeaders leaders) {
             yielded.add(leaders.from());
         }
+        if (call instanceof Store.RaiseEpochs
+                && world.weakened(Weakening.TAKE_BACK_TRUSTS_AN_EARLY_RAISE)
+                && link().state().takingBack()) {
+            return Done.DONE;
+        }
         world.promises.stepDone(this, link(), call, 0);
         return Done.DONE;
     }

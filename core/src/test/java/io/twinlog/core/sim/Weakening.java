@@ -108,11 +108,18 @@ enum Weakening {
     DROPS_WHILE_LEVEL,
     /** A broker degrades the link if its own logs are whole. */
     DOUBT_STAYS_LOCAL,
+    /** A take-back counts on the raise that used to begin at the handover. */
+    TAKE_BACK_TRUSTS_AN_EARLY_RAISE,
     /** A change of settings degrades a link that never should. */
     CHANGE_IGNORES_NEVER;
 
     boolean synchronous() {
         return compareTo(METADATA_LETS_PASS) >= 0;
+    }
+
+    /** Whether a story shows it, since chance seldom does. */
+    boolean hasStory() {
+        return this == LEVEL_GRANTS_DEGRADED || this == TAKE_BACK_TRUSTS_AN_EARLY_RAISE;
     }
 
     /** Where the rule matters, so that the search is short. */
@@ -157,6 +164,7 @@ enum Weakening {
             case SILENCE_CONFIRMS_SYNC -> Promises.Invariant.CUT_IS_DURABLE;
             case SILENCE_IS_SLOWNESS -> Promises.Invariant.NO_LONG_PAUSE_FOR_THE_SILENT;
             case DOUBT_STAYS_LOCAL, CHANGE_IGNORES_NEVER -> Promises.Invariant.ONLY_A_NAMED_CAUSE_DEGRADES;
+            case TAKE_BACK_TRUSTS_AN_EARLY_RAISE -> Promises.Invariant.RAISED_BEFORE_LEADING;
             case DROPS_WHILE_LEVEL -> Promises.Invariant.NOT_LEVEL_BEFORE_A_DROP;
             default -> synchronous() ? Promises.Invariant.LOSSLESS_TAKES_NOTHING_BACK : Promises.Invariant.ONE_WRITER;
         };

@@ -65,6 +65,9 @@ final class World {
     /** Whether the operator makes the link synchronous. */
     boolean synchronous;
 
+    /** Whether an old writer raises its epochs late. */
+    boolean large;
+
     /** Lower in the middle of an upgrade. */
     int protocol = ProtocolVersion.LATEST;
 
@@ -91,6 +94,7 @@ final class World {
                 pick(Theme.FAULTS, Theme.FAULTS, Theme.FAULTS, Theme.FORGETTING, Theme.FORGETTING, Theme.UNATTENDED);
         theme = weakening == Weakening.NONE ? seed % 7 == 6 ? Theme.TWO_WITNESSES : drawn : weakening.theme();
         synchronous = weakening == Weakening.NONE ? seed % 3 == 2 : weakening.synchronous();
+        large = weakening == Weakening.NONE && seed % 2 == 1;
         network = new SimNetwork(this);
         operator = new SimOperator(this);
         faults = new Faults(this);
@@ -103,7 +107,11 @@ final class World {
     }
 
     static World atRest(boolean synchronous) {
-        World world = new World(0, Weakening.NONE, null);
+        return atRest(synchronous, Weakening.NONE);
+    }
+
+    static World atRest(boolean synchronous, Weakening weakening) {
+        World world = new World(0, weakening, null);
         world.calm = true;
         world.synchronous = synchronous;
         world.begin();

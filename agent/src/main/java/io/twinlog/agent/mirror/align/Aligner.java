@@ -59,7 +59,7 @@ public final class Aligner {
     private final LastReplica lastReplica;
 
     /** The copies that are compared and changed together, and so wait for each other. */
-    private record Batch(int source, boolean awaitsNotes) {}
+    private record Batch(int source, boolean awaitsNotes, boolean urgent) {}
 
     public Aligner(Broker broker, LinkMirror owner, Refills refills, Executor repairs, Executor saves) {
         this.broker = broker;
@@ -83,8 +83,10 @@ public final class Aligner {
                     if (copy.shadow == null && EpochBands.bandOf(route.sourceEpoch()) > link.generation()) {
                         throw new NoAnswer("the other cluster is past generation " + link.generation());
                     }
+                    // After a switchover every transaction waits for a shadow, which must not wait for the topics.
+                    boolean urgent = copy.shadow != null && link.state().turnsRound();
                     batches.computeIfAbsent(
-                                    new Batch(route.leader(), awaitsNotes(link, copy)), first -> new LinkedHashMap<>())
+                                    new Batch(route.leader(), awaitsNotes(link, copy), urgent), first -> new LinkedHashMap<>())
                             .put(attempt, route);
                 });
             }

@@ -1,5 +1,6 @@
 package io.twinlog.agent.mirror.copy;
 
+import io.twinlog.core.flip.LateRaise;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.call.Threads;
@@ -228,6 +229,7 @@ public final class LinkMirror {
             findLeaders(link);
         }
         boolean mayClaim = locating.get() < MOST_LOCATING;
+        boolean raisesLate = LateRaise.applies(broker, link);
         List<Copy.Attempt> claimed = new ArrayList<>();
         List<Store.Bump> bumps = new ArrayList<>();
         List<Tap> unheard = new ArrayList<>();
@@ -247,7 +249,7 @@ public final class LinkMirror {
                 tap.release(null);
             } else if (tap != null && !tap.feed().isAnswering()) {
                 unheard.add(tap);
-            } else if (!isHalted(link, copy.leader.name().topic()) && mayClaim && isInBand(link, copy)) {
+            } else if (!isHalted(link, copy.leader.name().topic()) && mayClaim && (raisesLate || isInBand(link, copy))) {
                 copy.claim(now).ifPresent(claimed::add);
             }
         }
@@ -311,7 +313,7 @@ public final class LinkMirror {
         return sources;
     }
 
-    /** Followers skip batches above the local epoch, so nothing is fetched until it has been raised. */
+    /** But for a {@link LateRaise}, nothing is fetched until the local epoch is above the source's batches. */
     static boolean isInBand(Link link, Copy copy) {
         return EpochBands.bandOf(copy.leader.localEpoch())
                 >= (copy.shadow == null ? link.state().localBand() : EpochBands.SHADOW_BAND);
