@@ -1,5 +1,6 @@
 package io.twinlog.agent.point;
 
+import io.twinlog.core.flip.LateRaise;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Coverage;
 import io.twinlog.agent.broker.Health;
@@ -142,7 +143,7 @@ final class StandbyPoints {
             }
             now = new Following(link);
             following.put(link.spec().id(), now);
-            now.points.start();
+            now.points.start(LateRaise.headStart(broker, link));
             now.beats.run();
             effects.undate(link, false);
             effects.recall(link);

@@ -107,7 +107,16 @@ public final class PointFollower {
 
     /** Follows the points until {@link Standby#link()} is null. */
     public void start() {
-        ask();
+        start(Duration.ZERO);
+    }
+
+    /** @param rest before the first round, which holds the writer's commits until the slowest has landed */
+    public void start(Duration rest) {
+        if (rest.isZero()) {
+            ask();
+        } else {
+            standby.loop().schedule(rest, this::ask);
+        }
         finder.run();
     }
 
