@@ -1,5 +1,6 @@
 package io.twinlog.agent.receipts;
 
+import java.util.concurrent.atomic.AtomicReference;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Health;
 import io.twinlog.agent.broker.Leases;
@@ -69,11 +70,22 @@ public final class PacedWrites {
 
     private @Nullable Loop resumer;
 
+    private record Inherited(int generation, Map<TopicPartition, Double> crossed) {}
+
     private static final class OfLink {
         final Pushback<TopicPartition, Write> pushback = new Pushback<>(System.nanoTime());
         volatile long slowUntilNanos = System.nanoTime();
         volatile boolean letGo;
+        final AtomicReference<@Nullable Inherited> inherited = new AtomicReference<>();
         long toldNanos = System.nanoTime();
+
+        /** At the first write, so that nothing of it fades during the promotion. */
+        void takeInherited(@Nullable Link link) {
+            Inherited left = inherited.get() == null ? null : inherited.getAndSet(null);
+            if (left != null && link != null && link.generation() == left.generation()) {
+                pushback.inherit(left.crossed(), System.nanoTime());
+            }
+        }
 
         boolean slows() {
             return slowUntilNanos - System.nanoTime() > 0;
@@ -115,6 +127,7 @@ public final class PacedWrites {
         }
         for (var each : byLink.tailMap(write.pacedUpTo(), false).entrySet()) {
             OfLink known = links.computeIfAbsent(each.getKey(), first -> new OfLink());
+            known.takeInherited(view.link(each.getKey()));
             if (!isInFirstCopy(view, view.link(each.getKey()))
                     && !known.pushback.admits(write, each.getValue(), impatient.deadlineNanos(write))) {
                 began(each.getKey(), known, write);
@@ -122,6 +135,13 @@ public final class PacedWrites {
             }
         }
         return false;
+    }
+
+    /** See {@link Pushback#inherit}. */
+    void inherit(Link promoting, Map<TopicPartition, Double> crossed) {
+        links.computeIfAbsent(promoting.name(), first -> new OfLink())
+                .inherited
+                .set(new Inherited(promoting.generation() + 1, crossed));
     }
 
     /** A first copy must not slow production. Its backlog is still measured, to know when the link may begin to hold. */

@@ -110,6 +110,19 @@ public final class Pushback<L, W> {
         slowing = new Slowing(nowNanos);
     }
 
+    /**
+     * For a new writer, which begins with the room that the old one had. It would otherwise need seconds to measure the
+     * line, just when every producer brings a backlog.
+     *
+     * @param crossed by {@link Crossed}
+     */
+    public synchronized void inherit(Map<L, Double> crossed, long nowNanos) {
+        logs.clear();
+        reviewedNanos = nowNanos;
+        crossed.forEach((name, bytes) -> of(name).crossed = bytes);
+        measure(Map.of(), nowNanos);
+    }
+
     /** Whether the write may be appended now. Otherwise it waits until a review returns it. */
     public synchronized boolean admits(W write, Map<L, Integer> bytes) {
         return admits(write, bytes, OptionalLong.empty());
@@ -253,8 +266,13 @@ public final class Pushback<L, W> {
                 !waiting.isEmpty());
     }
 
+    /** The part of what has crossed that still counts after so long. */
+    static double remembered(long passedNanos) {
+        return Math.exp(-passedNanos / MEMORY_NANOS);
+    }
+
     private void measure(Map<L, Flow.Look> looks, long nowNanos) {
-        double remembered = Math.exp((reviewedNanos - nowNanos) / MEMORY_NANOS);
+        double remembered = remembered(nowNanos - reviewedNanos);
         double expected = Math.exp((reviewedNanos - nowNanos) / APPENDING_NANOS);
         double unseen = Shrinkage.stillUnseen(nowNanos - reviewedNanos);
         reviewedNanos = nowNanos;

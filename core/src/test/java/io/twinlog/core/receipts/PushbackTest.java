@@ -1,5 +1,6 @@
 package io.twinlog.core.receipts;
 
+import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -168,6 +169,35 @@ class PushbackTest {
         assertThat(mostLacked).isLessThan(8L * MB);
         assertThat(copied()).isGreaterThan(115L * MB);
         assertThat(logs).allMatch(pushback::isClose);
+    }
+
+    @Test
+    void aNewWriterTakesAPausesBacklogAtOnceIfItKnowsTheRate() {
+        Crossed steady = new Crossed(0);
+        for (long ms = 0; ms <= 20_000; ms += 100) {
+            steady.add(42 * MB / 250 / 10, TimeUnit.MILLISECONDS.toNanos(ms));
+        }
+        for (int i = 0; i < 250; i++) {
+            new Producer(16_000, new Log(0));
+        }
+        bytesASecond = 100 * MB;
+        lumpMs = 400;
+
+        pushback.inherit(logs.stream().collect(toMap(log -> log, log -> steady.bytesAt(steady.lastNanos()))), 0);
+        run(1);
+
+        assertThat(written()).isGreaterThan(84L * MB);
+    }
+
+    @Test
+    void anInheritedRateThatTheLineBackLacksSoonFades() {
+        Log log = new Log(0);
+        new Producer(MB, log);
+        pushback.inherit(Map.of(log, 20.0 * MB), 0);
+        run(40);
+
+        run(20);
+        assertThat(mostLacked).isLessThan(8L * MB);
     }
 
     @ParameterizedTest

@@ -1,5 +1,6 @@
 package io.twinlog.agent.mirror.copy;
 
+import io.twinlog.core.receipts.Crossed;
 import io.twinlog.agent.broker.Effects;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.log.Leader;
@@ -58,6 +59,7 @@ public final class Copy {
     final int serial = SERIALS.getAndIncrement();
 
     final Detour detour = new Detour();
+    final Crossed crossed = new Crossed(System.nanoTime());
 
     private final LinkMirror owner;
     private volatile State state = State.WAITING;
@@ -323,6 +325,7 @@ public final class Copy {
     long gotRecords(int bytes, long offsets) {
         bytesAnOffset = Math.max(1, bytes / Math.max(1, offsets));
         oversized = false;
+        crossed.add(bytes, System.nanoTime());
         return growth.charge(bytes, offsets, sourceEnd);
     }
 

@@ -1,5 +1,6 @@
 package io.twinlog.agent.mirror.copy;
 
+import org.apache.kafka.common.TopicPartition;
 import io.twinlog.core.flip.LateRaise;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
@@ -192,6 +193,18 @@ public final class LinkMirror {
 
     public Collection<Copy> copies() {
         return copies.values();
+    }
+
+    /** By topic's partition, as of the last records that came, so that a switchover's pause does not count. */
+    public Map<TopicPartition, Double> crossed() {
+        List<Copy> fed = copies.values().stream()
+                .filter(copy -> copy.shadow == null && copy.crossed.bytesAt(copy.crossed.lastNanos()) > 0)
+                .toList();
+        long lastNanos =
+                fed.stream().mapToLong(copy -> copy.crossed.lastNanos()).max().orElse(0);
+        return fed.stream()
+                .collect(Collectors.toMap(
+                        copy -> copy.leader.name(), copy -> copy.crossed.bytesAt(lastNanos), Math::max));
     }
 
     private void run() {
