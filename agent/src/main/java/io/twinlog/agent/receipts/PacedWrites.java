@@ -261,6 +261,11 @@ public final class PacedWrites {
                 : new DrainLogs.Left(0);
     }
 
+    Set<TopicPartition> drained(Link link) {
+        OfLink known = links.get(link.name());
+        return known == null ? Set.of() : known.pushback.drained(System.nanoTime());
+    }
+
     private Done hear(TellArrears call) {
         OfLink known = links.get(call.link());
         if (known != null) {

@@ -8,6 +8,9 @@ import java.util.concurrent.TimeUnit;
  */
 public final class Detour {
     private static final long FIRST_STAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+    /** Outlasts the first answers on a narrow line, before which no lag shows. */
+    private static final long EXPECTED_STAY_NANOS = TimeUnit.SECONDS.toNanos(10);
+
     private static final long LONGEST_STAY_NANOS = TimeUnit.MINUTES.toNanos(1);
 
     /** As in {@link Width}, a busy broker takes up to half of this to send. */
@@ -24,6 +27,12 @@ public final class Detour {
      */
     public void answered(long delayNanos, long nowNanos) {
         laggedNanos = delayNanos > QUEUED_NANOS ? nowNanos : laggedNanos;
+    }
+
+    /** For a partition that is known to be hot before it has had a backlog. */
+    public void begin(long nowNanos) {
+        stayNanos = EXPECTED_STAY_NANOS;
+        laggedNanos = nowNanos;
     }
 
     public boolean isAway(boolean lags, long nowNanos) {

@@ -33,7 +33,11 @@ final class Draining<L> {
     }
 
     boolean closesAny(Set<L> logs, long nowNanos) {
-        return isOn(nowNanos) && !Collections.disjoint(closed, logs);
+        return !Collections.disjoint(closed(nowNanos), logs);
+    }
+
+    Set<L> closed(long nowNanos) {
+        return isOn(nowNanos) ? closed : Set.of();
     }
 
     private boolean isOn(long nowNanos) {

@@ -359,6 +359,11 @@ public final class Pushback<L, W> {
                 .sum());
     }
 
+    /** The logs that a drain still holds. */
+    public synchronized Set<L> drained(long nowNanos) {
+        return draining.closed(nowNanos);
+    }
+
     public synchronized boolean holdsAny() {
         return !waiting.isEmpty();
     }

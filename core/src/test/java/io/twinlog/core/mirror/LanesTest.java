@@ -85,6 +85,15 @@ class LanesTest {
     }
 
     @Test
+    void aPartitionThatIsKnownToBeHotStaysAwayUntilItsFirstAnswersCanHaveCome() {
+        Detour detour = new Detour();
+        detour.begin(0);
+
+        assertThat(detour.isAway(false, SECONDS.toNanos(5))).isTrue();
+        assertThat(detour.isAway(false, SECONDS.toNanos(11))).isFalse();
+    }
+
+    @Test
     void aCopyThatSeemsLevelStaysAwayUntilItsAnswersNoLongerQueue() {
         Detour detour = new Detour();
         detour.isAway(true, 0);

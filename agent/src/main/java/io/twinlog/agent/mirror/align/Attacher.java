@@ -104,7 +104,7 @@ final class Attacher {
             dropDeleted(log);
             EpochCheckpoints.dropEmptyEpoch(log, nextEpoch);
         });
-        return new Tap(copy, owner.feed(plan.route()), plan.route(), plan.source());
+        return new Tap(copy, owner.feed(copy, plan.route()), plan.route(), plan.source());
     }
 
     /** What lies behind an empty log's start was never compared. A crash, or putting a copy back, would show it again. */

@@ -69,6 +69,17 @@ public final class Feeds {
         return feed(lane, route, System.nanoTime());
     }
 
+    /** Where a copy starts whose first burst would hold up the others on their connection. */
+    synchronized Feed apart(Copy copy, Sources.Route route) {
+        Feed shared = first(route);
+        if (lanesUnderThrottle() == 0) {
+            return shared;
+        }
+        copy.detour.begin(System.nanoTime());
+        int lanes = (int) Math.min(BACKLOG_LANES, lanesUnderThrottle());
+        return feed(new Lane(route.leader(), true, Math.floorMod(copy.serial, lanes)), route, System.nanoTime());
+    }
+
     /** Connects the feed on which a copy will start. */
     synchronized void prepare(Sources.Route route, long nowNanos) {
         if (!stopped) {

@@ -81,6 +81,7 @@ public final class LinkMirror {
 
     private final AtomicInteger locating = new AtomicInteger();
     private volatile boolean stopped;
+    private volatile Set<TopicPartition> hot = Set.of();
     private long relocatedNanos = System.nanoTime();
 
     /** Gives each of the claimed copies a {@link Tap}, or postpones it. */
@@ -378,8 +379,16 @@ public final class LinkMirror {
         }
     }
 
-    public Feed feed(Sources.Route route) {
-        return feeds.first(route);
+    /** Names the partitions that had to drain before this cluster handed over. */
+    public void expectHot(Set<TopicPartition> drained) {
+        hot = drained;
+    }
+
+    public Feed feed(Copy copy, Sources.Route route) {
+        Link link = broker.view().link(first.name());
+        return link != null && link.state().turnsRound() && hot.contains(copy.leader.name())
+                ? feeds.apart(copy, route)
+                : feeds.first(route);
     }
 
     public Feeds feeds() {
