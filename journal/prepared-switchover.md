@@ -1,4 +1,4 @@
-# The prepared switchover, of which only the parts without stored state are built
+# The prepared switchover, which stores no preparation
 
 ## The problem
 
@@ -60,19 +60,62 @@ My first form drained from a lag of 1.5 s. A test from the full-size runs object
 **The aim was twice the time on an empty line, and it is 2.3 times** (1.2 s there). The drain took 9 s and the pause 0.35. I suspect the hot producers' first burst on the new writer, which admits 2 MB a broker unmeasured:
 the same quiet partition waited 6.5 s at another time in that run, probably as their load began. That was not traced.
 
-## Designed, not built
+## Taking the raise out of the pause
 
-Each needs the protocol's simulation, with a death at every point.
+The second switchover at [2 x 48](full-size-0.6.md), in ms from the fence, by the drivers' and the mirrors' own lines:
 
-1. **Dial ahead.** The driver's peer keeps four idle connections, and the fence needs more. That is a round trip inside the pause, and four or five with TLS and a login. It needs no state, and should come first.
-2. **`WRITING` with a prepared order.** It is stored with a deadline, and raises no term. Under it the topics are matched and changes to them held, the copies shown fit, the shadows made and the reverse connections dialled.
-   Degrading, a change of names, the deadline or a new driver drop the order, and nothing else needs undoing.
-3. **The handover carries every log's end,** and the standby stores no point first. That saves the catch-up's round trip and the driver's work for each partition.
-   Receipts are no proof, since a ledger's never falls. So each leader compares its copy with its end at the cut, and a shorter one stays closed until the old writer has refilled it.
-   The ends must be stored with the handover, for a standby that hears late. *Weakened:* a copy loses its tail after the preparation, and opens.
-   The price: an unfit standby is found after the handover, when only a take-back helps, and no longer before it.
-4. **The first lease is asked for beforehand,** and granted with the handover: one round trip. But a take-back rests on the new generation never having had a lease, so it would become a lossless failover that waits that lease out.
-5. **The old writer copies at its old epochs,** and raises them later. That takes the part which grows with partitions out of the pause, and is the riskiest.
+| Final point | Handover | Open, with leases | Old writer's epochs raised | Topics aligned | Shadows renewed |
+|---|---|---|---|---|---|
+| 412 | 642 | 1,010 | **1,380** | 1,490 | 1,350 to 2,640 |
 
-Leaving decided commits to the new coordinators must wait for owed commits: it splits a commit's markers over two generations.
-I also left the final point's last round where it is. Sent beside it, a point that then proves broken would already be stored on the standby, where a lossy failover would cut by it.
+So the raise ended 0.4 s after the opening, and it alone grows with the replicas. A shadow that is copied again needs three commits of the controller, which queued behind it on every broker's metadata thread.
+Saving the lease's round trip would have gained nothing.
+
+| Option | Verdict |
+|---|---|
+| Raise before the handover | The writer could no longer reopen, since its batches would be in a later band |
+| Raise, and go on stamping batches with the old epoch | Clients would see an epoch above the new writer's, and refuse its metadata |
+| **Copy at the old epochs, and raise later** (`LateRaise`) | Chosen. It was thought the riskiest, and took one argument of an existing hook |
+
+It is small because a copy's own epoch never enters its log's history, so an election before the raise is like any other on a standby. And every way out of a rejoin raised the epochs already.
+The raise now comes once the clients have crossed, in slices, since a raise of all would only move the stall. A slice's copies are aligned again, which costs their writes two or three round trips once.
+Keeping their taps would save one of those, and was not worth a new rule. A link under 1,000 partitions raises as before, within the promotion. That bound is a guess from the two rigs.
+
+### What each change gave
+
+An idle machine of 32 cores, 2 x 3 brokers 60 ms apart, 1,200 partitions, 90 MB/s, 24 transactional producers, logs in memory. Six drills of five switchovers each, with a switch for each change that went by the generation.
+Each row adds to the one above. The ms are the median and the range of six warm flips. The first drill's host was busy, and it missed its rate; it is counted, and has most of the worst figures.
+
+| | Handover until the last copy is aligned | Order until the last write | Write gap | Last transaction |
+|---|---|---|---|---|
+| Before | 525 (425-1,121) | 1,604 (1,209-2,677) | 1,312 (971-2,127) | 2,428 (2,064-3,871) |
+| The new writer inherits the rate | 504 (442-1,082) | 1,563 (1,306-2,411) | 1,320 (1,004-2,019) | 2,623 (2,156-3,755) |
+| **The late raise** | **270 (256-422)** | 1,336 (1,165-1,954) | 1,073 (870-1,712) | 2,330 (2,104-3,454) |
+| The first recovery point waits too | 247 (219-379) | 1,219 (984-1,724) | 872 (800-1,267) | 2,531 (2,160-3,966) |
+
+- Only the first column's gain is beyond the noise. The last write gained about 0.3 s, and **the last transaction nothing.** The three first flips with all changes took 2,001 (1,726-2,597) to the last write, against 2,253 (2,199-3,425).
+- **Inheriting the rate gained nothing here,** where no write was held for a second. It is on for what [the full-size trace](last-clients-of-a-flip.md) showed, and has not run there.
+  In `PushbackTest`, with receipts each 400 ms, a broker takes 84 MB and more in its first second, against 15.
+- **Nor did the later first point show by itself.** A round holds every commit until the slowest has landed, which at 2 x 48 took 0.4 to 3.1 s just then. It puts the end of the rejoin off by 5 s at most, as the late raise does anyway.
+- Shadows were renewed later with the late raise, since they now shared a comparison with 400 topics. They have their own now, which was not timed.
+- **Making the first shadows at the fence was taken out again.** Their creation seemed to slow the final point (355, 359 and 643 ms, against 281, 312 and 478), and none was renewed sooner.
+
+### Checks
+
+The log simulation's synchronous seeds now hand over level, and stop before the raise, so that elections, crashes and compaction strike there. Without the follower's hook no write is answered before the raise.
+In the protocol's simulation every second seed is large, and no rejoin may end unraised. `LateRaiseTest` kills the driver, the controller or the new writer every 40 ms, and fails if a take-back counts on an early raise.
+
+## Not built
+
+**A stored preparation.** Flip time counts from the order, so whatever is prepared after it only moves time from the pause to before the fence, and adds a round trip and two commits.
+What pays is to be ready always, or to put work off until after the opening. Neither needs a new state.
+
+| Step | It would gain, at 2 x 48 | Why not yet |
+|---|---|---|
+| The handover carries every log's end, and the standby stores no point first | 200 ms | An unfit standby is then found after the handover, when only a take-back helps. Receipts are no proof, so a shorter copy must stay closed |
+| The first lease is asked for beforehand | 120 ms, now that the raise no longer hides it | A take-back rests on the new generation never having had a lease |
+| Decided commits are left to the new coordinators | 300 ms | It splits a commit's markers over two generations, and must wait for owed commits |
+| Shadows are made, or emptied, while the link is steady | The first flip's creation, and two of a compacted shadow's three commits | A late coordinator may still read them |
+| More idle connections to the driver's peer | A round trip in a third of the flips, or four with TLS and a login | Not tried |
+
+The final point's last round stays where it is. Sent beside it, a point that then proves broken would already be stored on the standby, where a lossy failover would cut by it.
