@@ -1,6 +1,6 @@
 # What a flip's last clients wait for
 
-After the opening, the last client of [0.5.1's flips](full-size-0.5.1.md) took 7 to 19 s more, and nobody knew why. Nothing here is built yet; this is the trace to design from.
+After the opening, the last client of [0.5.1's flips](full-size-0.5.1.md) took 7 to 19 s more, and nobody knew why. [The prepared switchover](prepared-switchover.md) says what was built from this trace.
 
 ## Method
 
@@ -61,3 +61,22 @@ A transactional producer is across once it has written to the new writer and end
    So do not assume that the disks are the limit. The coordinators' logs may be replicating behind the backlog of data, which shares their fetchers, or their syncs may queue for threads. Load `bench/probes/Stages.java` at the order to tell.
 
 Back-off that a server could spare, such as the refusals of the first row and the old writer's answers to stale leaders, adds up to 0.2 to 0.5 s. It matters only once the above are gone.
+
+## What is left of a transaction
+
+A light pair, 200 ms apart so that round trips can be counted, with the late raise not in play. The last producer of two switchovers, both of protocol 1, in ms from the order. The link opened at about 1,200.
+
+| | A plain transaction | A pipeline's |
+|---|---|---|
+| It has found the new coordinator | 1,337 | 1,320 |
+| Its own sleep of 100 ms, and the end of the old transaction | 1,662 | 1,567 |
+| That transaction's markers | 2,051 | |
+| Addings, in turn | 2,758; three | 2,153; two |
+| Finding the group's coordinator, another sleep, and the offsets | | 2,542 |
+| The old leaders refuse, and it learns of the new ones | 3 ms | |
+| The writes; the end | 2,984; 3,206 | 2,845; 3,069 |
+
+**After the opening no server's back-off is left:** each step is one receipt, and each sleep is the client's. Only the markers took two round trips where one would do, perhaps for the first point's round.
+So a flip's last transaction now gains only from fewer steps in a commit, or from a quicker write.
+
+Not traced: the syncs after a failover. By reading, `DegradedSyncs` has one call under way for each replica's broker, so a coordinator's few bytes wait in a batch with the dirty data of hot partitions.

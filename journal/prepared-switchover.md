@@ -58,7 +58,10 @@ I read that from the code, and the delays fit; I did not log the dials. A pool o
 
 My first form drained from a lag of 1.5 s. A test from the full-size runs objected: there some partition is always that late, and a drain costs a round and overlaps nothing. It now begins above 3 s.
 **The aim was twice the time on an empty line, and it is 2.3 times** (1.2 s there). The drain took 9 s and the pause 0.35. I suspect the hot producers' first burst on the new writer, which admits 2 MB a broker unmeasured:
-the same quiet partition waited 6.5 s at another time in that run, probably as their load began. That was not traced.
+the same quiet partition waited 6.5 s at another time in that run, probably as their load began.
+
+It was that burst. Hot and quiet copies began on one connection, and a copy with under 2 MB of backlog leaves it only after 2 s. The old writer knows which of its logs had to drain, so **their copies now start on the lanes for backlogs.**
+One run each on a busy machine: 5.4 s with the inherited rate alone, and **0.64 s** with this, beside controls of 1.3 and 0.7. The stall as a hot load begins, with no flip, remains: 2.4 and 10 s in those runs.
 
 ## Taking the raise out of the pause
 

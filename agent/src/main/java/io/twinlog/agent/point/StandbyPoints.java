@@ -1,6 +1,5 @@
 package io.twinlog.agent.point;
 
-import io.twinlog.core.flip.LateRaise;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Coverage;
 import io.twinlog.agent.broker.Health;
@@ -18,6 +17,7 @@ import io.twinlog.core.call.Done;
 import io.twinlog.core.call.Loop;
 import io.twinlog.core.call.Network;
 import io.twinlog.core.call.Steps;
+import io.twinlog.core.flip.LateRaise;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkVersion;
 import io.twinlog.core.link.PartitionId;

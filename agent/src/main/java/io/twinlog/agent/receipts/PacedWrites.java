@@ -1,6 +1,5 @@
 package io.twinlog.agent.receipts;
 
-import java.util.concurrent.atomic.AtomicReference;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Health;
 import io.twinlog.agent.broker.Leases;
@@ -34,6 +33,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import kafka.network.RequestChannel;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.network.Request;

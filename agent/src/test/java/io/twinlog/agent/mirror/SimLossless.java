@@ -2,7 +2,6 @@ package io.twinlog.agent.mirror;
 
 import static io.twinlog.agent.mirror.SimPromises.require;
 
-import org.apache.kafka.storage.internals.log.UnifiedLog;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.broker.Protections.Holding;
 import io.twinlog.agent.mirror.SimLedger.Entry;
@@ -19,6 +18,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.random.RandomGenerator;
+import org.apache.kafka.storage.internals.log.UnifiedLog;
 
 /**
  * A synchronous link that never degrades by itself: the line that carries its receipts, a model of its standby's claim to be

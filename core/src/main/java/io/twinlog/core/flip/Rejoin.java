@@ -2,7 +2,6 @@ package io.twinlog.core.flip;
 
 import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Done;
-import io.twinlog.core.call.LocalCluster;
 import io.twinlog.core.call.Steps;
 import io.twinlog.core.call.Store;
 import io.twinlog.core.flip.RejoinProgress.Step;

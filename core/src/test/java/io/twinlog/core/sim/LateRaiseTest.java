@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.core.call.Store;
-import io.twinlog.core.report.FlipReport.Kind;
 import io.twinlog.core.link.Phase;
+import io.twinlog.core.report.FlipReport.Kind;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

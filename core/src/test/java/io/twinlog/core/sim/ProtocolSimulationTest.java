@@ -100,7 +100,9 @@ class ProtocolSimulationTest {
     static Stream<Weakening> weakenings() {
         String chosen = System.getProperty("simulation.weakenings", ".*");
         return Stream.of(Weakening.values())
-                .filter(rule -> rule != Weakening.NONE && !rule.hasStory() && rule.name().matches(chosen));
+                .filter(rule -> rule != Weakening.NONE
+                        && !rule.hasStory()
+                        && rule.name().matches(chosen));
     }
 
     @ParameterizedTest

@@ -86,7 +86,8 @@ public final class Aligner {
                     // After a switchover every transaction waits for a shadow, which must not wait for the topics.
                     boolean urgent = copy.shadow != null && link.state().turnsRound();
                     batches.computeIfAbsent(
-                                    new Batch(route.leader(), awaitsNotes(link, copy), urgent), first -> new LinkedHashMap<>())
+                                    new Batch(route.leader(), awaitsNotes(link, copy), urgent),
+                                    first -> new LinkedHashMap<>())
                             .put(attempt, route);
                 });
             }

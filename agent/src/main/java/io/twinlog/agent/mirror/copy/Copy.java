@@ -1,6 +1,5 @@
 package io.twinlog.agent.mirror.copy;
 
-import io.twinlog.core.receipts.Crossed;
 import io.twinlog.agent.broker.Effects;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.log.Leader;
@@ -16,6 +15,7 @@ import io.twinlog.core.mirror.Growth;
 import io.twinlog.core.mirror.LagClock;
 import io.twinlog.core.mirror.SourceCompaction;
 import io.twinlog.core.mirror.StaleShadows;
+import io.twinlog.core.receipts.Crossed;
 import io.twinlog.core.report.PartitionLag;
 import java.time.Duration;
 import java.util.List;

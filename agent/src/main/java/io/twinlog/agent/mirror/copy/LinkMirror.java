@@ -1,7 +1,5 @@
 package io.twinlog.agent.mirror.copy;
 
-import org.apache.kafka.common.TopicPartition;
-import io.twinlog.core.flip.LateRaise;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.call.Threads;
@@ -13,6 +11,7 @@ import io.twinlog.core.Futures;
 import io.twinlog.core.NoAnswer;
 import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Store;
+import io.twinlog.core.flip.LateRaise;
 import io.twinlog.core.link.Arming;
 import io.twinlog.core.link.EpochBands;
 import io.twinlog.core.link.Link;
@@ -43,6 +42,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.image.TopicImage;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -263,7 +263,9 @@ public final class LinkMirror {
                 tap.release(null);
             } else if (tap != null && !tap.feed().isAnswering()) {
                 unheard.add(tap);
-            } else if (!isHalted(link, copy.leader.name().topic()) && mayClaim && (raisesLate || isInBand(link, copy))) {
+            } else if (!isHalted(link, copy.leader.name().topic())
+                    && mayClaim
+                    && (raisesLate || isInBand(link, copy))) {
                 copy.claim(now).ifPresent(claimed::add);
             }
         }
