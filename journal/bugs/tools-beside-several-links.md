@@ -14,4 +14,4 @@ Found by: a model that tried 0.5.1 as a payments platform would
 
 ## Test
 
-`cases/links/region_with_two_links.py` and `ConsoleTest`. The console's names and its worst partition were checked only by hand.
+`cases/links/region_with_two_links.py` and `ConsoleTest`. The console's names and its worst partition were checked by hand.

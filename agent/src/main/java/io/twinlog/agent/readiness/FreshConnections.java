@@ -165,7 +165,7 @@ final class FreshConnections {
                 true,
                 "A new connection to the other cluster's broker " + other.brokerId() + " at " + address
                         + " fails, although that broker is up: " + reason.replaceFirst("\\.$", "") + ".",
-                "Correct its advertised.listeners, the firewall, or the peer.* settings of cluster "
+                "Correct its advertised.listeners or its limits on connections, the firewall, or the peer.* settings of cluster "
                         + broker.clusterId() + "."));
     }
 

@@ -100,8 +100,8 @@ function headline(picture, statuses) {
 }
 
 function drawProblems(statuses) {
-  // Each cluster also passes on what the other reports.
-  const own = (problem) => problem.text.replace(/^The (writer|standby) reports: /, "");
+  // Each cluster also passes on what the other reports, and times the same slowness a moment apart.
+  const own = (problem) => problem.text.replace(/^The (writer|standby) reports: /, "").replace(/[\d.]+( ms|%)/g, "");
   const distinct = new Map(statuses.flatMap((status) => status.problems).map((problem) => [own(problem), problem]));
   const weight = (problem) => (["no-writer", "line-cut"].includes(problem.code) ? 2 : Number(problem.blocking));
   const problems = [...distinct.values()].sort((a, b) => weight(b) - weight(a));

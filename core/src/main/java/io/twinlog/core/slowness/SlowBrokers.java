@@ -56,7 +56,7 @@ final class SlowBrokers {
                         follower,
                         cause(
                                 "as a follower, it takes %s to copy an append",
-                                slow, "its disks, its network and num.replica.fetchers")));
+                                slow, "its CPU, disks and network, and num.replica.fetchers")));
         return found;
     }
 

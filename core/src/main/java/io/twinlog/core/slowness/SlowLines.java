@@ -20,14 +20,15 @@ final class SlowLines {
     static final String SLOW = "line-slow";
     static final String LOSSY = "line-lossy";
 
-    /** At 60 ms, Reno then gives one connection about 2 MB/s. */
-    private static final double LOSSY_PERCENT = 0.03;
+    /** A line that lost 0.1% showed as 0.04%, among all that the machine sent. */
+    private static final double LOSSY_PERCENT = 0.01;
 
     /** BBR keeps its rate at 1%. */
     private static final double LOSSY_PERCENT_WITH_BBR = 2;
 
     private static final double QUEUED_MS = 10;
     private static final int THREADS_ON_A_TRIP = 8;
+    private static final String WIDEN = "The line is full, or has grown longer. Give it more room, or throttle what else crosses it.";
     private static final String BBR = "bbr";
 
     private final List<BrokerWaits> writers;
@@ -53,7 +54,7 @@ final class SlowLines {
         if (!routes.isEmpty()) {
             return routes;
         }
-        return (callsQueue() ? full().or(this::lossy) : lossy().or(this::full))
+        return (callsQueue() ? full().or(this::crowded).or(this::lossy) : lossy().or(this::full))
                 .stream().toList();
     }
 
@@ -63,7 +64,7 @@ final class SlowLines {
                                 .flatMap(standby -> Stream.ofNullable(standby.of(Stage.ROUND_TRIP)))
                                 .mapToDouble(trip -> trip.p50Ms() - 1.25 * trip.quickestMs()))
                         .orElse(0)
-                > QUEUED_MS;
+                > Math.max(QUEUED_MS, noiseMs());
     }
 
     private Pairs sound(Stage stage) {
@@ -155,6 +156,29 @@ final class SlowLines {
                 .max(Comparator.naturalOrder());
     }
 
+    /** A very full line brings too few answers to judge them by, so this goes by the receipts. */
+    private Optional<Problem> crowded() {
+        double tripMs = sound(Stage.ROUND_TRIP).medianMs().orElse(Double.POSITIVE_INFINITY);
+        double replicationMs = standbys.stream()
+                .flatMap(standby -> Stream.ofNullable(standby.of(Stage.REPLICATION)))
+                .mapToDouble(Wait::p99Ms)
+                .max()
+                .orElse(Double.POSITIVE_INFINITY);
+        double receiptMs = Pairs.lowerMedian(writers.stream()
+                        .flatMap(writer -> Stream.ofNullable(writer.of(Stage.RECEIPT)))
+                        .flatMap(receipt -> Stream.ofNullable(receipt.lastingMs()))
+                        .mapToDouble(Double::doubleValue))
+                .orElse(0);
+        return slowStandbys.isEmpty() && receiptMs - tripMs - replicationMs >= routeYardstick.leastMs()
+                ? Optional.of(new Problem(
+                        SLOW,
+                        false,
+                        "A round trip on the line has risen to %d ms, and records wait %d ms for their receipts."
+                                .formatted(Math.round(tripMs), Math.round(receiptMs)),
+                        WIDEN))
+                : Optional.empty();
+    }
+
     /** Answers also queue behind a standby that is slow to read them. */
     private Optional<Problem> full() {
         Set<Integer> late = new HashSet<>();
@@ -183,6 +207,6 @@ final class SlowLines {
                                                 .map(String::valueOf)
                                                 .toList()),
                                         Math.round(worstMs)),
-                        "The line is full, or has grown longer. Give it more room, or throttle what else crosses it."));
+                        WIDEN));
     }
 }

@@ -145,13 +145,15 @@ class SlownessTest {
         assertOnly(late, "line-lossy", "Mend the line");
     }
 
-    @Test
-    void aLineThatDropsPacketsBecauseItIsFullIsCalledFull() {
+    @ParameterizedTest
+    @ValueSource(ints = {900, 0})
+    void aLineThatDropsPacketsBecauseItIsFullIsCalledFull(int timedQueueMs) {
         tcp = new BrokerWaits.Tcp(0.1, "cubic");
         Random random = new Random(1);
         assertOnly(
                 (stage, timer, peer) -> switch (stage) {
-                    case RECEIPT, LINE_QUEUE -> 900;
+                    case RECEIPT -> 900;
+ case LINE_QUEUE -> timedQueueMs;
                     case ROUND_TRIP -> random.nextInt(20) == 0 ? 0 : 80;
                     default -> 0;
                 },
