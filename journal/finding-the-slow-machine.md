@@ -35,13 +35,22 @@ A slow broker makes its partners look slow. So what a broker shows by itself com
 
 ## Runs
 
-2 x 3 brokers, 60 ms apart, 200 records a second, on one machine of 32 cores at a load of 125 to 200. One run each.
+2 x 3 brokers, 60 ms apart, 200 records a second, on one machine of 32 cores at a load of 40 to 200. One run each.
 
 | Fault | What `check` said |
 |---|---|
 | None | Nothing |
 | A standby's broker stands still for 100 of every 200 ms | That broker: its timers are 25 ms late, against 1 |
 | A writer's broker, for 400 of every 500 ms | That broker: 159 ms against 0. Its twin's round trip of 360 ms, and its leaders' replication of 165, were not blamed |
+| A standby's broker of 0.5.1, the same, beside brokers of both releases | That broker, as a follower: 168 ms against 2 |
+| A standby's broker, for 850 of every 900 ms | That broker's pauses, and that it was bypassed |
+| The line loses 0.1% of its packets under Reno, with one partition of 3 MB/s | `line-lossy` after 30 s, with the writer's broker, and BBR as the remedy. The machine resent 0.05%. An earlier form of the rule saw only 1% |
+| A line of 200 KB/s under 205 | `line-slow` after 30 s, as full. Two earlier forms of the rule called it lossy, and missed it |
+| A broker with `max.connections.per.ip=1` | `cannot-connect` within 12 s, with that broker. Its remedy now names such limits |
+| A switchover | Nothing about slowness, 12 and 34 s later |
+
+JMX exporter 1.0.1 and Prometheus scraped two brokers: each new panel's query gave data, and `TwinlogSlowBroker` became pending with the broker's name.
+The timing takes about 0.55 µs of CPU for a write to one partition, in a loop of one thread over 250 logs. Whole brokers were not compared.
 
 ## Wrong guesses
 
@@ -49,10 +58,11 @@ A slow broker makes its partners look slow. So what a broker shows by itself com
 - **A machine that resends has a lossy line.** Java cannot ask about one connection, so the count is the machine's. With no loss at all an overloaded machine resent 0.15% of its segments, and the first rule called a full line lossy.
   Resends now count only where receipts are late for no other reason, and from 2% under BBR. If small calls queue too, the line is called full. The text says "seems".
 - **Lost packets show in `LINE QUEUE`.** They hardly do: a capped partition moves to a connection for backlogs, which is not timed, and the others stay quick. The rule uses what is left of the wait for receipts.
+- **A full line shows in `LINE QUEUE`.** A very full one brought under ten answers in a slice, and nothing was named. Longer round trips, with receipts that are late for no other reason, now count too.
 
 ## Left
 
-- The cost on the write path was not measured. It is a look-up, a clock and a lock of the log's own for each raising of a watermark, and three counts for each request.
+- A full line [can get a sound broker bypassed](bugs/full-line-bypasses-a-sound-broker.md), which is then shown as slow.
 - A slow disk, a slow handler and a long route to one broker were tried only as figures in `SlownessTest`, as was 2 x 48.
 - Commits of offsets and transactions are not timed.
 - A hot partition that is capped, among hundreds that are not, hardly moves its broker's mean. `check` then shows only `producers-slowed`.

@@ -201,7 +201,7 @@ final class SlowLines {
                 : Optional.of(new Problem(
                         SLOW,
                         false,
-                        "Records from the writer's broker %s queue on the line for up to %d ms."
+                        "Records from the writer's broker %s queue on the line, for %d ms on average at the worst."
                                 .formatted(
                                         Names.some(late.stream()
                                                 .map(String::valueOf)
