@@ -25,6 +25,7 @@ One run each, on separate machines. The later draw of machines was kinder, so no
 | Flips | [Endings](endings.md), [syncing ahead](syncing-ahead.md), [`lost` from the index](lost-from-the-index.md), [part of the rejoin](time-of-a-rejoin.md), [a drain and three shorter waits](prepared-switchover.md) |
 | Writes | [One write](one-write.md), [requests by bytes](requests-by-bytes.md) |
 | Applications | [Kept transactions](kept-transactions.md), for the IDs that an operator names |
+| Operators | [Finding the slow machine](finding-the-slow-machine.md) |
 | The house | [Old peers](dropping-old-peers.md), [cheaper starts](cheaper-starts.md), [`--changed`](changed-tests.md) |
 
 Second readers tried [the losses' fixes](second-reader-of-losses-0.6.0.md) and [the protocol](second-reader-of-protection-0.6.0.md) with three brokers a side, and found no loss. Both ran b0134a27, which has neither `Write` nor the bound by bytes.
@@ -38,7 +39,7 @@ Each lists what it did not get to. A third [read the changed tests](changed-test
 4. **Flips.** The prepared switchover is only [designed](prepared-switchover.md). [The trace](last-clients-of-a-flip.md) says that most time is lost after the opening, until the old writer copies again, and in [recompiled code](cold-code-at-a-flip.md). A switchover beside a hot partition takes 2.7 s, against 13.6, and still misses its limit.
    A rejoin and the next switchover wait for the recovery point.
 5. **Writes.** Kafka's two replications are [the largest part](protected-at-full-load.md#a-write-by-stage) above the round trip. Push, the level link without a point and two-trip commits are not begun.
-6. **Not begun:** histograms and `status --by broker`; calling clients out of a silent region; one listener for several links, and moving names; tiered topics; 120,000 partitions; the renamed packages, and a count of the look-ups against the layers.
+6. **Not begun:** calling clients out of a silent region; one listener for several links, and moving names; tiered topics; 120,000 partitions; the renamed packages, and a count of the look-ups against the layers.
 7. **The suite.** Cases cost about 12% less than `costs.csv` says, which is not refreshed. An idle pair still burns three times stock Kafka's CPU. [One weakening hardly shows](bugs/a-weakening-that-hardly-shows.md).
 8. **The manual** has 26,000 words, and the contributors' pages 35,000 against a budget of 25,000.
 

@@ -41,10 +41,9 @@ final class Words {
 
     /** A driver that has taken over cannot tell whether the writer ever got the order. */
     static Refusal orderLost(Link link) {
-        return new Refusal(
-                "The broker that had the order for the switchover of link '" + link.name()
-                        + "' has stopped, or did not answer in time. The writer takes writes and nothing changed; run the"
- + " switchover again. If writes paused, 'twinlog history' on the writer says why.");
+        return new Refusal("The broker that had the order for the switchover of link '" + link.name()
+                + "' has stopped, or did not answer in time. The writer takes writes and nothing changed; run the"
+                + " switchover again. If writes paused, 'twinlog history' on the writer says why.");
     }
 
     /** It is said only once the writer is seen to write on. */

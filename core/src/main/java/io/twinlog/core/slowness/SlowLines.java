@@ -28,7 +28,8 @@ final class SlowLines {
 
     private static final double QUEUED_MS = 10;
     private static final int THREADS_ON_A_TRIP = 8;
-    private static final String WIDEN = "The line is full, or has grown longer. Give it more room, or throttle what else crosses it.";
+    private static final String WIDEN =
+            "The line is full, or has grown longer. Give it more room, or throttle what else crosses it.";
     private static final String BBR = "bbr";
 
     private final List<BrokerWaits> writers;

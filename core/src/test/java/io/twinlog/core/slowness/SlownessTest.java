@@ -153,7 +153,7 @@ class SlownessTest {
         assertOnly(
                 (stage, timer, peer) -> switch (stage) {
                     case RECEIPT -> 900;
- case LINE_QUEUE -> timedQueueMs;
+                    case LINE_QUEUE -> timedQueueMs;
                     case ROUND_TRIP -> random.nextInt(20) == 0 ? 0 : 80;
                     default -> 0;
                 },
