@@ -11,9 +11,11 @@ import io.twinlog.core.Call;
 import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Done;
 import io.twinlog.core.call.ProtocolVersion;
+import io.twinlog.core.link.Followed;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.producers.Recent;
 import java.time.Duration;
+import java.util.List;
 import java.util.function.BiConsumer;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.acl.AclOperation;
@@ -95,8 +97,11 @@ public final class FirstBatches {
 
     /** A following listener turns such a write away before its path begins. */
     private boolean arrivedAtOldWriter(Request request) {
-        Link link = Clients.isLibrdkafka(request.context()) ? listeners.followed(request) : null;
-        if (link != null && !link.state().inOffice() && broker.protocolWith(link) >= ProtocolVersion.SEVENTH) {
+        Followed followed = Clients.isLibrdkafka(request.context()) ? listeners.of(request) : null;
+        for (Link link : followed == null ? List.<Link>of() : followed.links()) {
+            if (link.state().inOffice() || broker.protocolWith(link) < ProtocolVersion.SEVENTH) {
+                continue;
+            }
             forEachFirst(broker.writes().of(request).read(broker.view()), (name, batch) -> {
                 if (link.spec().coversTopic(name.topic()) && mayWrite(request, name)) {
                     tell(
