@@ -102,7 +102,8 @@ public final class PaceWatch implements Component {
         private @Nullable LinkView listedIn;
         private Map<Copy, Long> sourceEnds = Map.of();
         private long reportedNanos = loop.nanos();
-        private long reportedBytes;
+        private long reportedBytes = Long.MAX_VALUE;
+        private double bytesPerSecond;
 
         /** Returns whether any log moves. */
         boolean look(Link link) {
@@ -166,11 +167,13 @@ public final class PaceWatch implements Component {
         private void report(Link link, Bypasses bypasses) {
             long now = loop.nanos();
             long bytes = mirror.fetchedBytes(link);
-            long rate = Math.round(Math.max(0, bytes - reportedBytes) * 1e9 / (now - reportedNanos));
+            // Smoothed, since a late broker's answers come seconds apart.
+            bytesPerSecond += (Math.max(0, bytes - reportedBytes) * 1e9 / (now - reportedNanos) - bytesPerSecond) / 5;
             reportedNanos = now;
             reportedBytes = bytes;
             Map<Integer, Boolean> followers = paces.slowFollowers();
-            ReportPaces.Leading leading = paces.leading(rate).orElse(null);
+            ReportPaces.Leading leading =
+                    paces.leading(Math.round(bytesPerSecond)).orElse(null);
             boolean knows = !bypasses.brokers().isEmpty();
             if (knows || leading != null || !followers.isEmpty()) {
                 boolean unsynced = bypasses.has(broker.brokerId()) && owesSyncs.test(link);

@@ -115,7 +115,7 @@ public final class BypassRule {
                 .orElse(0);
     }
 
-    /** On a full line most are late, and beside a hot partition no timely broker takes in as much. Neither is the broker's fault. */
+    /** A full line and a hot partition also make brokers late, but those then take in at least as much as the timely ones. */
     private boolean leadsSlowly(int broker) {
         ReportPaces.Leading own = reportOf(broker).map(ReportPaces::leading).orElse(null);
         if (own == null || !own.slow()) {
@@ -125,8 +125,10 @@ public final class BypassRule {
                 reports().flatMap(report -> Stream.ofNullable(report.leading())).toList();
         List<ReportPaces.Leading> timely =
                 all.stream().filter(each -> !each.slow()).toList();
-        return 2 * timely.size() > all.size()
-                && timely.stream().anyMatch(each -> each.bytesPerSecond() >= 0.8 * own.bytesPerSecond());
+        long quicker = timely.stream()
+                .filter(each -> each.bytesPerSecond() > 1.25 * own.bytesPerSecond())
+                .count();
+        return 2 * timely.size() > all.size() && 2 * quicker >= timely.size();
     }
 
     private Optional<ReportPaces> reportOf(int broker) {

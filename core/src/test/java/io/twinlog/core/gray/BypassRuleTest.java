@@ -84,8 +84,10 @@ class BypassRuleTest {
         assertThat(standby.run(30)).isEmpty();
         standby = new GrayStandby(12, 1);
         standby.leaderLag = broker -> broker == 2 ? 20 : 0;
-        standby.bytes = broker -> broker == 2 ? 2000 : 1000;
-        assertThat(standby.run(30)).isEmpty();
+        for (int lateOnes : List.of(2000, 1000, 900)) {
+            standby.bytes = broker -> broker == 2 ? lateOnes : 1000;
+            assertThat(standby.run(30)).isEmpty();
+        }
     }
 
     @Test

@@ -30,7 +30,7 @@ final class GrayStandby {
     IntUnaryOperator followerLag = broker -> 0;
 
     IntUnaryOperator leaderLag = broker -> 0;
-    IntUnaryOperator bytes = broker -> 1000;
+    IntUnaryOperator bytes = broker -> leaderLag.applyAsInt(broker) > 0 ? 600 : 1000;
     IntPredicate unsynced = broker -> false;
     IntPredicate canLeave = broker -> true;
     boolean off;
