@@ -70,6 +70,7 @@ public final class NodeSettings {
         settings.checkWebhook();
         settings.deletedTopicsRetention();
         settings.readBypass();
+        settings.push();
         return settings;
     }
 
@@ -86,6 +87,10 @@ public final class NodeSettings {
                                         BYPASS,
                                         LINK,
                                         SHARING,
+                                        PushSettings.STANDBY,
+                                        PushSettings.WRITER,
+                                        PushSettings.WINDOW,
+                                        PushSettings.RATE,
                                         FORMER_WITNESSES,
                                         "source." + SettingRule.EVERYONE_ALLOWED)))
                 .sorted()
@@ -178,6 +183,10 @@ public final class NodeSettings {
                     "The settings file %s has '%s' for %s; give true or false.".formatted(file, value, BYPASS));
         }
         return Boolean.parseBoolean(value);
+    }
+
+    public PushSettings push() {
+        return PushSettings.of(String.valueOf(file), under(""));
     }
 
     /** Kafka's client would ignore the keys and the login, and send the records in the clear. */

@@ -20,7 +20,11 @@ public enum StreamField {
     /** In an answer: how many later requests had changed the stream when it was read. */
     AHEAD(0x747a),
     /** In an answer's partition: the bytes of the batch that waits. */
-    WITHHELD(0x7478);
+    WITHHELD(0x7478),
+    /** In the request of a follower that is pushed to: how many pushes it has taken. It may ask again before the next. */
+    TAKEN(0x747b),
+    /** In a push: how many of the follower's requests its leader had heard when it read this. */
+    HEARD(0x747b);
 
     private final int tag;
 

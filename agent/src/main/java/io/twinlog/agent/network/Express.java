@@ -6,6 +6,7 @@ import io.twinlog.client.Carrier;
 import java.lang.reflect.Field;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import kafka.network.RequestChannel;
 import kafka.server.KafkaApis;
@@ -20,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 public final class Express {
     private static final Field DEQUEUED_AT = Private.field(Request.class, "requestDequeueTimeNanos");
     private static volatile @Nullable Express running;
+
+    /** The thread of the session that a local follower's fetch continues, if its leader pushes to it. */
+    private static volatile Function<Request, @Nullable Executor> pushes = request -> null;
 
     private final KafkaApis apis;
     private final Executor greetings;
@@ -46,6 +50,10 @@ public final class Express {
         running = this;
     }
 
+    public static void routePushes(Function<Request, @Nullable Executor> threads) {
+        pushes = threads;
+    }
+
     /** On a network thread. True if Kafka must not queue the request. */
     public static boolean takes(RequestChannel channel, Request request) {
         Express express = running;
@@ -56,12 +64,15 @@ public final class Express {
         return switch (request.header().apiKey()) {
             case API_VERSIONS -> Clients.isTwinlog(request.context()) && handle(request, greetings);
             case DESCRIBE_CLUSTER -> Carrier.payload(request.body().data()) != null && handle(request, calls);
-            case FETCH -> continuesStream.test(request) && handle(request, streams);
+            case FETCH -> handle(request, continuesStream.test(request) ? streams : pushes.apply(request));
             default -> false;
         };
     }
 
-    private boolean handle(Request request, Executor thread) {
+    private boolean handle(Request request, @Nullable Executor thread) {
+        if (thread == null) {
+            return false;
+        }
         try {
             thread.execute(() -> handle(request));
             return true;

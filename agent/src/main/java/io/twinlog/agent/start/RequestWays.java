@@ -22,6 +22,7 @@ final class RequestWays {
             Way.of(ApiKeys.PRODUCE).before("WritePath").gate("WritePath").after("WritePath"),
             Way.of(ApiKeys.FETCH)
                     .before(
+                            "Pushes",
                             "RestingCopies",
                             "Streams",
                             "OldPositions",

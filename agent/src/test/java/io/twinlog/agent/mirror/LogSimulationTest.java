@@ -20,6 +20,7 @@ import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The real mirroring code over real logs, under seeded faults. docs/contributing/simulation.md has the options. */
 class LogSimulationTest {
@@ -67,6 +68,14 @@ class LogSimulationTest {
     @Test
     void everyPromiseHoldsOnASynchronousLink() throws Exception {
         assertThat(search(SimWeakening.NONE, SimSchedule.SYNCHRONOUS + FIRST_SEED))
+                .isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, SimSchedule.SYNCHRONOUS})
+    void everyPromiseHoldsWhenLeadersPush(long kind) throws Exception {
+        // Fewer seeds, while it is off by default.
+        assertThat(search(SimWeakening.NONE, SimSchedule.PUSHED + kind + FIRST_SEED, SEEDS / 5))
                 .isEmpty();
     }
 
@@ -195,7 +204,11 @@ class LogSimulationTest {
         "4020326, ABSENT_REPLICA_OUTLIVES_A_RESTORE",
         "4079516, TORN_SOURCE_LEAVES_A_TRANSACTION_OPEN",
         "4039743, SHORT_COPY_IS_PUT_BACK",
-        "4043119, LATER_GAP_PASSES_FOR_AN_OLD_ONE"
+        "4043119, LATER_GAP_PASSES_FOR_AN_OLD_ONE",
+        "10000000000, REST_OF_A_FULL_PUSH_IS_NOT_OWED",
+        "10000000003, PUSH_IS_NOT_AWAITED",
+        "10000000008, DROPPED_PUSH_COUNTS_AS_TOLD",
+        "10000000069, OVERTAKEN_PUSH_IS_TAKEN"
     })
     void aSeedHoldsOnlyWithItsFix(long seed, SimWeakening weakening) throws Exception {
         assertThat(run(SimWeakening.NONE, seed)).isEmpty();
@@ -247,15 +260,19 @@ class LogSimulationTest {
         }
     }
 
-    /** Ends at the first failure. One that is not expected is shrunk. */
     private static List<Failure> search(SimWeakening weakening, long first) throws Exception {
+        return search(weakening, first, SEEDS);
+    }
+
+    /** Ends at the first failure. One that is not expected is shrunk. */
+    private static List<Failure> search(SimWeakening weakening, long first, long seeds) throws Exception {
         AtomicLong next = new AtomicLong(first);
         Callable<Optional<Failure>> worker = () -> {
             try (LogSimulation simulation = new LogSimulation(weakening)) {
-                for (long seed = next.getAndIncrement(); seed < first + SEEDS; seed = next.getAndIncrement()) {
+                for (long seed = next.getAndIncrement(); seed < first + seeds; seed = next.getAndIncrement()) {
                     Optional<String> broken = simulation.run(seed);
                     if (broken.isPresent()) {
-                        next.set(first + SEEDS);
+                        next.set(first + seeds);
                         boolean expected = weakening != SimWeakening.NONE;
                         return Optional.of(new Failure(
                                 seed, expected ? broken.get() : String.join("\n", simulation.shrink(seed))));

@@ -87,6 +87,7 @@ final class SimBroker {
     Mirror mirror;
     private Broker broker;
     private SimFetcher fetcher;
+    private SimPush push;
     private Object copiesDoubt;
     private Object watermarks;
     /** Its share of a static field, see {@link #enter}. */
@@ -251,6 +252,7 @@ final class SimBroker {
         up = false;
         behind = false;
         fetcher = null;
+        hangUp();
         diskInDoubt |= powerLoss.isPresent();
         lostRecords |= call(() -> kafka.crash(powerLoss));
         mirror = null;
@@ -290,9 +292,39 @@ final class SimBroker {
         return call(() -> Futures.await(broker.calls().runOwn(call, new Caller("simulation", null))));
     }
 
+    /** Does as much as one fetch, which may take a window of pushes. */
     void follow() {
+        followOnce();
+        for (int i = 0; i < SimPush.WINDOW && push != null && !push.brought(); i++) {
+            followOnce();
+        }
+    }
+
+    void followOnce() {
         if (up && fetcher != null) {
             run(fetcher::fetch);
+        }
+    }
+
+    /** As in Kafka, the connection outlasts a new epoch of the same leader. */
+    SimPush pushFrom(SimBroker leader) {
+        if (push == null || !push.reaches(leader)) {
+            hangUp();
+            push = new SimPush(this, leader);
+        }
+        return push;
+    }
+
+    private void hangUp() {
+        if (push != null) {
+            push.close();
+        }
+        push = null;
+    }
+
+    void bePushedTo(RandomGenerator random) {
+        if (push != null) {
+            push.goOn(random);
         }
     }
 

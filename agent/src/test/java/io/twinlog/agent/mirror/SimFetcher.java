@@ -83,6 +83,10 @@ final class SimFetcher {
     }
 
     boolean wasServedAt(long logEnd) {
+        if (follower.cluster.world.pushed) {
+            var heard = leader.partition.getReplica(follower.id);
+            return heard.isDefined() && heard.get().stateSnapshot().logEndOffset() == logEnd;
+        }
         return wanted != null && wanted.fetchOffset == logEnd;
     }
 
@@ -92,7 +96,10 @@ final class SimFetcher {
             case "brokerEndPoint" -> source;
             case "isTruncationOnFetchSupported" -> true;
             case "buildFetch" -> request(((Map<TopicPartition, PartitionFetchState>) arguments[0]).get(PARTITION));
-            case "fetch" -> Map.of(PARTITION, read(leader, follower.id, FetchIsolation.LOG_END, wanted));
+            case "fetch" -> 
+                follower.cluster.world.pushed
+                        ? follower.pushFrom(leader).exchange(wanted)
+                        : Map.of(PARTITION, read(leader, follower.id, FetchIsolation.LOG_END, wanted));
             case "fetchEarliestOffset" -> new OffsetAndEpoch(leader.log().logStartOffset(), leaderEpoch);
             case "fetchLatestOffset" -> new OffsetAndEpoch(leader.log().logEndOffset(), leaderEpoch);
             case "fetchEpochEndOffsets" -> {

@@ -35,6 +35,8 @@ public final class SimSchedule implements BiFunction<Long, BitSet, List<String>>
     static final long UNCLEAN_OFF = 1_000_000_000;
     /** And from here on a synchronous link too, whose writer is never restored. */
     static final long SYNCHRONOUS = 2_000_000_000;
+    /** Added to any of those, leaders push to their followers. */
+    static final long PUSHED = 10_000_000_000L;
 
     private final List<SimKafka> kafkas = new ArrayList<>();
     /** Brokers that only {@link SimStep#RETURN} starts. */
@@ -133,7 +135,7 @@ public final class SimSchedule implements BiFunction<Long, BitSet, List<String>>
         story.add(step + " " + broker);
         switch (step) {
             case PRODUCE -> world.produce(random);
-            case FOLLOW -> broker.follow();
+            case FOLLOW -> broker.followOnce();
             case MIRROR -> world.mirror();
             case ROUND -> world.round();
             case CHORES -> {
@@ -189,6 +191,7 @@ public final class SimSchedule implements BiFunction<Long, BitSet, List<String>>
                 }
             }
         }
+        world.brokers().forEach(each -> each.bePushedTo(random));
         world.lossless.noteTold();
         if (tellsStory) {
             story.add(world.describe());

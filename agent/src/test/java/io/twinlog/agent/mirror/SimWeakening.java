@@ -58,6 +58,11 @@ enum SimWeakening {
     WATERMARK_IGNORES_THE_STANDBY("BOUND_WATERMARK"),
     FOLLOWER_SKIPS_UNTIL_THE_RAISE("MirrorHooks.highestCopiedEpoch"),
     SHRUNK_COPY_STAYS_LEVEL("IntactCopies.mayHaveShrunk"),
+    // These show only where leaders push.
+    DROPPED_PUSH_COUNTS_AS_TOLD("PushedLog.forgetTold"),
+    OVERTAKEN_PUSH_IS_TAKEN("PushWindow.isOvertaken"),
+    PUSH_IS_NOT_AWAITED("PushedLog.isUnderWay", "PushWindow.isOvertaken"),
+    REST_OF_A_FULL_PUSH_IS_NOT_OWED("PushedLog.owe"),
     // These take out no fix, but the waiver for one of Kafka's own faults.
     KEPT_TAIL_COUNTS("SimPromises.noteReturn"),
     KEPT_TAIL_COUNTS_WITHOUT_HOOKS("SimPromises.noteReturn", MirroringHooks.ALL),
