@@ -74,14 +74,17 @@ class PushIT {
         east = sandbox.east().brokers();
         List<Integer> replicas = east.stream().map(Node::id).toList();
         try (Admin admin = sandbox.security().superUser(sandbox.east())) {
-            var layout = IntStream.range(0, PARTITIONS).boxed().collect(Collectors.toMap(each -> each, each -> replicas));
+            var layout =
+                    IntStream.range(0, PARTITIONS).boxed().collect(Collectors.toMap(each -> each, each -> replicas));
             topicId = admin.createTopics(List.of(new NewTopic(TOPIC, layout)))
                     .topicId(TOPIC)
                     .get();
         }
         Brokers.awaitTopic(sandbox, EAST, TOPIC);
         Brokers.awaitTopic(sandbox, WEST, TOPIC);
-        await().atMost(LIMIT).until(() -> pushes(east.get(0)) && pushes(sandbox.west().brokers().get(0)));
+        await().atMost(LIMIT)
+                .until(() ->
+                        pushes(east.get(0)) && pushes(sandbox.west().brokers().get(0)));
     }
 
     @AfterAll
@@ -154,7 +157,8 @@ class PushIT {
     }
 
     private static void write(String acks, int bytes) throws Exception {
-        Map<String, Object> settings = new HashMap<>(sandbox.clientSettings(east.get(0).address(Node.DIRECT)));
+        Map<String, Object> settings =
+                new HashMap<>(sandbox.clientSettings(east.get(0).address(Node.DIRECT)));
         settings.putAll(Map.of("acks", acks, "enable.idempotence", false));
         try (var producer = new KafkaProducer<>(settings, new ByteArraySerializer(), new ByteArraySerializer())) {
             List<Future<?>> writes = new ArrayList<>();

@@ -70,7 +70,9 @@ public final class PushReceiver {
         }
         boolean goesOn = false;
         try {
-            if (receiver.size == wantedSize && builder.build() instanceof FetchRequest fetch && Pushes.continues(fetch)) {
+            if (receiver.size == wantedSize
+                    && builder.build() instanceof FetchRequest fetch
+                    && Pushes.continues(fetch)) {
                 ClientResponse push = receiver.next(fetch);
                 goesOn = ((FetchResponse) push.responseBody()).error() == Errors.NONE;
                 return push;

@@ -59,11 +59,7 @@ public final class PushSession {
     private record Leave(FetchParams follower, long dueNanos, Consumer<FetchResponse> answer) {}
 
     /** @param gapNanos the least time between two pushes */
-    public PushSession(
-            Loop loop,
-            Function<PushedLogs.Wakes, PushedLogs> logs,
-            LongSupplier gapNanos,
-            Meter meter) {
+    public PushSession(Loop loop, Function<PushedLogs.Wakes, PushedLogs> logs, LongSupplier gapNanos, Meter meter) {
         this.loop = loop;
         this.gapNanos = gapNanos;
         this.meter = meter;
@@ -144,7 +140,9 @@ public final class PushSession {
     private void push(long now) {
         var parts = logs.push(
                 held.getLast().follower(),
-                pushed == 0 ? PushedLogs.Parts.ALL : marksDue ? PushedLogs.Parts.NEWS_AND_MARKS : PushedLogs.Parts.NEWS);
+                pushed == 0
+                        ? PushedLogs.Parts.ALL
+                        : marksDue ? PushedLogs.Parts.NEWS_AND_MARKS : PushedLogs.Parts.NEWS);
         meter.count(held.getLast().follower().replicaId, parts);
         FetchResponse push = FetchResponse.of(Errors.NONE, 0, ID, parts, List.of());
         StreamField.HEARD.put(push.data(), heard);

@@ -34,7 +34,8 @@ public final class PushWindow {
 
     /** What to send for one of the fetcher's requests. The window opens only while there is something to push. */
     public List<FetchRequestData> requests(FetchRequestData asked) {
-        boolean changes = !asked.topics().isEmpty() || !asked.forgottenTopicsData().isEmpty();
+        boolean changes =
+                !asked.topics().isEmpty() || !asked.forgottenTopicsData().isEmpty();
         asked.topics().forEach(topic -> topic.partitions().forEach(each -> tell(topic.topicId(), each.partition())));
         asked.forgottenTopicsData().forEach(topic -> topic.partitions().forEach(index -> tell(topic.topicId(), index)));
         long wanted = idle ? (changes || underWay() == 0 ? 1 : 0) : size - underWay();

@@ -33,7 +33,8 @@ final class PushedLog {
     private volatile long toldStart = -1;
 
     /** @param end another object after any append, truncation or roll */
-    private record Seen(Partition partition, int leaderEpoch, @Nullable Object end) {
+    private record Seen(
+            Partition partition, int leaderEpoch, @Nullable Object end) {
         static Seen of(Partition partition) {
             return new Seen(partition, partition.getLeaderEpoch(), endOf(partition));
         }

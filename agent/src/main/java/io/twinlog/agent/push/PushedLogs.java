@@ -80,8 +80,9 @@ public final class PushedLogs {
     public void hear(FetchParams follower, FetchRequestData request, long takenPushes, boolean all) {
         Set<PushedLog> heard = new LinkedHashSet<>();
         for (var topic : request.forgottenTopicsData()) {
-            topic.partitions().forEach(index -> Optional.ofNullable(logs.remove(id(topic.topicId(), index)))
-                    .ifPresent(PushedLog::close));
+            topic.partitions()
+                    .forEach(index -> Optional.ofNullable(logs.remove(id(topic.topicId(), index)))
+                            .ifPresent(PushedLog::close));
         }
         for (var topic : request.topics()) {
             topic.partitions().forEach(position -> heard.add(move(topic.topicId(), position)));

@@ -75,7 +75,9 @@ public final class Pushes implements Component {
             settings = file.get();
         } catch (Refusal unreadable) {
             if (on) {
-                LOG.warn("Followers fetch again, since the settings for pushing are unclear: {}", unreadable.getMessage());
+                LOG.warn(
+                        "Followers fetch again, since the settings for pushing are unclear: {}",
+                        unreadable.getMessage());
             }
             settings = PushSettings.OFF;
         }
@@ -163,7 +165,8 @@ public final class Pushes implements Component {
         String fetcher = fetch.replicaId() + " " + Clients.id(request.context());
         ServedFollower old = byConnection.get(connection);
         end(other -> other == old || other.fetcher.equals(fetcher));
-        ServedFollower follower = new ServedFollower(broker, fetcher, broker.requests().apis().replicationQuota(fetch), this::gapNanos, this::fail);
+        ServedFollower follower = new ServedFollower(
+                broker, fetcher, broker.requests().apis().replicationQuota(fetch), this::gapNanos, this::fail);
         byConnection.put(connection, follower);
         return follower;
     }

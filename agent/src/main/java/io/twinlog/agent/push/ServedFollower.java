@@ -45,7 +45,8 @@ final class ServedFollower implements Loop {
     private volatile long heardNanos = System.nanoTime();
     private volatile @Nullable Thread running;
 
-    ServedFollower(Broker broker, String fetcher, ReplicaQuota quota, LongSupplier gapNanos, Consumer<Throwable> onFailure) {
+    ServedFollower(
+            Broker broker, String fetcher, ReplicaQuota quota, LongSupplier gapNanos, Consumer<Throwable> onFailure) {
         this.broker = broker;
         this.fetcher = fetcher;
         this.quota = quota;

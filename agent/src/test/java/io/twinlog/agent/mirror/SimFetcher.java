@@ -96,7 +96,7 @@ final class SimFetcher {
             case "brokerEndPoint" -> source;
             case "isTruncationOnFetchSupported" -> true;
             case "buildFetch" -> request(((Map<TopicPartition, PartitionFetchState>) arguments[0]).get(PARTITION));
-            case "fetch" -> 
+            case "fetch" ->
                 follower.cluster.world.pushed
                         ? follower.pushFrom(leader).exchange(wanted)
                         : Map.of(PARTITION, read(leader, follower.id, FetchIsolation.LOG_END, wanted));

@@ -77,7 +77,8 @@ final class SimPush implements Loop {
                 Integer.MAX_VALUE,
                 wanted.currentLeaderEpoch,
                 wanted.lastFetchedEpoch);
-        var moved = asked.equals(told) ? Map.<TopicPartition, FetchRequest.PartitionData>of() : Map.of(PARTITION, asked);
+        var moved =
+                asked.equals(told) ? Map.<TopicPartition, FetchRequest.PartitionData>of() : Map.of(PARTITION, asked);
         told = asked;
         FetchRequestData request = FetchRequest.Builder.forReplica((short) 17, follower.id, -1, 500, 1, moved)
                 .build()

@@ -39,8 +39,9 @@ class PushWindowTest {
         List<FetchRequestData> requests = window.requests(moves(0));
 
         assertThat(requests).extracting(request -> request.topics().size()).containsExactly(1, 0, 0);
-        assertThat(requests).allSatisfy(request -> assertThat(StreamField.TAKEN.get(request))
-                .hasValue(2));
+        assertThat(requests)
+                .allSatisfy(
+                        request -> assertThat(StreamField.TAKEN.get(request)).hasValue(2));
     }
 
     @Test
@@ -63,9 +64,8 @@ class PushWindowTest {
         take(2, 0);
         window.requests(moves(0));
         take(5, 0);
-        window.requests(moves(0)
-                .setForgottenTopicsData(List.of(
-                        new FetchRequestData.ForgottenTopic().setTopicId(TOPIC).setPartitions(List.of(1)))));
+        window.requests(moves(0).setForgottenTopicsData(List.of(
+                new FetchRequestData.ForgottenTopic().setTopicId(TOPIC).setPartitions(List.of(1)))));
 
         assertThat(take(5, 1)).isEmpty();
     }

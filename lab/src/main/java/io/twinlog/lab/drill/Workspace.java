@@ -5,6 +5,7 @@ import io.twinlog.core.store.Json;
 import io.twinlog.lab.drill.check.Verdict;
 import io.twinlog.lab.drill.load.Shard;
 import io.twinlog.lab.drill.plan.Profile;
+import io.twinlog.lab.drill.record.Clock;
 import io.twinlog.lab.drill.record.Timeline;
 import io.twinlog.lab.drill.sample.Machine;
 import io.twinlog.lab.drill.table.TimeTable;
@@ -13,6 +14,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 
 /** The folder that holds a drill's evidence. Folders from several machines merge by copying. */
 record Workspace(Path dir) {
@@ -73,7 +76,23 @@ record Workspace(Path dir) {
                 done.flips(),
                 done.rejoins(),
                 done.faults(),
-                done.problems());
+                done.problems(),
+                periods());
+    }
+
+    /** The operator's own, each on a line with its Unix time and its name. */
+    private Map<Long, String> periods() {
+        Path file = dir.resolve("periods.txt");
+        try {
+            return Files.exists(file)
+                    ? Files.readAllLines(file).stream()
+                            .map(line -> line.split(" ", 2))
+                            .collect(Collectors.toMap(
+                                    words -> Long.parseLong(words[0]) * Clock.SECOND_US, words -> words[1]))
+                    : Map.of();
+        } catch (IOException | RuntimeException e) {
+            throw new Refusal(file + " cannot be read (" + e + "); give each line a Unix time of its own, and a name.");
+        }
     }
 
     void save(Path file, String text) {

@@ -4,6 +4,7 @@ import io.twinlog.lab.drill.plan.Site;
 import io.twinlog.lab.drill.plan.Step;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -13,9 +14,30 @@ import org.jspecify.annotations.Nullable;
  * @param startUs when the load was running at its rate
  * @param endUs when the last step was over; what was acknowledged by then must be read by the end
  * @param problems steps that did not get done
+ * @param periods by when they began, further periods to time apart. Unlike a fault, one excuses nothing
  */
 public record Timeline(
-        long startUs, long endUs, List<Flip> flips, List<Rejoin> rejoins, List<Fault> faults, List<String> problems) {
+        long startUs,
+        long endUs,
+        List<Flip> flips,
+        List<Rejoin> rejoins,
+        List<Fault> faults,
+        List<String> problems,
+        Map<Long, String> periods) {
+    public Timeline {
+        // An earlier release's timeline lacks them.
+        periods = Objects.requireNonNullElse(periods, Map.of());
+    }
+
+    public Timeline(
+            long startUs,
+            long endUs,
+            List<Flip> flips,
+            List<Rejoin> rejoins,
+            List<Fault> faults,
+            List<String> problems) {
+        this(startUs, endUs, flips, rejoins, faults, problems, Map.of());
+    }
 
     /**
      * One change of writer.
