@@ -38,9 +38,9 @@ It failed once more, on a faster machine that kept no logs: `check` never named 
 
 | Staged | Runs | Both logs named |
 |---|---|---|
-| The case, with the kill 0 to 3 s late | 17 | In all |
+| The case, with the kill 0 to 3 s late | 16 | In all |
 | A kill 0 to 250 ms into the promotion, or at the opening, with own logs and shadows whole, torn or empty | 12 | In all |
-| A kill before the news, which then arrives before the broker has registered, or after it leads | 5 | In all |
+| A kill before the news, which then arrives before the broker has registered, or after it leads | 6 | In all |
 
 The case's line to the new writer has no delay, so its second kill fell anywhere from before the news to the end of the promotion. By reading, one order leaves a log rightly unnamed: its coordinator had settled before the kill,
 the loss spared that, and the broker registered during the promotion but led only after the opening. Such a log is not doubted and needs no shadow.
