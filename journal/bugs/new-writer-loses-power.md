@@ -34,14 +34,5 @@ Release 0.5.0 had these rules only for synchronous links. An asynchronous one no
 It failed once, when the kill came before the standby had heard of the handover, and the random loss spared the offsets' shadow. Only the transactions' log was named, which was right.
 Its second part now tears both shadows. That order of events was then forced once with a round trip of 900 ms, and passed.
 
-It failed once more, on a faster machine that kept no logs: `check` never named both logs. **That was not reproduced, so its cause is a guess.** What was tried, all on a busy machine:
-
-| Staged | Runs | Both logs named |
-|---|---|---|
-| The case, with the kill 0 to 3 s late | 16 | In all |
-| A kill 0 to 250 ms into the promotion, or at the opening, with own logs and shadows whole, torn or empty | 12 | In all |
-| A kill before the news, which then arrives before the broker has registered, or after it leads | 6 | In all |
-
-The case's line to the new writer has no delay, so its second kill fell anywhere from before the news to the end of the promotion. By reading, one order leaves a log rightly unnamed: its coordinator had settled before the kill,
-the loss spared that, and the broker registered during the promotion but led only after the opening. Such a log is not doubted and needs no shadow.
-The case now keeps the news from the new writer in both directions, checks that, and passes with a kill that is 1.5 s late. The moments inside a promotion are left to the asynchronous case and the drills. A failure now prints what `check` said.
+It failed once more, for [another bug](emptied-log-never-settles.md). While looking for that, the second kill was forced to come before the news: the line hides it in both directions, and the case checks that.
+Its line has no delay, so the kill had fallen anywhere up to the end of the promotion. Those moments are left to the asynchronous case and the drills.

@@ -4,11 +4,12 @@ If the operator chooses the new writer instead, that must go on."""
 
 import os
 import signal
+from pathlib import Path
 
 from lib import committed, main, need, pair
 from logs import commit
 from misspelling import before, before_west
-from nodes import SPARE, Log, begin, pids
+from nodes import SPARE, Log, begin, nodes, pids
 from restores import ONE_EACH, await_problem, tear_shadows
 from synchronous import await_zero_loss, make_synchronous
 from wire import Wire
@@ -38,6 +39,9 @@ def lose_power(p, line, back, cluster, phase):
     if phase == "REJOINING":
         need("phase=PROMOTING" not in own_log.file.read(), "inconclusive: the new writer heard of the handover")
         tear_shadows(p)
+        # Its rejoin set its own transactional IDs aside, and noted how long that log then was.
+        for segment in Path(nodes(p, "west")[0]["log_dir"]).glob("__transaction_state-0/*.log"):
+            os.truncate(segment, 0)
     line.hidden = back.untold = frozenset()
     p.act("start", "west")
     await_problem(p.west, "writer-short", *LOGS)

@@ -28,8 +28,8 @@ final class RetiredLogs {
         UnifiedLog log = log(broker, shard.index)
                 .orElseThrow(() -> new NoAnswer("transaction coordinator " + shard.index + " has moved"));
         long end = log.highWatermark();
-        // An empty log has nothing to lose.
-        if (end > 0) {
+        // An empty log has nothing to lose, but a note of what it has lost already would stand for ever.
+        if (end > 0 || isLost(broker, link, shard.index)) {
             int epoch = log.leaderEpochCache().epochForOffset(end - 1).orElse(-1);
             Handover.store(
                     broker, link, KEY_PREFIX + shard.index, new End(link.state().localBand(), epoch, end));
