@@ -4,6 +4,7 @@ import java.io.IOException;
 import kafka.cluster.Partition;
 import net.bytebuddy.asm.Advice;
 import org.apache.kafka.common.TopicIdPartition;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.requests.ProduceResponse.PartitionResponse;
@@ -50,6 +51,13 @@ final class ReceiptAdvice {
                 @Advice.Argument(0) int follower,
                 @Advice.Return(readOnly = false) boolean eligible) {
             eligible = eligible && !IsrGate.bypasses(partition, follower);
+        }
+    }
+
+    static final class Throttle {
+        @Advice.OnMethodExit
+        static void exit(@Advice.Argument(2) TopicPartition name, @Advice.Return(readOnly = false) boolean throttled) {
+            throttled = throttled && !AwaitedFollowers.include(name);
         }
     }
 
