@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -84,7 +85,7 @@ final class TimedOutStarts {
             return CompletableFuture.completedFuture(Done.DONE);
         }
         underWay.put(request, asked);
-        return nextRound.get();
+        return Objects.requireNonNull(nextRound.get());
     }
 
     void ended(Request request) {
