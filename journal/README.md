@@ -14,7 +14,7 @@ These are the entries to read first. Each links to its neighbours.
 | Mirroring | [aligning-logs](aligning-logs.md), [epoch-bands](epoch-bands.md), [the-writer-paces](the-writer-paces.md), [backlogs](backlogs.md), [compaction-after-an-outage](compaction-after-an-outage.md) |
 | Synchronous links | [bounded-watermark](bounded-watermark.md), [protection-states](protection-states.md), [holding-coordinators](holding-coordinators.md), [lossless-promotion](lossless-promotion.md), [slow-or-lost](slow-or-lost.md), [only-a-lost-standby-degrades](only-a-lost-standby-degrades.md), [level-by-ends](level-by-ends.md), [returning-at-full-size](returning-at-full-size.md), [pushing-back](pushing-back.md), [only-a-named-cause-degrades](only-a-named-cause-degrades.md) |
 | Transactions | [recovery-point](recovery-point.md), [points-without-a-hold](points-without-a-hold.md), [crossing-transactions](crossing-transactions.md), [aborting-after-a-failover](aborting-after-a-failover.md), [kept-transactions](kept-transactions.md) |
-| Groups and clients | [shadow-topics](shadow-topics.md), [group-clamps](group-clamps.md), [dismissing-members](dismissing-members.md), [moving-clients](moving-clients.md), [assumptions-about-clients](assumptions-about-clients.md) |
+| Groups and clients | [shadow-topics](shadow-topics.md), [group-clamps](group-clamps.md), [dismissing-members](dismissing-members.md), [moving-clients](moving-clients.md), [assumptions-about-clients](assumptions-about-clients.md), [calling-clients-out-of-a-silent-region](calling-clients-out-of-a-silent-region.md) |
 | Topics and permissions | [topics-enter-and-leave](topics-enter-and-leave.md), [deleted-topics](deleted-topics.md), [permissions](permissions.md), [link-guards](link-guards.md) |
 | Lost data | [last-replica](last-replica.md), [durable-cuts](durable-cuts.md), [regions-that-forget](regions-that-forget.md), [restored-writers](restored-writers.md), [complete-only-on-proof](complete-only-on-proof.md), [quarantine-replay](quarantine-replay.md) |
 | Further features | [rehearsals](rehearsals.md), [migration](migration.md), [links-in-a-file](links-in-a-file.md), [metrics-and-webhook](metrics-and-webhook.md), [finding-the-slow-machine](finding-the-slow-machine.md) |

@@ -37,6 +37,13 @@ public final class NodeSettings {
     private static final Duration DEFAULT_KEPT = Duration.ofDays(7);
     private static final int DEFAULT_INTERVAL_MS = 20;
     private static final int LONGEST_INTERVAL_MS = 250;
+    private static final String HOLD = "silent.region.hold.ms";
+    /**
+     * Off. With 5000, default Java 4.4 clients leave a silent region in seconds, not minutes. But their close() takes that much
+     * longer, and it has had no independent attack and no run on separate machines. Turn it on after those. See
+     * journal/calling-clients-out-of-a-silent-region.md.
+     */
+    private static final int DEFAULT_HOLD_MS = 0;
 
     private final @Nullable Path file;
     private final Duration mirrorInterval;
@@ -67,6 +74,7 @@ public final class NodeSettings {
         NodeSettings settings = new NodeSettings(file == null || file.isBlank() ? null : Path.of(file));
         settings.checkNames();
         LOGINS.forEach(settings::checkProtocol);
+        settings.readHold();
         settings.checkWebhook();
         settings.deletedTopicsRetention();
         settings.readBypass();
@@ -92,6 +100,7 @@ public final class NodeSettings {
                                         PushSettings.WINDOW,
                                         PushSettings.RATE,
                                         FORMER_WITNESSES,
+                                        HOLD,
                                         "source." + SettingRule.EVERYONE_ALLOWED)))
                 .sorted()
                 .toList();
@@ -147,6 +156,25 @@ public final class NodeSettings {
      */
     public boolean sharesListeners() {
         return Boolean.parseBoolean(under("").get(SHARING));
+    }
+
+    /** For how long the standby keeps the sockets of a client that sends nothing. Zero, also in doubt, if it keeps none. */
+    public Duration silentRegionHold() {
+        try {
+            return readHold();
+        } catch (Refusal unreadable) {
+            return Duration.ZERO;
+        }
+    }
+
+    private Duration readHold() {
+        String ms = under("").getOrDefault(HOLD, String.valueOf(DEFAULT_HOLD_MS));
+        long value = ms.matches("[0-9]{1,5}") ? Long.parseLong(ms) : -1;
+        if (value != 0 && (value < 3_000 || value > 60_000)) {
+            throw new Refusal("The settings file %s has '%s' for %s; give 0, or a whole number from 3000 to 60000."
+                    .formatted(file, ms, HOLD));
+        }
+        return Duration.ofMillis(value);
     }
 
     /** The URLs of witnesses that were replaced, whatever this cluster's disks say. */

@@ -28,6 +28,19 @@ class NodeSettingsTest {
     }
 
     @Test
+    void aWrongHoldStopsTheStartAndLaterTurnsTheCallingOff(@TempDir Path folder) throws IOException {
+        Path file = Files.writeString(folder.resolve("twinlog.properties"), "silent.region.hold.ms=5000");
+        NodeSettings running = NodeSettings.of(file.toString());
+        assertThat(running.silentRegionHold()).hasSeconds(5);
+
+        for (String wrong : List.of("", "on", "-1", "2999", "60001")) {
+            Files.writeString(file, "silent.region.hold.ms=" + wrong);
+            assertThatThrownBy(() -> NodeSettings.of(file.toString())).hasMessageContaining("from 3000 to 60000");
+            assertThat(running.silentRegionHold()).isZero();
+        }
+    }
+
+    @Test
     void theLinkOfTheStartIsExpectedUntilTheOneThatTheFileNamesIsDeleted(@TempDir Path folder) throws IOException {
         UUID first = new UUID(0, 1);
         UUID second = new UUID(0, 2);

@@ -81,6 +81,15 @@ public final class Pipelining {
         });
     }
 
+    /** From any thread, for any request that a connection has carried. The task must not block. */
+    public static void ifClosed(RequestChannel channel, Request request, Runnable task) {
+        onNetworkThread(channel, request, processor -> {
+            if (processor.selector().channel(request.context().connectionId) == null) {
+                task.run();
+            }
+        });
+    }
+
     private static void onNetworkThread(RequestChannel channel, Request request, Consumer<Processor> errand) {
         if (Private.get(PROCESSORS, channel, Map.class).get(request.processor()) instanceof Processor processor) {
             ERRANDS.computeIfAbsent(processor, first -> new ConcurrentLinkedQueue<>())

@@ -15,11 +15,11 @@ final class RequestWays {
 
             // Every request.
             Way.of(ApiKeys.values())
-                    .before("ClosedCluster", "UnconfirmedLogins", "Following", "ForeignNames")
+                    .before("ClosedCluster", "UnconfirmedLogins", "Bells", "Following", "ForeignNames")
                     .after("SharedAnswers"),
 
             // Records, and where to find them.
-            Way.of(ApiKeys.PRODUCE).before("WritePath").gate("WritePath").after("WritePath"),
+            Way.of(ApiKeys.PRODUCE).before("WritePath").gate("WritePath").after("WritePath", "Bells"),
             Way.of(ApiKeys.FETCH)
                     .before(
                             "Pushes",
@@ -43,7 +43,7 @@ final class RequestWays {
                     .before("OldPositions", "LateStarts")
                     .after("UncutPartitions", "StandbyReaders", "ClosedReads", "OldBuffers"),
             Way.of(ApiKeys.DESCRIBE_PRODUCERS).gate("ProducerDescriptions"),
-            Way.of(ApiKeys.METADATA).gate("ReadGate").after("Following", "LateAnswers", "Scope", "Groups"),
+            Way.of(ApiKeys.METADATA).gate("ReadGate").after("Following", "LateAnswers", "Scope", "Groups", "Bells"),
 
             // Groups.
             Way.of(

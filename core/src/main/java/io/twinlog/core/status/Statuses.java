@@ -73,6 +73,7 @@ public final class Statuses {
             problems.add(slowPeer(writerSide));
         }
         FirstCopy.problem(found.figures()).ifPresent(problems::add);
+        UncalledClients.problem(found.figures()).ifPresent(problems::add);
         // While the other cluster is silent every sync fails, and the protocol has said why.
         if (peerState != null) {
             found.syncs().stream()

@@ -4,6 +4,7 @@ import io.twinlog.client.KafkaConnection;
 import io.twinlog.lab.sandbox.Await;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -28,15 +29,12 @@ record Stored(String topic, int partition, long offset, String value) {
     }
 
     private static List<Stored> readAll(String bootstrapServers, String topic, String clientId) {
-        Map<String, Object> settings = Map.of(
-                "client.id",
-                clientId,
-                "bootstrap.servers",
-                bootstrapServers,
-                "isolation.level",
-                "read_committed",
-                "max.poll.records",
-                100_000);
+        return readAll(Map.of("client.id", clientId, "bootstrap.servers", bootstrapServers), topic);
+    }
+
+    static List<Stored> readAll(Map<String, Object> connection, String topic) {
+        Map<String, Object> settings = new HashMap<>(connection);
+        settings.putAll(Map.of("isolation.level", "read_committed", "max.poll.records", 100_000));
         try (var consumer = new KafkaConsumer<>(settings, new StringDeserializer(), new StringDeserializer())) {
             List<TopicPartition> partitions = consumer.partitionsFor(topic).stream()
                     .map(info -> new TopicPartition(topic, info.partition()))

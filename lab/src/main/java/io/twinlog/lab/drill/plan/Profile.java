@@ -125,9 +125,11 @@ public record Profile(
         return retentionS > 0;
     }
 
-    /** Clients keep their default settings unless a region goes silent, which needs short timeouts. */
+    /** Clients keep their default settings unless a region goes silent, and the standby does not call them out of it. */
     public boolean tunedClients() {
-        return shortTimeouts || steps.contains(Step.FAILOVER_SILENT);
+        boolean called =
+                !agentSettings.getOrDefault("silent.region.hold.ms", "0").equals("0");
+        return shortTimeouts || (steps.contains(Step.FAILOVER_SILENT) && !called);
     }
 
     private static void require(boolean condition, String rule) {

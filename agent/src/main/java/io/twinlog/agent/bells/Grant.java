@@ -1,0 +1,34 @@
+package io.twinlog.agent.bells;
+
+import io.twinlog.agent.bells.ReportClients.Wanted;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.apache.kafka.common.Node;
+import org.jspecify.annotations.Nullable;
+
+/** A keeper's leave to lure a client once. */
+final class Grant {
+    final Wanted wanted;
+    final Node keeper;
+    private final AtomicBoolean mayDisturb;
+    private final AtomicBoolean mayLure;
+
+    /** @param before the last one for this client, which may be for the same attempt */
+    Grant(Wanted wanted, Node keeper, @Nullable Grant before) {
+        this.wanted = wanted;
+        this.keeper = keeper;
+        mayDisturb = new AtomicBoolean(wanted.yours());
+        mayLure = before != null && before.wanted.attempt() == wanted.attempt()
+                ? before.mayLure
+                : new AtomicBoolean(true);
+    }
+
+    /** True once, if a write or a fetch may be refused for it. */
+    boolean disturbs() {
+        return mayDisturb.getAndSet(false);
+    }
+
+    /** True once, for an answer to a request for metadata. */
+    boolean lures() {
+        return mayLure.getAndSet(false);
+    }
+}

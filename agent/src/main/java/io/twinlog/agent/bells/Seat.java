@@ -1,0 +1,160 @@
+package io.twinlog.agent.bells;
+
+import io.twinlog.agent.bells.ReportClients.Kind;
+import io.twinlog.agent.bells.ReportClients.Seen;
+import io.twinlog.agent.bells.ReportClients.Wanted;
+import io.twinlog.agent.bells.ReportClients.Who;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** What a keeper knows of one client: whether it is at work, which sockets it has here, and when it may next be lured. */
+final class Seat {
+    /** Fewer in the time that a quiet client is held, and it would be let go again and again. */
+    private static final int BUSY_REQUESTS = 3;
+
+    private static final int QUICK_ATTEMPTS = 10;
+    private static final long QUICK_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
+    private static final long LONGEST_PAUSE_NANOS = TimeUnit.MINUTES.toNanos(30);
+    /** A client that has kept its sockets for this long was not to blame for losing them. */
+    private static final long SETTLED_NANOS = TimeUnit.MINUTES.toNanos(5);
+
+    final Who who;
+    final long seatedNanos;
+    /** The node ID of its bell or knocker; 0 until it is first lured. */
+    int id;
+
+    int coordinator = -1;
+    long reportedNanos;
+    /** Its name on its sockets here, which differs from the writer's if an address is translated on the way. */
+    long localName;
+
+    /** A producer's bell, or a consumer's knocker. */
+    @Nullable
+    HeldSocket bell;
+
+    @Nullable
+    HeldSocket backDoor;
+
+    /** The connection of a consumer's door. */
+    @Nullable
+    String door;
+
+    private boolean busy;
+    private long windowNanos;
+    private int windowCorrelation;
+    private int highestCorrelation;
+    private int attempt;
+    private int failures;
+    private long dueNanos;
+    private long lackedNanos;
+
+    Seat(Seen first, long now) {
+        who = first.who();
+        localName = who.name();
+        seatedNanos = now;
+        windowNanos = now;
+        windowCorrelation = first.correlation();
+        dueNanos = now;
+        lackedNanos = now;
+    }
+
+    void reported(Seen seen, long quietNanos, long now) {
+        reportedNanos = now;
+        coordinator = seen.coordinator();
+        highestCorrelation = Math.max(highestCorrelation, seen.correlation());
+        long span = now - windowNanos;
+        if (span >= quietNanos) {
+            busy = highestCorrelation - windowCorrelation >= BUSY_REQUESTS * span / quietNanos;
+            windowNanos = now;
+            windowCorrelation = highestCorrelation;
+            highestCorrelation = 0;
+        }
+        if (!isComplete()) {
+            lackedNanos = now;
+        } else if (now - lackedNanos > SETTLED_NANOS) {
+            failures = 0;
+            dueNanos = now;
+        }
+    }
+
+    boolean isConsumer() {
+        return who.kind() == Kind.CONSUMER;
+    }
+
+    boolean isComplete() {
+        return bell != null && !lacksDoor() && !lacksBackDoor();
+    }
+
+    private boolean lacksDoor() {
+        return isConsumer() && door == null;
+    }
+
+    /** Only the answer to a write can name a negative ID as a leader. */
+    private boolean lacksBackDoor() {
+        return who.kind() == Kind.IDEMPOTENT && backDoor == null;
+    }
+
+    boolean isWanted() {
+        return busy && who.kind() != Kind.UNTESTED && !isComplete();
+    }
+
+    /** Starts an attempt, if one is due. They grow rare, since each costs the client a moment. */
+    boolean attempts(long now) {
+        if (now - dueNanos < 0) {
+            return false;
+        }
+        attempt++;
+        failures++;
+        int doublings = Math.min(20, Math.max(0, failures - QUICK_ATTEMPTS));
+        dueNanos = now + Math.min(LONGEST_PAUSE_NANOS, QUICK_PAUSE_NANOS << doublings);
+        return true;
+    }
+
+    Wanted wanted(int backDoorId, boolean yours) {
+        List<Integer> nodes = new ArrayList<>();
+        if (bell == null) {
+            nodes.add(id);
+        }
+        if (lacksDoor() || lacksBackDoor()) {
+            nodes.add(isConsumer() ? Wanted.DOOR : backDoorId);
+        }
+        return new Wanted(who, nodes, attempt, yours);
+    }
+
+    /**
+     * How many requests before a greeting without a node ID this client was last heard of; negative if that cannot be its
+     * back door. A new client of the same name bootstraps with such a greeting too, but counts from 0.
+     */
+    int distanceToBackDoor(Greeting greeting) {
+        if (id == 0 || !lacksBackDoor() || !isWanted()) {
+            return -1;
+        }
+        int known = Math.max(windowCorrelation, bell == null ? 0 : bell.last().correlation() - BUSY_REQUESTS);
+        return greeting.correlation() - Math.max(known, 2 * BUSY_REQUESTS) - 1;
+    }
+
+    List<HeldSocket> held() {
+        return Stream.of(bell, backDoor).filter(Objects::nonNull).toList();
+    }
+
+    void drop(HeldSocket socket) {
+        socket.last().hangUp();
+        if (socket == bell) {
+            bell = null;
+        } else {
+            backDoor = null;
+        }
+    }
+
+    /** It is lured again only once it has shown anew that it is at work. */
+    void letGo(long now) {
+        held().forEach(this::drop);
+        busy = false;
+        windowNanos = now;
+        windowCorrelation = Math.max(windowCorrelation, highestCorrelation);
+    }
+}

@@ -1,0 +1,331 @@
+package io.twinlog.agent.bells;
+
+import io.twinlog.agent.bells.ReportClients.Kind;
+import io.twinlog.agent.bells.ReportClients.Seen;
+import io.twinlog.agent.bells.ReportClients.Wanted;
+import io.twinlog.agent.bells.ReportClients.Who;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.ObjIntConsumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The clients of one listener whose sockets this broker keeps. It has no thread and no clock.
+ *
+ * <p>A held greeting is a request in flight, and Java's {@code close()} waits for those without a limit. So a client is let
+ * go once it has sent nothing else for a while, although its writer was alive.
+ */
+final class Seats {
+    /** Each greeting is answered once in so many turns. */
+    static final int TURNS = 20;
+
+    static final int MAX_SEATS = 50_000;
+    /** Far from real IDs, and below the aliases of {@code follow.BrokerLists}. */
+    private static final int FIRST_ID = 900_000_000;
+
+    private static final int IDS = 99_000_000;
+    /** A bell, a back door and, if a consumer has the same name, a knocker. */
+    private static final int MOST_SOCKETS = 3;
+    /** A classic consumer repeats its greeting only when it polls or sends a heartbeat. */
+    private static final long GONE_NANOS = TimeUnit.SECONDS.toNanos(10);
+    /** Bounds the wait of a client whose sockets elsewhere make it look active. */
+    private static final long UNREPORTED_NANOS = TimeUnit.SECONDS.toNanos(60);
+    /** By then a default client goes back to its bootstrap servers by itself. */
+    private static final long LONGEST_SILENCE_NANOS = TimeUnit.MINUTES.toNanos(5);
+    /** A client that has just started is not yet counted as left out. */
+    private static final long NEW_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+    private static final long BACK_DOOR_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+    /** A rung bell is closed only when its client has had time to read the answer. */
+    private static final long CALL_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+    private final RandomGenerator random;
+    private final ObjIntConsumer<Greeting> backDoorOpened;
+    private final Map<Who, Seat> seats = new HashMap<>();
+    private final Map<Integer, Seat> byId = new HashMap<>();
+    private final Map<Long, Set<Seat>> byName = new HashMap<>();
+    private final Map<String, Seat> backDoors = new HashMap<>();
+    private long quietNanos;
+    private long reportNanos;
+    private long aliveNanos;
+    private @Nullable Long calledNanos;
+
+    record Counts(long callable, long uncallable) {}
+
+    /** @param backDoorOpened hears of each greeting that is let through at a call, and of its producer's old coordinator */
+    Seats(RandomGenerator random, ObjIntConsumer<Greeting> backDoorOpened, long now) {
+        this.random = random;
+        this.backDoorOpened = backDoorOpened;
+        reportNanos = now;
+        aliveNanos = now;
+    }
+
+    static boolean isLure(int node) {
+        return node >= FIRST_ID && node < FIRST_ID + IDS;
+    }
+
+    /** An ID under which a broker of this cluster is listed, when the other has its own. */
+    static boolean isAlias(int node) {
+        return node >= FIRST_ID + IDS;
+    }
+
+    /**
+     * @param quiet for how long a client that sends nothing is held
+     * @param room how many clients may have sockets here
+     */
+    synchronized List<Wanted> report(List<Seen> clients, Duration quiet, int room, int backDoorId, long now) {
+        quietNanos = quiet.toNanos();
+        reportNanos = now;
+        aliveNanos = now;
+        if (calledNanos != null) {
+            return List.of();
+        }
+        Set<Seat> granted = new HashSet<>();
+        for (Seen seen : clients) {
+            Seat seat = seats.size() < MAX_SEATS
+                    ? seats.computeIfAbsent(seen.who(), who -> new Seat(seen, now))
+                    : seats.get(seen.who());
+            if (seat != null) {
+                seat.reported(seen, quietNanos, now);
+                if (seat.isWanted() && admit(seat, room) && seat.attempts(now)) {
+                    granted.add(seat);
+                }
+            }
+        }
+        // Any broker may get the request for metadata by which the others are lured.
+        return byId.values().stream()
+                .filter(seat -> granted.contains(seat) || (seat.isWanted() && seat.who.kind() != Kind.IDEMPOTENT))
+                .map(seat -> seat.wanted(backDoorId, granted.contains(seat)))
+                .toList();
+    }
+
+    private boolean admit(Seat seat, int room) {
+        while (seat.id == 0 && byId.size() < room) {
+            int id = FIRST_ID + random.nextInt(IDS);
+            if (byId.putIfAbsent(id, seat) == null) {
+                seat.id = id;
+                byName.computeIfAbsent(seat.localName, name -> new HashSet<>()).add(seat);
+            }
+        }
+        return seat.id != 0;
+    }
+
+    /** The consumer of this name that lacks its knocker, for a request at its door. */
+    synchronized @Nullable Wanted wantedAtDoor(long name) {
+        return named(name).stream()
+                .filter(seat -> calledNanos == null && seat.isConsumer() && seat.isWanted() && seat.door != null)
+                .map(seat -> seat.wanted(0, false))
+                .findAny()
+                .orElse(null);
+    }
+
+    /** Returns whether a consumer of this name was to open such a connection. */
+    synchronized boolean takesAsDoor(long name, String connection) {
+        for (Seat seat : named(name)) {
+            if (seat.isConsumer() && seat.door == null) {
+                seat.door = connection;
+                return true;
+            }
+        }
+        return false;
+    }
+
+    synchronized List<String> doors() {
+        return byId.values().stream()
+                .map(seat -> seat.door)
+                .filter(door -> door != null)
+                .toList();
+    }
+
+    synchronized void doorClosed(long name, String connection) {
+        named(name).stream().filter(seat -> connection.equals(seat.door)).forEach(seat -> seat.door = null);
+    }
+
+    private Set<Seat> named(long name) {
+        return byName.getOrDefault(name, Set.of());
+    }
+
+    /** Returns whether it has taken the greeting. Otherwise that is an ordinary one. */
+    synchronized boolean greet(Greeting greeting, long now) {
+        if (greeting.node() >= 0 && !isLure(greeting.node())) {
+            return false;
+        }
+        return isLure(greeting.node()) ? greetBell(greeting, now) : greetUnnamed(greeting, now);
+    }
+
+    private boolean greetBell(Greeting greeting, long now) {
+        Seat seat = byId.get(greeting.node());
+        if (seat == null || (seat.bell == null ? calledNanos != null : !seat.bell.carries(greeting))) {
+            greeting.hangUp();
+        } else if (seat.bell == null) {
+            rename(seat, greeting.name());
+            seat.bell = new HeldSocket(greeting, now);
+        } else {
+            seat.bell.greeted(greeting, sockets(seat), now);
+        }
+        return true;
+    }
+
+    private boolean greetUnnamed(Greeting greeting, long now) {
+        Seat known = backDoors.get(greeting.connection());
+        if (known != null && known.backDoor != null && known.backDoor.carries(greeting)) {
+            if (calledNanos == null) {
+                known.backDoor.greeted(greeting, sockets(known), now);
+                return true;
+            }
+            known.backDoor = null;
+            backDoorOpened.accept(greeting, known.coordinator);
+            return false;
+        }
+        for (Seat seat : named(greeting.name())) {
+            if (seat.bell != null && seat.bell.carries(greeting)) {
+                return leavesByItself(seat, seat.bell, greeting, now);
+            }
+        }
+        Seat nearest = named(greeting.name()).stream()
+                .filter(seat -> calledNanos == null && seat.distanceToBackDoor(greeting) >= 0)
+                .min(Comparator.comparingInt(seat -> seat.distanceToBackDoor(greeting)))
+                .orElse(null);
+        if (nearest != null) {
+            nearest.backDoor = new HeldSocket(greeting, now);
+            backDoors.put(greeting.connection(), nearest);
+        }
+        return nearest != null;
+    }
+
+    /** A bell names no node once its client has gone back to its bootstrap servers. It would now wait for the back door. */
+    private boolean leavesByItself(Seat seat, HeldSocket bell, Greeting greeting, long now) {
+        bell.greeted(greeting, sockets(seat), now);
+        if (calledNanos == null) {
+            seat.letGo(now);
+        }
+        return true;
+    }
+
+    /** Those of other seats with its name may be its own, lured by an answer that was meant for another. */
+    private int sockets(Seat seat) {
+        return (int) named(seat.localName).stream()
+                .flatMap(other -> other.held().stream())
+                .limit(MOST_SOCKETS)
+                .count();
+    }
+
+    private void rename(Seat seat, long name) {
+        unname(seat);
+        seat.localName = name;
+        byName.computeIfAbsent(name, first -> new HashSet<>()).add(seat);
+    }
+
+    private void unname(Seat seat) {
+        byName.computeIfPresent(seat.localName, (name, all) -> all.remove(seat) && all.isEmpty() ? null : all);
+    }
+
+    /** From another source than its reports, as when the line to it is cut. */
+    synchronized void writerWasAlive(long nanos) {
+        aliveNanos = nanos - aliveNanos > 0 ? nanos : aliveNanos;
+    }
+
+    /** Answers the greetings whose turn it is, or goes on with a call. Returns whether any client has a place here. */
+    synchronized boolean turn(int turn, long now) {
+        if (calledNanos != null) {
+            goOnCalling(now - calledNanos);
+            return true;
+        }
+        for (Seat seat : byId.values()) {
+            if (Math.floorMod(seat.localName, TURNS) == turn) {
+                tend(seat, now);
+            }
+        }
+        if (turn == 0) {
+            forgetUnreported(now);
+        }
+        return !byId.isEmpty();
+    }
+
+    private void tend(Seat seat, long now) {
+        for (HeldSocket socket : seat.held()) {
+            // Up to its last greeting it is known to have been quiet, and no further.
+            long watchedNanos = socket.greetedNanos() - aliveNanos < 0 ? socket.greetedNanos() : aliveNanos;
+            if (watchedNanos - socket.activeNanos() >= quietNanos) {
+                seat.letGo(now);
+                return;
+            }
+            Greeting waiting = socket.take();
+            if (waiting != null) {
+                waiting.repeat();
+            } else if (now - socket.greetedNanos() > GONE_NANOS) {
+                seat.drop(socket);
+            }
+        }
+    }
+
+    private void forgetUnreported(long now) {
+        for (Seat seat : new ArrayList<>(seats.values())) {
+            if (reportNanos - seat.reportedNanos > UNREPORTED_NANOS
+                    || now - seat.reportedNanos > LONGEST_SILENCE_NANOS) {
+                seat.letGo(now);
+                seats.remove(seat.who);
+                byId.remove(seat.id);
+                unname(seat);
+            }
+        }
+        backDoors.entrySet().removeIf(entry -> {
+            HeldSocket socket = entry.getValue().backDoor;
+            return socket == null || !socket.last().connection().equals(entry.getKey());
+        });
+    }
+
+    /** Begins to call every client out of the other cluster, and returns how many have a bell or a knocker. */
+    synchronized long call(long now) {
+        calledNanos = now;
+        long called = byId.values().stream().filter(seat -> seat.bell != null).count();
+        goOnCalling(0);
+        return called;
+    }
+
+    private void goOnCalling(long sinceNanos) {
+        if (sinceNanos > CALL_NANOS) {
+            clear();
+            return;
+        }
+        for (Seat seat : byId.values()) {
+            Greeting atBackDoor = seat.backDoor == null ? null : seat.backDoor.take();
+            if (atBackDoor != null) {
+                atBackDoor.repeat();
+            }
+            if (seat.bell != null && seat.isConsumer()) {
+                // A ring would empty its metadata, and so start a rebalance.
+                seat.drop(seat.bell);
+            } else if (seat.bell != null && (seat.backDoor == null || sinceNanos > BACK_DOOR_WAIT_NANOS)) {
+                Greeting atBell = seat.bell.take();
+                if (atBell != null) {
+                    atBell.ring();
+                }
+            }
+        }
+    }
+
+    /** Lets every client go, without a call. */
+    synchronized void clear() {
+        byId.values().forEach(seat -> seat.held().forEach(seat::drop));
+        List.of(seats, byId, byName, backDoors).forEach(Map::clear);
+        calledNanos = null;
+    }
+
+    synchronized Counts count(long now) {
+        List<Seat> working = seats.values().stream()
+                .filter(seat -> seat.isComplete() || seat.reportedNanos - seat.seatedNanos > NEW_NANOS)
+                .filter(seat -> seat.isComplete() || now - seat.reportedNanos < NEW_NANOS)
+                .toList();
+        long callable = working.stream().filter(Seat::isComplete).count();
+        return new Counts(callable, working.size() - callable);
+    }
+}

@@ -1,0 +1,292 @@
+package io.twinlog.agent.bells;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twinlog.agent.bells.ReportClients.Kind;
+import io.twinlog.agent.bells.ReportClients.Seen;
+import io.twinlog.agent.bells.ReportClients.Wanted;
+import io.twinlog.agent.bells.ReportClients.Who;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Random;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** A keeper among clients that greet as Java does, in simulated time. */
+class SeatsTest {
+    private static final Duration QUIET = Duration.ofSeconds(5);
+    private static final long TURN_NANOS = Duration.ofSeconds(1).toNanos() / Seats.TURNS;
+    private static final int BACK_DOOR = -2;
+    private static final int COORDINATOR = 7;
+
+    private final Random random = new Random(1);
+    private final List<Integer> lent = new ArrayList<>();
+    private final Seats seats = new Seats(random, (greeting, coordinator) -> lent.add(coordinator), 0);
+    private final Map<Who, Client> clients = new HashMap<>();
+    private final List<Runnable> onTheWire = new ArrayList<>();
+    private long now;
+    private int room = 100;
+    private int connections;
+    private boolean writerReports = true;
+
+    private final class Client {
+        final Who who;
+        final Map<Integer, String> sockets = new HashMap<>();
+        final Queue<String> events = new ArrayDeque<>();
+        int correlation = 5;
+        int requestsASecond = 2;
+        int lures;
+        boolean heedsLures = true;
+        boolean knowsCluster = true;
+        boolean gone;
+
+        Client(long name, long producerId, Kind kind) {
+            who = new Who(name, producerId, kind);
+            clients.put(who, this);
+        }
+
+        void lured(Wanted wanted) {
+            lures++;
+            int node = wanted.nodes().get(0);
+            if (heedsLures && node == Wanted.DOOR) {
+                seats.takesAsDoor(who.name(), "door");
+            } else if (heedsLures && sockets.putIfAbsent(node, "c" + connections++) == null) {
+                greet(node);
+            }
+        }
+
+        void greet(int id) {
+            Greeting greeting =
+                    new Sent(this, sockets.get(id), correlation++, id, knowsCluster ? Math.max(id, -1) : -1);
+            if (!gone && !seats.greet(greeting, now)) {
+                events.add("served " + id);
+            }
+        }
+    }
+
+    private record Sent(Client client, String connection, int correlation, int id, int node) implements Greeting {
+        @Override
+        public long name() {
+            return client.who.name();
+        }
+
+        @Override
+        public void repeat() {
+            client.events.add("repeat " + id);
+        }
+
+        @Override
+        public void ring() {
+            client.events.add("rung");
+        }
+
+        @Override
+        public void hangUp() {
+            client.sockets.remove(id, connection);
+        }
+    }
+
+    private Client producer(long name) {
+        return new Client(name, name, Kind.IDEMPOTENT);
+    }
+
+    private void pass(int seconds) {
+        for (int second = 0; second < seconds; second++) {
+            clients.values().forEach(client -> client.correlation += client.requestsASecond);
+            if (writerReports) {
+                report();
+            }
+            for (int turn = 0; turn < Seats.TURNS; turn++) {
+                now += TURN_NANOS;
+                seats.turn(turn, now);
+                deliver();
+            }
+        }
+    }
+
+    private void report() {
+        List<Seen> seen = clients.values().stream()
+                .filter(client -> client.requestsASecond > 0)
+                .map(client -> new Seen(client.who, client.correlation - 1, COORDINATOR))
+                .toList();
+        seats.report(seen, QUIET, room, BACK_DOOR, now).stream()
+                .filter(Wanted::yours)
+                .forEach(wanted -> clients.get(wanted.who()).lured(wanted));
+    }
+
+    private void deliver() {
+        for (Client client : clients.values()) {
+            client.events.removeIf(event -> event.startsWith("repeat ")
+                    && onTheWire.add(() -> {
+                        int id = Integer.parseInt(event.substring("repeat ".length()));
+                        if (client.sockets.containsKey(id)) {
+                            client.greet(id);
+                        }
+                    }));
+        }
+        Collections.shuffle(onTheWire, random);
+        onTheWire.forEach(Runnable::run);
+        onTheWire.clear();
+    }
+
+    @Test
+    void aWorkingProducerIsLuredTwiceAndThenLeftAloneForAnHour() {
+        Client client = producer(1);
+        pass(4);
+        assertThat(client.lures).as("one that may be short-lived").isZero();
+
+        pass(3600);
+
+        assertThat(client.sockets).hasSize(2).containsKey(BACK_DOOR);
+        assertThat(client.lures).isEqualTo(2);
+        assertThat(client.events).isEmpty();
+        assertThat(seats.count(now)).isEqualTo(new Seats.Counts(1, 0));
+    }
+
+    @Test
+    void aClosingProducerIsLetGoAlthoughItsTwinWorksOn() {
+        Client closing = producer(1);
+        Client twin = new Client(1, 2, Kind.IDEMPOTENT);
+        twin.requestsASecond = 50;
+        pass(20);
+        assertThat(closing.sockets).hasSize(2);
+
+        closing.requestsASecond = 0;
+        pass(7);
+
+        assertThat(closing.sockets).isEmpty();
+        assertThat(twin.sockets).hasSize(2);
+    }
+
+    @Test
+    void oneThatGreetsElsewhereTooIsLetGoOnceNoWriterSeesIt() {
+        Client client = producer(1);
+        pass(20);
+        client.requestsASecond = 0;
+
+        for (int second = 0; second < 63; second++) {
+            client.correlation += 2;
+            pass(1);
+        }
+
+        assertThat(client.sockets).isEmpty();
+    }
+
+    @Test
+    void aQuietClientIsKeptWhileItsWriterIsSilentButNotBehindACutLine() {
+        Client client = producer(1);
+        pass(20);
+        writerReports = false;
+        client.requestsASecond = 0;
+
+        pass(240);
+        assertThat(client.sockets).hasSize(2);
+
+        seats.writerWasAlive(now);
+        pass(1);
+        assertThat(client.sockets).isEmpty();
+    }
+
+    @Test
+    void aCallOpensTheBackDoorAndThenRingsButOnlyKnocksForAConsumer() {
+        Client producer = producer(1);
+        Client consumer = new Client(2, -1, Kind.CONSUMER);
+        pass(20);
+        writerReports = false;
+
+        assertThat(seats.call(now)).isEqualTo(2);
+        pass(1);
+
+        assertThat(producer.events).containsExactly("served " + BACK_DOOR, "rung");
+        assertThat(lent).containsExactly(COORDINATOR);
+        assertThat(consumer.events).isEmpty();
+        assertThat(consumer.sockets).isEmpty();
+        pass(6);
+        assertThat(producer.sockets).containsOnlyKeys(BACK_DOOR);
+    }
+
+    @Test
+    void aNewClientOfTheSameNameIsNotHeldWhileItBootstraps() {
+        Client old = producer(1);
+        old.heedsLures = false;
+        pass(20);
+        Client starting = new Client(1, 2, Kind.IDEMPOTENT);
+        starting.correlation = 0;
+        starting.sockets.put(-1, "bootstrap");
+
+        starting.greet(-1);
+
+        assertThat(starting.events).containsExactly("served -1");
+    }
+
+    @Test
+    void aProducerThatBootstrapsAgainByItselfDoesNotWaitAtItsBackDoor() {
+        Client client = producer(1);
+        pass(20);
+        writerReports = false;
+
+        client.knowsCluster = false;
+        pass(1);
+
+        assertThat(client.sockets).isEmpty();
+    }
+
+    @Test
+    void luresOfAClientThatNeverComesGrowRareAndItIsCounted() {
+        Client deaf = producer(1);
+        deaf.heedsLures = false;
+        Client untested = new Client(2, -1, Kind.UNTESTED);
+
+        pass(3600);
+
+        assertThat(deaf.lures).isBetween(10, 22);
+        assertThat(untested.lures).isZero();
+        assertThat(seats.count(now)).isEqualTo(new Seats.Counts(0, 2));
+    }
+
+    @Test
+    void aProducerThatSeldomWritesIsNeverLured() {
+        Client client = producer(1);
+
+        for (int write = 0; write < 100; write++) {
+            client.requestsASecond = 1;
+            pass(1);
+            client.requestsASecond = 0;
+            pass(9);
+        }
+
+        assertThat(client.lures).isZero();
+    }
+
+    @Test
+    void theSocketsOfAClientThatWasKilledAreForgotten() {
+        Client client = producer(1);
+        pass(20);
+
+        client.gone = true;
+        pass(12);
+
+        assertThat(seats.count(now).callable()).isZero();
+    }
+
+    @Test
+    void twentyThousandClientsTakeNoMoreThanTheRoomAndLeaveNothingBehind() {
+        room = 5_000;
+        LongStream.range(0, 20_000).forEach(this::producer);
+
+        pass(35);
+        assertThat(seats.count(now)).isEqualTo(new Seats.Counts(5_000, 15_000));
+        assertThat(connections).isEqualTo(10_000);
+
+        clients.clear();
+        pass(62);
+        assertThat(seats.turn(0, now)).isFalse();
+        assertThat(seats.count(now)).isEqualTo(new Seats.Counts(0, 0));
+    }
+}
