@@ -37,6 +37,23 @@ and Jackson's `BeanDeserializer`, at about 0.5 to 3 s each.
 | No speculation: `-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0` | One more drill: 17 to 26 methods were deoptimized at the first flip, a tenth or less. But C2 was still busy with its first work before the flip, and spent 4 to 7 s on the few that remained, mostly for `speculate_class_check`. That run had a load of 150, and its flips took twice as long, so it shows neither a gain nor the steady cost |
 | A planned switchover and back, once a pair carries load | The third flip deoptimized a fifth as many as the first. It must be repeated after each restart |
 
+## Without speculation, on an idle machine
+
+32 cores, 2 x 3 brokers 60 ms apart, 1,200 partitions, 45 MB/s, logs in memory. Six drills in turn, each with one switchover after 47 s of load. Every second one ran its nodes with
+`-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0 -XX:-UseTypeSpeculation`.
+
+| | The JVM's defaults | Without speculation |
+|---|---|---|
+| The last write, ms | 2,668, 1,831, 1,914 | 1,838, 1,915, 1,559 |
+| The last transaction | 6,515, 3,171, 4,871 | 3,094, 3,324, 2,822 |
+| A writer's cores | 3.64, 3.76, 3.77 | 3.90, 3.85, 3.85 |
+| Taken by the host, % | **8, 2, 3** | 0, 0, 0 |
+
+**That proves no gain.** The host took time from just the three runs with the defaults, and their flips are slower in that order; the first also missed its rate. The calmest of them is as quick as the others.
+The options cost about 2% of a writer's CPU. C2 still took 0.5 to 0.7 cores of each writer, so these brokers were not warm, and had less to throw away than one that has run for days.
+A first flip here takes 0.6 to 1 s longer than [a later one](prepared-switchover.md#what-each-change-gave), with the options too.
+
 ## Next
 
-Time the second option on an idle machine, with `-XX:-UseTypeSpeculation` added, for the first flip and for steady CPU. If it costs little, limit it to the methods above. Build no warming before that.
+Repeat it after five minutes of load, on machines of eight cores, where the compiler takes a third of the CPU. Recommend the options only then.
+Warming private objects stays unbuilt: it cannot reach the methods that are thrown away.

@@ -100,7 +100,7 @@ Each row adds to the one above. The ms are the median and the range of six warm 
 - **Inheriting the rate gained nothing here,** where no write was held for a second. It is on for what [the full-size trace](last-clients-of-a-flip.md) showed, and has not run there.
   In `PushbackTest`, with receipts each 400 ms, a broker takes 84 MB and more in its first second, against 15.
 - **Nor did the later first point show by itself.** A round holds every commit until the slowest has landed, which at 2 x 48 took 0.4 to 3.1 s just then. It puts the end of the rejoin off by 5 s at most, as the late raise does anyway.
-- Shadows were renewed later with the late raise, since they now shared a comparison with 400 topics. They have their own now, which was not timed.
+- Shadows were renewed later with the late raise, since they now shared a comparison with 400 topics. They have their own now. In six first flips at half the rate, the last was renewed after 586 to 798 ms, against 1,051 to 1,501; that is no fair comparison.
 - **Making the first shadows at the fence was taken out again.** Their creation seemed to slow the final point (355, 359 and 643 ms, against 281, 312 and 478), and none was renewed sooner.
 
 ### Checks
