@@ -107,6 +107,8 @@ Each row adds to the one above. The ms are the median and the range of six warm 
 
 The log simulation's synchronous seeds now hand over level, and stop before the raise, so that elections, crashes and compaction strike there. Without the follower's hook no write is answered before the raise.
 In the protocol's simulation every second seed is large, and no rejoin may end unraised. `LateRaiseTest` kills the driver, the controller or the new writer every 40 ms, and fails if a take-back counts on an early raise.
+On processes, `flips/copied_before_the_raise.py` holds the raise. **Faults before the raise have only been simulated,** and the drained partitions' lanes have no system test.
+A drill with `jvm_options = -Dtwinlog.large.link.partitions=1`, `mode = sync` and `fault_moments = opened` stages such faults; one was stopped after its first flip, unchecked.
 
 ## Not built
 
