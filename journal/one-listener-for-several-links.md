@@ -10,7 +10,7 @@ and its clients could not even read the first link's topics. A throwaway patch o
 [The manual](../docs/links.md#one-listener-for-several-links) has the rules, and [the contributors' page](../docs/contributing/moving-clients.md#a-listener-of-several-links) the classes.
 It needs `internal.shared.listeners=true`, because [a lossy failover does not lead back another link's groups](bugs/groups-of-a-neighbouring-link.md), and nobody else has yet tried to break it.
 
-`Duty` and `Followed` are made once for each metadata image. Only the fence, the listener and the coordinators' gate read them. The other packages still ask the link's phase.
+`Duty` and `Followed` are made once for each metadata image. Only the fence and the listener read `Duty`. The other packages still ask the link's phase.
 
 ## Decisions
 
@@ -30,14 +30,49 @@ None of the rejected options was run, unless it says so.
 
 ## What was run
 
-The cases are `clients/one_listener_for_two_links.py` and `groups/lossy_failover_beside_a_shared_link.py`.
+**The three scripts named here are not in the suite yet.** They are in [a patch](unfinished/shared-listener-tests.patch), which `git apply` takes. The suite has only `FollowedTest` and `ForeignNamesTest`, so no test in it routes a client on a shared listener.
+The first case passed three times, and twice more after its last edit; the second three times. Neither has finished under the runner, so their CPU time is unknown.
+
+`cases/clients/one_listener_for_two_links.py` runs Java, Streams and librdkafka through a switchover of one link, a cut line, and a region's death with the writers apart. It has passed with one broker a side, and once with three.
+`cases/groups/lossy_failover_beside_a_shared_link.py` left a group at offset 200 with the cut at 100, when commits were judged only by the group's link.
+
+**Pauses.** `by-hand/flips_on_a_shared_listener.py`, on 2 x 3 brokers 60 ms apart, on a busy machine, one run. Each figure is the longest that any client of that kind stood still, in seconds.
+
+| Step | The link that moves: writes; transactions | The other link: writes; reads; transactions |
+|---|---|---|
+| No flip | | 0.2; 0.1; 0.5 |
+| `cards` to west | 1.1; 1.8 | 0.1; 0.1; 1.0 |
+| `main` to west | 1.7; 2.1 | 0.1; 1.0, by a group of `main`; 2.0 |
+| `cards` to east, after a rejoin | 0.8; 1.1 | 0.1; 0.1; 0.7 |
+| Both to east at once | 0.6; 1.4 | |
+| Both fail over from a dead east, with the lease | 4.1; 4.6 | |
+| `cards` fails over from a frozen east | Over 10 | 1.1, as its link degrades; 1.1; 1.3 |
+
+The other link's writes did not pause at a switchover, but **its transactions did, for up to 1.5 s more than usual.** That is not traced. The links share the coordinators' logs, which a promotion may load again.
+
+That run failed at its last step. After the failover from a frozen region every client went on but Streams, which stood still for the 120 s that it was given. Its restore consumer and its admin client were dialling the frozen brokers in turn, at a
+request timeout each. That looks like [the limit of a silent region](../docs/clients.md), but no control ran on a listener of one link. The script now waits for Streams only once the region has woken.
+It has not run to its end since, and **its steps that depose a live writer of one link have never run.** A second run, on a far busier machine, was stopped after three switchovers. There the other link's writes stood still for up to 0.7 s, and its transactions for 2.1 s against 1.0 s with no flip.
+
+**By hand,** once: `link alter` gave an existing link the listener, and equal node IDs were refused. With the writers apart, librdkafka listed both links' groups, and its producers had 6 of 6 topics created. Of its 20 requests to create a topic, 8 ended in a transport error.
+
+**A pair with one link is no slower.** `twinlog bench` on an idle machine, 2 x 3 brokers, 60 ms, 192 partitions and 20 MB/s, three short runs of each in turn. Flips were not timed.
+
+| | 7c84a0d3 | f42b3781 |
+|---|---|---|
+| A write, p50, ms | 107.1, 98.0, 98.9 | 98.1, 98.3, 96.0 |
+| Its p99 | 180.5, 151.7, 153.5 | 151.0, 148.0, 147.4 |
+| A transaction, p50, ms | 266.8, 254.1, 262.5 | 258.5, 249.0, 250.1 |
+| The writer's cores | 4.68, 4.24, 4.69 | 4.47, 4.18, 4.01 |
+
+**A trap.** `Listeners#followed` gives a write's or a fetch's *home* link. `FirstBatches` took it for the write's link, and relayed nothing for the others. Code about partitions must use `Listeners#of`. That mend has no test with two links.
 
 ## Left, worst first
 
 1. [Groups of a neighbouring link](bugs/groups-of-a-neighbouring-link.md) after a lossy failover.
-2. The drill has no profile with two links, and `CoordinatorSimulationTest` no opposite writers. Not run: secured clusters, old clients, franz-go and Sarama, Connect, a silent region, a replaced region, and a pair of mixed releases.
+2. The drill has no profile with two links, and `CoordinatorSimulationTest` no opposite writers. Not run: secured clusters, old clients, franz-go and Sarama, Connect, calling clients out of a silent region, the refusal of an automatic failover, a replaced region, and a pair of mixed releases.
 3. A clone for a rehearsal has one link's topics, so an application that uses two cannot be rehearsed.
-4. librdkafka's admin client does not repeat a request that reached the wrong cluster, and keeps its controller.
+4. librdkafka's admin client does not repeat a request that reached the wrong cluster.
 5. A prefixed ACL and a user are changed at the home's writer, and cross only by a link whose `--principals` match and which that cluster writes.
 6. A refused write carries no hint of the other cluster's leader, and no request waits for an opening. So a link's own pause at a flip is longer than on a listener of its own, by the client's back-off.
 7. [The start of an unknown ID](bugs/start-of-an-unknown-id.md) could now go by `--transactional-ids` on direct listeners too, once that flag is no longer behind the setting.

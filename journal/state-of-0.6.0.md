@@ -39,7 +39,7 @@ Each lists what it did not get to. A third [read the changed tests](changed-test
 4. **Flips.** The prepared switchover is only [designed](prepared-switchover.md). [The trace](last-clients-of-a-flip.md) says that most time is lost after the opening, until the old writer copies again, and in [recompiled code](cold-code-at-a-flip.md). A switchover beside a hot partition takes 2.7 s, against 13.6, and still misses its limit.
    A rejoin and the next switchover wait for the recovery point.
 5. **Writes.** Kafka's two replications are [the largest part](protected-at-full-load.md#a-write-by-stage) above the round trip. Push, the level link without a point and two-trip commits are not begun.
-6. **Not begun:** calling clients out of a silent region; one listener for several links, and moving names; tiered topics; 120,000 partitions; the renamed packages, and a count of the look-ups against the layers.
+6. **Not begun:** calling clients out of a silent region; moving names between links; tiered topics; 120,000 partitions; the renamed packages, and a count of the look-ups against the layers. [One listener for several links](one-listener-for-several-links.md) is behind a setting.
 7. **The suite.** Cases cost about 12% less than `costs.csv` says, which is not refreshed. An idle pair still burns three times stock Kafka's CPU. [One weakening hardly shows](bugs/a-weakening-that-hardly-shows.md).
 8. **The manual** has 26,000 words, and the contributors' pages 35,000 against a budget of 25,000.
 

@@ -28,7 +28,7 @@ Dismissing the members alone would be worse than keeping them: one without an of
 
 ## Test
 
-`cases/groups/lossy_failover_beside_a_shared_link.py` has the commit with an epoch, and a running member of librdkafka. The rest has none.
+`cases/groups/lossy_failover_beside_a_shared_link.py`, which is only in [a patch](../unfinished/shared-listener-tests.patch), has the commit with an epoch, and a running member of librdkafka. The rest has none.
 
 ## Cost
 
