@@ -34,7 +34,7 @@ One run each, on one machine at a load of 55 to 120, with 60 ms between the clus
 | Fault | Bypassed | Writes |
 |---|---|---|
 | 2 x 3: a follower is frozen for 0.8 s of each 0.9 | After about 10 s | Before that half the rate, and up to 5.3 s. Afterwards the full rate, and 0.14 s at most, against 0.22 with no fault |
-| One broker's line carries half of its share | As a leader, within 10 s. It led again a minute later | The longest took 5.0 s, and then 0.2. Without a bypass 23 s after 40 s, and growing |
+| One broker's line carries half of its share | As a leader, within 10 s. It led again a minute later | The longest took 5.0 s, or 5.5 with the final rule, and then 0.2. Without a bypass 23 s after 40 s, and growing |
 | A third of the brokers have the drill's stutter, for 60 s | Nobody: it delays by 100 ms unless the machine is saturated | Typical 0.15 s, slowest 1% 0.3 |
 | A third are frozen for 0.7 s of each 0.8, for 60 s | One, which is the limit, from the 9th second until after the fault. Two changes in all | Typical 0.44 s before, 0.12 to 0.16 later. The slowest 1% stayed at 1.6, on the other's partitions |
 
@@ -45,13 +45,15 @@ That is four places, each changing hands every five minutes.
 
 - **A broker was forgiven while it waited for a place.** The doubling was forgotten ten minutes after a return, and with more slow brokers than places one waits that long. One seed had 34 changes in the second quarter. The ten minutes now count from when it was last found slow.
 - **The first rule never found a slow leader,** though its simulation did. It judged a copy only at looks when that had heard of new records. On a narrow line the answers grow, and come seconds apart. Only the run on real processes showed it.
+- **It then found a sound one,** [on a line that was just full](bugs/full-line-bypasses-a-sound-broker.md). The late broker had to take in about as much as some timely one, and now must take in clearly less than most.
 
 ## Left
 
 1. **A bypassed broker may fall far behind,** since nothing waits for it. If another replica then fails, those partitions stall until it has caught up, and the link degrades after 10 s. Without the bypass they would have been slow all along.
 2. No bypass begins while an old writer rejoins, which takes 14 to 22 s after a switchover at full size. One could once its epochs are raised.
-3. A broker with one slow disk among several is late in under half of its logs, and is not found. Nor is a follower at a replication factor of 2, or where both followers are as slow.
+3. A broker with one slow disk among several is late in under half of its logs, and is not found. Nor is a follower at a replication factor of 2, or where both followers are as slow. Nor is a slow leader that still takes in as much as the others.
 4. A slow *writer* can make its twin look slow as a leader. That yields in vain, for a time that doubles. A slow path to one broker looks the same from either end.
 5. A failover still waits for a bypassed broker's sync. And a bypass ends if nobody can compare the broker, as while the third replica is down.
 6. It has not run at 2 x 48, or against a machine that is short of processor time at its full load. The simulation of logs has no bypass: it has leaders that drop and admit followers at will, which includes these moves.
 7. Refusing a late partition's batches, so that they do not hold up their connection's others, is not built. It would help for the 5 to 10 s before a bypass, and beyond the limit of a sixth. It touches the guards against duplicates, so measure that at full size first.
+8. `logs/slow_standby_broker.py` fails if early fencing does not count the bypassed replica. Its check of the gate has not been run against a build without the gate.

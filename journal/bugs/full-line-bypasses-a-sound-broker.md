@@ -1,6 +1,6 @@
 # On a full line, a sound broker of the standby is bypassed
 
-State: open
+State: fixed
 Found by: a model that read `status --by broker` under a full line, once, on 2 x 3 brokers
 
 Producers wrote 205 KB/s to 18 partitions, and `sandbox slow` gave the line 200 KB/s. Within 20 s the standby bypassed broker 201 as a slow leader, and `check` advised looking at its processor and disks.
@@ -8,4 +8,16 @@ Its pauses, appends and replication were those of the others. It stayed out of t
 
 ## Cause
 
-Not traced. A full line does not delay all feeds alike, so one broker's copies can trail while most do not.
+By reading: a line that is only just full gives each connection its share, so only the busiest broker falls behind. The rule took it for slow if some timely broker took in four fifths as much.
+
+## Fix
+
+Half of the timely brokers must take in a quarter more than the late one, over about 5 s. On a shared line none does.
+
+## Test
+
+`BypassRuleTest#neitherAFullLineNorAHotPartitionMakesALeaderSlow`. The full line was not staged again on real processes.
+
+## Cost
+
+A slow broker whose share is far above the others' is found only as a follower.

@@ -1,6 +1,6 @@
 # A standby's broker that dies just as levelling begins stalls writes for 10 s, and degrades the link
 
-State: open
+State: fixed
 Found by: a model that killed one of three brokers 35 ms after the standby had stored `LEVELLING`, on a default link. Seen once, in one try
 
 ## What happens
@@ -14,9 +14,13 @@ By reading: `NeighbourWatch` begins at `LEVELLING`, and looks only every 500 ms 
 So the gap that [only-a-lost-standby-degrades](../only-a-lost-standby-degrades.md#left) names for `DEGRADED` lasts up to half a second into `LEVELLING`, and all through it the writer may hold.
 Before that change the link degraded after 1 s here.
 
-## A way to fix it
+## Fix
 
-Watch whenever the standby follows a synchronous link, and report only while the writer may wait.
+Each broker of a synchronous link greets its two neighbours once, whatever the stage. So it can report one that is dead when levelling begins. It still accuses nobody while the standby is `DEGRADED`.
+
+## Test
+
+`NeighboursTest#aBrokerThatDiedJustBeforeLevellingIsFencedAsThatBegins`. The moment was not staged again on real processes.
 
 ## To see it
 

@@ -7,3 +7,8 @@ At 500 MB/s on 02c53401, one broker of the standby was frozen for 6 s. The contr
 Yet over 1% of the stock producers' writes in that half minute took 6.9 s or more, and the longest 7.7. After a kill the longest took 2.9 s. The link stayed level, and no promise broke.
 
 It was seen once, and is untraced. A guess: some followers or feeds stay in a call to the frozen broker, which a kill would have ended.
+
+## Tried
+
+`by-hand/gray_brokers.py` does not show it. On 2 x 6 brokers with 24 partitions, four freezes of 6 s cost the longest write 1.5 to 1.6 s, and a kill 0.8. Three were at 14 MB/s, after two switchovers, and one of those hit the driver.
+So the guess is unlikely, unless it takes more load or transactions. Answers leave a connection in order, so one stuck partition would explain it: the next run should record each partition's longest gap.
