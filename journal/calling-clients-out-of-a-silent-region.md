@@ -64,18 +64,31 @@ In the two late Streams applications, the consumer sent its requests to one dead
 
 `CalledClientsTimes`, on 2 x 3 brokers with four clients of each of five kinds. The longest time without a write or a read, in seconds:
 
-| | Plain sockets | TLS, SASL and equal node IDs |
-|---|---|---|
-| While the sockets are opened | 0.7 | 0.4 |
-| A cut line; a standby that is silent for 45 s; its restart | 1.6; 1.6; 1.5 | 1.6; 1.5; 1.5 |
-| A switchover | 1.9 | 2.4 |
-| `close()` of a producer; behind a cut line | 7.0; 9.0 | 6.8; 6.8 |
-| `close()` of a new consumer; behind a cut line | 13.8; 7.4 | 13.0; 7.5 |
-| A silent writer: idempotent; transactional; consumers | 4.4; 4.8; 4.3 | 4.5; 22; 30 |
-| A silent writer: no idempotence | Over 60 | Over 60 |
+| | Off, at a load of 240 | On | On, with TLS, SASL and equal node IDs |
+|---|---|---|---|
+| While the sockets are opened: producers; consumers | 0.6; 0.1 | 0.7; 0.2 | 0.5; 0.3 |
+| A cut line; a standby that is silent for 45 s; its restart | 1.8; 1.8; 5.0 | 1.6; 1.6; 1.5 | 1.6; 1.5; 1.5 |
+| A switchover | 9.9 | 1.9 | 2.4 |
+| `close()` of a producer; behind a cut line | 0.3; 1.5 | 7.0; 9.0 | 6.8; 6.8 |
+| `close()` of a new consumer; behind a cut line | 0.3; 1.2 | 13.8; 7.4 | 13.0; 7.5 |
+| A silent writer: idempotent; transactional; consumers | 65; 62; 30 | 4.4; 4.8; 4.3 | 4.5; 22; 30 |
+| A silent writer: no idempotence | 60 | 64 | 64 |
 
-No client had an error before the failover. The link degrades after 1 s at each trouble of the standby, which is most of those gaps. The left column was before the door's fix.
+The watch ended at about 64 s, so such a figure may mean "not yet". The control's restart and switchover show the machine's load, and no gain. The middle column was before the door's fix.
+No client had an error before the failover. The link degrades after 1 s at each trouble of the standby, which is most of those gaps. Why the new consumer's `close()` takes two holds was not traced.
+With equal node IDs a consumer keeps its dead socket for the ID, and no coordinator's ID can be lent.
 A producer without idempotence is lured only when it asks for metadata: mostly at its start, and otherwise within five minutes. After the standby's restart none had its bell again.
+
+## The existing tests, with it on
+
+These ran once with the default at 5000, before a listener could follow several links. Most cases' clients are librdkafka or short-lived, so few of them are lured.
+
+| Result | Tests |
+|---|---|
+| Passed | `SynchronousClientsIT`, `ProducersIT`, `FrameworksIT`, `StreamsThreadsIT`; `clients/`: `advised_settings`, `stored_write_is_refused`; `groups/`: `members_that_stay`, `applications_through_a_lossless_failover`, `streams_through_a_lossless_failover`; `producers/`: `connect_source`, `pipeline_after_failover`, `lossless_failover` |
+| Its known issue, as before | `groups/paused_buffers` |
+
+No other test has run with it on, and no drill. A test that expects no problem at all may meet `clients-uncallable`, and one that closes many producers will be slower.
 
 ## Left, worst first
 

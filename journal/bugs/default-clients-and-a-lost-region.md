@@ -22,7 +22,7 @@ so one nearly always is. A producer that misses the gap after its first timeouts
 
 ## Fix
 
-None in a broker: the dead ones answer nothing, and the live ones are not asked. The client would have to hold a socket to the standby beforehand. These ways to that were reasoned through, and not built.
+The dead brokers answer nothing, and the live ones are not asked. The client would have to hold a socket to the standby beforehand. [One way to that](../calling-clients-out-of-a-silent-region.md) is built, and off by default. These others were reasoned through, and not built.
 
 | Way | Why not |
 |---|---|
