@@ -11,7 +11,7 @@ The spike then had each client keep sockets to the standby, whose greetings the 
 
 | Finding | How it was found | What was done |
 |---|---|---|
-| **A held greeting is a request in flight, and `KafkaProducer#close` waits for all of those without a limit.** The new consumer waits 30 s | By reading `Sender#run`. The spike never closed a client | The keeper lets go of a quiet client; see below |
+| **A held greeting is a request in flight, and `KafkaProducer#close` waits for all of those without a limit.** The new consumer waits 30 s | By reading `Sender#run`; the spike never closed a client. Without the cure, `CalledClientsIT` waited 70 s in vain | The keeper lets go of a quiet client; see below |
 | It knew producers by their `client.id` | By reading | A client is what its connections have carried |
 | A back door's greeting names no node, like a new client's first. Holding that would stall the new client | By reading | Its correlation ID must be past that of a producer which is expected |
 | A producer that bootstraps again by itself waits at its held back door | By reading | Its bell then names no cluster, and the keeper lets go |
@@ -41,7 +41,7 @@ A writer's broker has one report in flight, to one keeper after another, five a 
 ## Wrong guesses
 
 - **Metadata cannot lure to a back door.** The client drops a negative leader. So a producer without idempotence, such as Connect's, has only a bell, and then tries its bootstrap servers at 10 s for each dead one.
-- **A door was hung up on,** at its second refusal, as a misled client is. After a switchover the classic consumer was then lured every 2 s. `CalledClientsIT` failed in three of five runs for this.
+- **A door was hung up on,** at its second refusal, as a misled client is. After a switchover the classic consumer was then lured every 2 s. `CalledClientsIT` failed in three of five runs, of which one was traced to this. It has passed six of six since.
 - `KafkaConfig#maxConnections` is not in Kafka 4.3, whose nodes then did not start.
 
 ## Measured
@@ -85,7 +85,7 @@ These ran once with the default at 5000, before a listener could follow several 
 
 | Result | Tests |
 |---|---|
-| Passed | `SynchronousClientsIT`, `ProducersIT`, `FrameworksIT`, `StreamsThreadsIT`; `clients/`: `advised_settings`, `stored_write_is_refused`; `groups/`: `members_that_stay`, `applications_through_a_lossless_failover`, `streams_through_a_lossless_failover`; `producers/`: `connect_source`, `pipeline_after_failover`, `lossless_failover` |
+| Passed | `SynchronousClientsIT`, `ProducersIT`, `FrameworksIT`, `StreamsThreadsIT`, `AbandonedWritesIT`; `clients/`: `advised_settings`, `region_returns`, `stale_topics`, `static_member_restarted`, `stored_write_is_refused`; `groups/`: `members_that_stay`, `applications_through_a_lossless_failover`, `streams_through_a_lossless_failover`; `producers/`: `connect_source`, `pipeline_after_failover`, `lossless_failover`, `overtaking_batches`, `spares_stay_listed`, `through_two_lossless_flips` |
 | Its known issue, as before | `groups/paused_buffers` |
 
 No other test has run with it on, and no drill. A test that expects no problem at all may meet `clients-uncallable`, and one that closes many producers will be slower.
