@@ -16,6 +16,7 @@ One run each, on separate machines. The later draw of machines was kinder, so no
 | A rejoin until level, s | 94, at 500 MB/s | 108, at 2 GB/s | 15 at 500 MB/s |
 
 **That run failed its check.** Nothing acknowledged was lost, but readers fell behind a retention of 90 s and skipped records. [2 x 12](protected-at-full-load.md) never degraded, carried stock Kafka's rate and kept every promise.
+[A later visit](dozen-on-slow-machines.md), to machines that overloaded stock Kafka, never degraded either, but failed its check in the same way. Its flips took 19 to 34 s, and its rejoin did not end under load.
 
 ## Built, and on by default
 
@@ -38,7 +39,7 @@ Each lists what it did not get to. A third [read the changed tests](changed-test
 3. **Stalls:** [a frozen standby broker](bugs/writes-outwait-a-frozen-standby-broker.md); [a death as levelling begins](bugs/standby-broker-dies-as-levelling-begins.md); [a swamped witness](bugs/witness-swamped-as-a-link-arms.md); [a standby that awaits a deleted link](bugs/standby-awaits-a-deleted-link.md); [brokers that are all replaced within 10 s](bugs/brokers-replaced-between-two-looks.md).
 4. **Flips.** The prepared switchover is only [designed](prepared-switchover.md). [The trace](last-clients-of-a-flip.md) says that most time is lost after the opening, until the old writer copies again, and in [recompiled code](cold-code-at-a-flip.md). A switchover beside a hot partition takes 2.7 s, against 13.6, and still misses its limit.
    A rejoin and the next switchover wait for the recovery point.
-5. **Writes.** Kafka's two replications are [the largest part](protected-at-full-load.md#a-write-by-stage) above the round trip. Push, the level link without a point and two-trip commits are not begun.
+5. **Writes.** Kafka's two replications are [the largest part](protected-at-full-load.md#a-write-by-stage) above the round trip. [Pushing](push.md) is built and off: it gains 15 ms on one machine, and on separate ones only the writer's side showed a sign of a gain. Nothing goes round a slow broker of the writer, which sets the tail. The level link without a point and two-trip commits are not in the product.
 6. **Not begun:** calling clients out of a silent region; moving names between links; tiered topics; 120,000 partitions; the renamed packages, and a count of the look-ups against the layers. [One listener for several links](one-listener-for-several-links.md) is behind a setting.
 7. **The suite.** Cases cost about 12% less than `costs.csv` says, which is not refreshed. An idle pair still burns three times stock Kafka's CPU. [One weakening hardly shows](bugs/a-weakening-that-hardly-shows.md).
 8. **The manual** has 26,000 words, and the contributors' pages 35,000 against a budget of 25,000.

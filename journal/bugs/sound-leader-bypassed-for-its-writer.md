@@ -1,0 +1,9 @@
+# A standby's broker is gone round as a slow leader, probably because its writer is slow
+
+State: open
+Found by: a model running [a drill on 2 x 12](../dozen-on-slow-machines.md#slow-brokers)
+
+On 8c9884e5 broker 27 was gone round three times as a leader, and 18 once. They copied from the writer's brokers 15 and 6, whose hosts took 50 to 60% of their time, and which `status` named as slow.
+As followers 27 and 18 took 48 and 19 ms, against about 30 for the rest and over 560 for the two that were slow. Their own machines' samples were not kept, so the cause is inferred.
+
+It costs a sound broker's share, for a time that doubled to 240 s. A leader's copies should be judged without the delay that its writer causes.
