@@ -19,11 +19,19 @@ def offsets(wire):
     return 28, 0, text(wire.name) + text("g") + struct.pack(">qh", wire.producer_id, wire.epoch) + partition, -2
 
 
-def pipeline(p, name, software):
+def add_group(p, name, software):
+    """A waking closes the connection that this leaves open."""
     wire = Wire(p.layout["clusters"]["east"]["clients"], name=name, software=software)
     wire.coordinate(10, 1, text("g") + b"\0", 4)
-    codes = (wire.start(), wire.coordinate(25, 1, wire.identity() + text("g"), 4), wire.coordinate(*offsets(wire)))
-    need(codes == (0, 0, 0), f"inconclusive: a transaction with offsets got {codes}")
+    codes = (wire.start(), wire.coordinate(25, 1, wire.identity() + text("g"), 4))
+    need(codes == (0, 0), f"inconclusive: the adding of a group got {codes}")
+    return wire
+
+
+def pipeline(p, name, software):
+    wire = add_group(p, name, software)
+    wire.socket = None
+    need(wire.coordinate(*offsets(wire)) == 0, "inconclusive: a transaction's offsets were refused")
     return wire
 
 
@@ -54,7 +62,7 @@ def after_the_lease(p, wires):
 def after_the_return(p):
     p.act("heal", "east")
     write(p.east, "t", ["again"])
-    wire = pipeline(p, "returned", "librdkafka")
+    wire = add_group(p, "returned", "librdkafka")
     wire.socket.settimeout(30)
     with suppress(TimeoutError):
         if not wire.socket.recv(1):
