@@ -7,6 +7,7 @@ import io.twinlog.core.link.Phase;
 import io.twinlog.core.producers.Marking;
 import io.twinlog.core.producers.TransactionalId;
 import java.util.List;
+import java.util.Optional;
 import org.apache.kafka.common.message.AddPartitionsToTxnRequestData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.coordinator.transaction.CoordinatorEpochAndTxnMetadata;
@@ -43,8 +44,17 @@ final class MarkedEntries {
             return awaitsSettling(name, null);
         }
         TransactionMetadata kafkas = found.get().transactionMetadata();
-        return handover.holdsEveryEntry(Shard.coordinator(broker).partitionFor(name))
+        return holds(name, kafkas)
                 || (Marking.decode(kafkas.txnStartTimestamp()) != null && awaitsSettling(name, judged(kafkas)));
+    }
+
+    /** Whatever its mark. One that settling has yet to store is removed if that fails, and Kafka would then not know the ID. */
+    boolean holds(String name, @Nullable TransactionMetadata kafkas) {
+        int partition = Shard.coordinator(broker).partitionFor(name);
+        return handover.holdsEveryEntry(partition)
+                || (kafkas != null
+                        && kafkas.inLock(() -> kafkas.pendingState().equals(Optional.of(kafkas.state())))
+                        && broker.links().stream().anyMatch(link -> handover.holdsEveryMark(link, partition)));
     }
 
     boolean awaitsSettling(String name, @Nullable Entry entry) {
