@@ -9,6 +9,7 @@ import io.twinlog.core.link.Internal;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.NameFilter;
 import io.twinlog.core.link.Shadow;
+import io.twinlog.core.mirror.StaleShadows;
 import io.twinlog.core.producers.KeptIds;
 import io.twinlog.core.producers.TransactionalId.State;
 import java.time.Duration;
@@ -60,20 +61,26 @@ record KeptTransactions(Broker broker, LinkView view, Link link, NameFilter ids)
         if (link.spec().coversAll() && !link.spec().hasJoining()) {
             return CompletableFuture.completedFuture(true);
         }
-        String shadow = Shadow.OFFSETS.topic(link.spec());
         List<CompletableFuture<OffsetSource.Shadowed>> asked = entry.partitions().stream()
                 .filter(log -> log.topic().equals(Shadow.OFFSETS.sourceTopic()))
-                .map(log -> broker.network()
-                        .call(
-                                new Address.Broker(broker.view().leaderOf(shadow, log.partition())),
-                                new OffsetSource.ListShadowed(
-                                        shadow, log.partition(), entry.id().producerId()),
-                                TIMEOUT))
+                .map(log -> listOffsets(log.partition(), entry.id().producerId()))
                 .toList();
         return Futures.all(asked)
                 .thenApply(answers -> answers.stream()
                         .flatMap(answer -> answer.sources().stream())
                         .allMatch(source -> isPromised(source.topic()) && view.hasGroup(link.spec(), source.group())));
+    }
+
+    /** While a shadow is stale, or has yet to be made, this cluster's own log has the last word. */
+    private CompletableFuture<OffsetSource.Shadowed> listOffsets(int log, long producerId) {
+        String topic = StaleShadows.include(broker, link, Shadow.OFFSETS, log)
+                ? Shadow.OFFSETS.sourceTopic()
+                : Shadow.OFFSETS.topic(link.spec());
+        return broker.network()
+                .call(
+                        new Address.Broker(broker.view().leaderOf(topic, log)),
+                        new OffsetSource.ListShadowed(topic, log, producerId),
+                        TIMEOUT);
     }
 
     private boolean isPromised(String topic) {
