@@ -131,8 +131,8 @@ public final class LinkRules {
                 continue;
             }
             if (other.name().equals(spec.name())) {
-                throw new Refusal("There is already a link named " + spec.name()
-                        + "; choose another name, or delete that link first.");
+                throw new Refusal("There is already a link named '" + spec.name()
+                        + "'; choose another name, or delete that link first.");
             }
             List<String> both = topics.stream()
                     .filter(spec::coversTopic)
