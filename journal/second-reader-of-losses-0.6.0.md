@@ -1,51 +1,38 @@
-# A second reader of 0.6.0's fixes of losses
+# A second reader of the fixes of 0.5.1's losses
 
-A model that wrote none of the code read the fixes up to b0134a27, and tried to break that build on processes. It found no loss, torn commit, duplicate or second writer.
-It found [producers that stand](bugs/librdkafka-stands-after-a-healed-isolation.md), and [a standby that awaits a deleted link](bugs/standby-awaits-a-deleted-link.md).
+A model that wrote none of [these fixes](losses-of-0.5.1.md) read their diffs, and tried some on real processes. Each trial ran once, on a busy machine.
 
-## The set-up
+## Found
 
-One sandbox served every trial: 2 x 3 combined brokers with one controller a side, 60 ms apart, and a default link with `--keep-transactions`. The machine's load was 100 to 230.
-
-16 Java and 6 librdkafka producers ran throughout, of which 12 and 4 had kept IDs. Each transaction wrote six partitions and an offset, and one in five was aborted on purpose. Some stayed open for 1.5 s.
-The record of their answers was checked against a read-committed reading of the writer: each commit has six parts, and nothing else has any. After each slow or failed transaction, the group's offset was compared with the last visible commit.
-
-At the end there were 20,207 commits and 458 compared offsets, and none was wrong. The last 5 commits could not yet be judged. The checker was not itself tested against a planted fault.
-
-## What held
-
-Each row ran once. All 11 failovers that went ahead were lossless.
-
-| Trial | Result |
+| Bug | State |
 |---|---|
-| The writer is isolated and killed, and a standby's broker is killed before the failover | No kept ID saw an error |
-| The new writer is frozen 0, 0.3 and 0.7 s after a switchover's opening, and the old one fails over | Whole |
-| The same 0.1 s after `switchover --abort-open-transactions` | Whole. Four kept IDs had to abort |
-| Half of the transaction coordinators die as the promotion begins, and the patterns are altered before they return | Whole, and no kept ID saw an error. Most producers waited until the broker was back. The first report listed no aborted or kept transaction |
-| Half of the standby's transaction coordinators are offline before the failover | Refused without `--accept-loss` |
-| The new writer's only controller is killed 3 s after the failover | Nothing commits until it is back. Whole |
-| Idempotent librdkafka producers through that failover, and a switchover back 145 s after the isolation | 21,872 records on the direct listener and 30,615 on following ones, each stored once |
-| A line of 1 MB/s is filled in the transactions' partitions, a writer's broker is killed, and a failover follows | Commits went on under `zero-loss`. Whole |
-| Kafka elects uncleanly as it fences a killed leader | The partitions took writes, `check` passed, and the copies were equal. 1,359 records were lost, as the topic allowed, and their librdkafka producers died of it |
-| A lost writer is replaced under its own ID. After two switchovers its old disks return, reaching only the witness and clients | It took no write. Once healed it showed `replaced`, and could not rejoin |
-| That cluster is taken back | Refused without `--vouch-peer-dead`. With it, it rejoined and took a failover, and `verify` passed |
-| A standby with a new ID gets one of two links | It is not promotable |
-| The other link is deleted on the writer | The remaining link goes on writing |
+| [An unknown ID while a coordinator settles](bugs/unknown-id-while-settling.md) | Forced, and fixed |
+| [A kept transaction on a cluster without shadows](bugs/kept-without-shadows.md) | Forced, and fixed |
+| [A second rotation is not refused](bugs/second-rotation-is-not-refused.md) | Seen, open |
+| [A race in a test](changed-tests-0.6.0.md) | Found by reading, and mended |
 
-## By reading only
+## Tried, with three brokers a side
 
-- An open transaction of a kept ID goes on if its topics are in the link, whoever's offsets it holds (`KeptTransactions#goesOn`). If `link alter` has dropped its input or group meanwhile, it may commit without those offsets. A switchover refuses that state.
-- `OutcomeSearch#attempt` calls the outcomes complete if no leader names an open part, although a coordinator is late. A kept transaction of offsets alone is then not listed, and its further offsets may wait until it ends.
-- Nothing looked wrong in the witness's seal, the former leader's word, the timed-out deletions, or the fixes of restores, permissions and share groups. That reading was quick.
+| Fix | Trial | Result |
+|---|---|---|
+| The standby goes first | An application's rotation; an administrator's rotation, deletion and revocation, the last two only with opposite links | Each refusal took 0.1 s, and its advice worked |
+| | The standby's driver just killed, and then all of it | The writer went ahead, after 10.3 s and 0.3 s |
+| A new producer ID | The writer loses power, and the operator accepts its logs. Java 4 and 3.9 each have an idle zombie, one with an open transaction, and a bystander | No zombie committed, and successors and bystanders did. Two of the four IDs were renewed by the fix; the others' entries were not looked at |
+| A deletion noted ahead | Three loops of deletions, while two leaders are killed in turn; then four switchovers | Each start lay between the last acknowledged and the last asked, and no flip moved it |
+| The relayed first batch | 219 new librdkafka producers of six batches each, through four switchovers | All in order and once; the slowest took 2.6 s. No stall was forced |
+| The waking | Eight producers that commit 2.4 to 3.1 s after their offsets, through a broker's restart | No call failed. The error callback named only the stopped broker |
 
-## Not run
+## Lesser points
 
-- A failback within seconds, and Java's idempotent producers on a direct listener.
-- A former leader's word on first batches, but for what the elections above brought about.
-- The old and the new standby alive at once, two links given in either order, and any pair with 0.5.1.
-- A backup that meets the seal of a deleted link, and the fixes of restores, permissions and share groups.
-- Kept transactions with a late group coordinator, a lossy failover, an unclean election in their own partitions, or a timeout after their producer's death.
+- After a renewal a zombie of Java 4 dies of `InvalidPidMappingException`, and not of `ProducerFencedException`. Seen.
+- A renewal gives epoch 0, where [Flink stops looking](bugs/leads-on-producers-and-listeners.md) for open transactions. That can now follow a coordinator's unclean election too. Read.
+- A transaction that ends between `ReturningProducers#startsAfterLoss` and Kafka's own look lets one new instance start without a renewal. Read.
+- A standby that takes over 5 s to answer counts as away, so the writer withdraws a password without it. Read.
+- `TimedOutStarts#tend` ends its round even if the note could not be stored, as when the link's state has just changed. That deletion is then not noted ahead until the next round. Read.
 
-## A wrong guess
+## Not done
 
-A partition of the standby's `__transaction_state` stayed without a leader after its only replica returned. The metadata log showed Kafka's own doing: a reassignment to one replica had left the two removed ones as eligible leaders.
+- [Notes that can never be satisfied](bugs/emptied-log-never-settles.md): only a search of the code for tests of an empty log. Nothing was run.
+- Opposite links with a change only on the cluster that goes first, and three clusters in a ring.
+- Readers of followers during a deletion, and a renewal under unclean elections of single partitions.
+- `logs/slow_standby_broker` and `CalledClientsIT` were not repeated under load.
