@@ -8,7 +8,7 @@ A model that wrote none of [these fixes](losses-of-0.5.1.md) read their diffs, a
 |---|---|
 | [An unknown ID while a coordinator settles](bugs/unknown-id-while-settling.md) | Forced, and fixed |
 | [A kept transaction on a cluster without shadows](bugs/kept-without-shadows.md) | Forced, and fixed |
-| [A second rotation is not refused](bugs/second-rotation-is-not-refused.md) | Seen, open |
+| [A second rotation is not refused](bugs/all-on-the-cluster.md#left) | Seen; a known issue already |
 | [A race in a test](changed-tests-0.6.0.md) | Found by reading, and mended |
 
 ## Tried, with three brokers a side
