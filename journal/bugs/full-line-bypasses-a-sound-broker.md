@@ -1,6 +1,6 @@
 # On a full line, a sound broker of the standby is bypassed
 
-State: fixed
+State: fixed in part; it [happened again](full-line-bypasses-a-healthy-leader.md) just after a line had filled
 Found by: a model that read `status --by broker` under a full line, once, on 2 x 3 brokers
 
 Producers wrote 205 KB/s to 18 partitions, and `sandbox slow` gave the line 200 KB/s. Within 20 s the standby bypassed broker 201 as a slow leader, and `check` advised looking at its processor and disks.
