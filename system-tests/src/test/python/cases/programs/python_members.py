@@ -6,7 +6,23 @@ import sys
 import threading
 
 from aiokafka import AIOKafkaConsumer
+from aiokafka.consumer.fetcher import Fetcher
 from kafka import KafkaConsumer
+
+
+def outlasting_a_rebalance(fetch):
+    """Mends a fault of aiokafka 0.10 that needs no link; see journal/bugs/aiokafka-stops-fetching.md."""
+
+    async def mended(*arguments):
+        try:
+            return await fetch(*arguments)
+        except asyncio.CancelledError:
+            return False
+
+    return mended
+
+
+Fetcher._proc_fetch_request = outlasting_a_rebalance(Fetcher._proc_fetch_request)
 
 
 def settings(name, reset):
