@@ -1,7 +1,6 @@
 # No recovery point on a level link
 
-**It is built, and not merged.** The code, its tests and its pages are in [a patch](unfinished/no-point-on-a-level-link.patch), and so are the classes and scripts that this entry names. [Its last form has hardly run](#before-it-is-merged).
-There it is off. `-Dtwinlog.ordered=true` on the brokers turns it on (`Broker#ORDERS_LEVEL_LINKS`). The writer's driver decides for each period of holding, once every node speaks protocol 7.
+It is off. `-Dtwinlog.ordered=true` on the brokers turns it on (`Broker#ORDERS_LEVEL_LINKS`). The writer's driver decides for each period of holding, once every node speaks protocol 7.
 
 ## The problem
 
@@ -56,7 +55,7 @@ Every one goes through `Draft#because`, so none can be forgotten.
 `ProtocolSimulationTest` runs the real transitions and jobs, and half of the synchronous seeds are ordered. `OrderSimulationTest` runs transactions of both versions over four logs, with the real `Bases`; its leaders, cuts and coordinators are models. 10,000 of its seeds passed.
 
 The protocol's 3,000 seeds ran once, with one failure. In seed 1757 a writer was told to continue alone beside a dead standby, and then dropped a topic. `LEAVES_ONLY_IF_CLOSED_OR_DISARMED` took that for a fault, although the operator had vouched.
-By reading, the order has no part in it, so any change of the seeds can meet it. The patch excuses just that case, and the seed then passes. **A second reader should check that change.**
+By reading, the order has no part in it, so any change of the seeds can meet it. `Promises` excuses just that case, and the seed then passes. **A second reader should check that change.**
 
 | Weakened | Seed | Breaks |
 |---|---|---|
@@ -119,7 +118,7 @@ All of the runs above came before the late raise of epochs and the shared listen
 3. Run `producers/ordered_standby.py` three times, and see it fail without `OwedParts`, `finishOwed` and `OwedCommits`, each in turn. It has passed once in each form, at about 160 CPU s.
 4. Run `by-hand/exits_from_the_order.py`, which never has.
 
-The patch also has the drill's step `failover-degraded`, and better advice for [a standby that awaits a deleted link](bugs/standby-awaits-a-deleted-link.md).
+It came with the drill's step `failover-degraded`, and better advice for [a standby that awaits a deleted link](bugs/standby-awaits-a-deleted-link.md).
 
 ## Before it is turned on
 

@@ -42,7 +42,7 @@ None has had an independent attack.
 | [Calling clients out of a silent region](calling-clients-out-of-a-silent-region.md) | `silent.region.hold.ms` | Java's idempotent producers are back after 8.7 s, on 2 x 5 | `close()` takes 7 s. Exactly-once Streams and producers without idempotence miss their time |
 | [One listener for several links](one-listener-for-several-links.md) | `internal.shared.listeners`; its cases are a patch in `unfinished/` | A flip of one link stopped the other's writes for 0.1 s | A lossy failover does not lead another link's groups back |
 | [Pushing](push.md) | `push.standby`, `push.writer` | 15 ms of a write's 103, on one machine | No clear gain on separate machines, and none in CPU |
-| [A level link without a point](no-point-on-a-level-link.md) | A patch in `unfinished/` | No marker is held, where the longest was 0.6 to 0.8 s | It has known holes, and its last form has run no system test |
+| [A level link without a point](no-point-on-a-level-link.md) | `-Dtwinlog.ordered=true` | No marker is held, where the longest was 0.6 to 0.8 s | It has known holes, and its last form has run no system test |
 
 ## Left, worst first
 

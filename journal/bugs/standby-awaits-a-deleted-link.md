@@ -18,4 +18,7 @@ By reading: `Serving.awaited` loses a link only when that link arrives, or at `t
 
 ## Cure
 
-Let the standby drop the awaited links that the writer no longer has. Until then, `Serving.COMPLETE_IT` should name `twinlog open` for a deleted link too, as `Serving#advice` does.
+`check` and the refusal of a flip now name `twinlog open` for a deleted link too.
+
+The standby does not drop the link by itself. It cannot tell an empty installation from a backup, whose old copies of that link's topics would then be open to clients.
+`link delete` already calls the standby, so the operator's word could ride on that call.

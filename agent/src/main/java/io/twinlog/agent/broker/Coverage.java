@@ -23,6 +23,9 @@ public interface Coverage {
     @Nullable
     Position marked(Link link, PartitionId partition);
 
+    /** Whether a partition has had its first copy: a point has marked it, or its standby became level with it. */
+    boolean hasJoined(Link link, PartitionId partition);
+
     /** The whole mark, which covers nothing if there is none. */
     Mark mark(Link link, PartitionId partition);
 

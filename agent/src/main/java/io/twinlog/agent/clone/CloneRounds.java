@@ -19,10 +19,12 @@ import io.twinlog.core.Refusal;
 import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Operator;
 import io.twinlog.core.call.Rehearsals.StartRehearsal;
+import io.twinlog.core.call.Store;
 import io.twinlog.core.flip.ForeseeOutcomes;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkStatus;
 import io.twinlog.core.link.PartitionId;
+import io.twinlog.core.point.Bases;
 import io.twinlog.core.point.StoredPoint;
 import io.twinlog.core.producers.Outcomes;
 import io.twinlog.core.report.AbortedTransaction;
@@ -68,13 +70,12 @@ final class CloneRounds {
     }
 
     RehearsalReport.Start run(String principal, LinkStatus status, long nowMs) throws InterruptedException {
+        long pointOffset = takePoint(status);
         long expiresMs = nowMs + order.expireAfterMs();
         Map<Integer, Prepared> parts = askAll(new PrepareClone(id, link.name(), expiresMs, order.keepFreeBytes()));
         int controllerPort = controllerPort(parts.values());
-        long newest = parts.values().stream()
-                .mapToLong(Prepared::metadataOffset)
-                .max()
-                .orElseThrow();
+        long newest =
+                parts.values().stream().mapToLong(Prepared::metadataOffset).reduce(pointOffset, Math::max);
         broker.awaitApplied(seen -> seen.image().offset() >= newest, RehearsalOrders.STEP_LIMIT.toNanos());
 
         LinkView view = broker.view();
@@ -82,6 +83,7 @@ final class CloneRounds {
                 .filter(topic -> !link.spec().isJoining(topic.name()))
                 .toList();
         boolean keepsAll = status.zeroLoss() && rehearsesLosslessFailover();
+
         Map<Integer, ClonedOffsets> offsets = askAll(new CloneOffsets(id, point(view), keepsAll));
         Map<Integer, Integer> coordinators = holders(
                 offsets,
@@ -136,6 +138,22 @@ final class CloneRounds {
                         status.zeroLoss()
                                 && !keepsAll
                                 && !parts.values().stream().allMatch(Prepared::covered)));
+    }
+
+    /** A standby that is in order keeps none. Returns an offset of the metadata log that has it, or 0 if none was needed. */
+    private long takePoint(LinkStatus status) {
+        if (broker.view().bases(link).isEmpty() || (status.zeroLoss() && rehearsesLosslessFailover())) {
+            return 0;
+        }
+        if (!link.state().inOrder()) {
+            throw new Refusal(
+                    "The standby has had no recovery point since it stopped being level, and a rehearsal needs one;"
+                            + " try again once it has caught up with its writer.");
+        }
+        broker.network().await(Address.DRIVER, new Bases.TakeOnePoint(link.at()), RehearsalOrders.STEP_LIMIT);
+        return broker.network()
+                .await(Address.CONTROLLER, new Store.ReadLinks(), RehearsalOrders.STEP_LIMIT)
+                .offset();
     }
 
     /** A silent writer gives no point for its last commits, but its copies then stand still. */

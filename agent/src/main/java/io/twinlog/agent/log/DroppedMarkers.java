@@ -106,8 +106,10 @@ public final class DroppedMarkers {
 
     /** The partitions in which the last cut may have committed. */
     public static Set<PartitionId> partitions(Broker broker, Link link) {
-        return passed(broker.view(), broker.service(Coverage.class), link)
-                .map(Dropped::partition)
+        LinkView view = broker.view();
+        return Stream.concat(
+                        passed(view, broker.service(Coverage.class), link).map(Dropped::partition),
+                        OwedParts.partitions(view, link))
                 .collect(Collectors.toSet());
     }
 

@@ -3,6 +3,7 @@ package io.twinlog.agent.point;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.core.link.Mark;
 import io.twinlog.core.link.PartitionId;
+import io.twinlog.core.point.Bases;
 import io.twinlog.core.point.CommitTrail;
 import io.twinlog.core.point.CommitTrail.Kept;
 import io.twinlog.core.point.PointCalls.Led;
@@ -27,6 +28,9 @@ final class Replica {
     /** @param during compared by identity */
     private record Answer(Object during, int version, Kept kept) {}
 
+    /** @param since see {@link Bases#since} */
+    private record Standstill(long since, Mark end) {}
+
     private final UnifiedLog log;
     private final PartitionId id;
     private final CommitTrail trail = new CommitTrail();
@@ -37,6 +41,7 @@ final class Replica {
 
     private volatile @Nullable Scan scan;
     private volatile @Nullable Answer answer;
+    private volatile @Nullable Standstill standstill;
 
     Replica(UnifiedLog log) {
         this.log = log;
@@ -62,6 +67,20 @@ final class Replica {
         truncations.incrementAndGet();
         bounds.clear();
         version.incrementAndGet();
+    }
+
+    synchronized void standStill(Bases bases) {
+        if (stoodAt(bases).isEmpty()) {
+            standstill = new Standstill(bases.since(), new Mark(log.logEndOffset(), Integer.MAX_VALUE, 0));
+            version.incrementAndGet();
+        }
+    }
+
+    /** Where it ended when this broker confirmed that the order had. */
+    Optional<Mark> stoodAt(Bases bases) {
+        return Optional.ofNullable(standstill)
+                .filter(last -> last.since() == bases.since())
+                .map(Standstill::end);
     }
 
     int version() {

@@ -14,6 +14,8 @@ import io.twinlog.core.link.Mark;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Position;
 import io.twinlog.core.link.Shadow;
+import io.twinlog.core.mirror.StaleShadows;
+import io.twinlog.core.point.Bases;
 import io.twinlog.core.point.CommitTrail.Kept;
 import io.twinlog.core.point.Layout;
 import io.twinlog.core.point.StoredPoint;
@@ -92,7 +94,7 @@ final class ReplicaCoverage implements Coverage {
             return end;
         }
         Replica replica = replica(log);
-        return Math.min(end, replica.kept(mark(link, replica.id()), true).cutOffset());
+        return Math.min(end, replica.kept(mark(link, replica), true).cutOffset());
     }
 
     @Override
@@ -104,7 +106,26 @@ final class ReplicaCoverage implements Coverage {
     public @Nullable Position marked(Link link, PartitionId partition) {
         StoredPoint point = point(link);
         Mark mark = point.generation() == link.state().localBand() - 1 ? point.mark(partition) : null;
+        Mark base = points().view()
+                .bases(link)
+                .map(bases -> bases.marks().byPartition().get(partition))
+                .orElse(null);
+        if (base != null) {
+            mark = mark == null ? base : mark.max(base);
+        }
         return mark == null ? null : mark.position();
+    }
+
+    @Override
+    public boolean hasJoined(Link link, PartitionId partition) {
+        LinkView view = points().view();
+        TopicImage topic = view.topic(link, partition.topic());
+        return marked(link, partition) != null
+                || (topic != null
+                        && !link.spec().isJoining(topic.name())
+                        && view.bases(link)
+                                .filter(bases -> bases.lack(partition))
+                                .isPresent());
     }
 
     @Override
@@ -114,12 +135,13 @@ final class ReplicaCoverage implements Coverage {
 
     @Override
     public boolean coversCommit(Link link, PartitionId shadow, long producerId, long offset, int leaderEpoch) {
-        return point(link).markOfLane(shadow, producerId).covers(offset, leaderEpoch);
+        return withBase(link, shadow, point(link).markOfLane(shadow, producerId))
+                .covers(offset, leaderEpoch);
     }
 
     @Override
     public boolean coversEveryCommit(Link link, PartitionId shadow, long offset, int leaderEpoch) {
-        return point(link).markOfAllLanes(shadow).covers(offset, leaderEpoch);
+        return withBase(link, shadow, point(link).markOfAllLanes(shadow)).covers(offset, leaderEpoch);
     }
 
     /** The link's point as the broker's latest view has it. */
@@ -158,7 +180,7 @@ final class ReplicaCoverage implements Coverage {
         int version = replica.version();
         Kept kept = broker.service(Mirror.class).mayBeTorn(link, log)
                 ? new Kept(log.logStartOffset(), log.logStartOffset())
-                : replica.kept(mark(link, replica.id()), false);
+                : replica.kept(mark(link, replica), false);
         if (kept.cutOffset() != Long.MAX_VALUE) {
             unread.add(log);
         }
@@ -232,6 +254,51 @@ final class ReplicaCoverage implements Coverage {
 
     @Override
     public Mark mark(Link link, PartitionId partition) {
+        return withBase(link, partition, markOfPoint(link, partition));
+    }
+
+    /** A follower can get what its leader has gone on with before it hears of the base. */
+    private Mark mark(Link link, Replica replica) {
+        Mark mark = mark(link, replica.id());
+        return mark.equals(Bases.EVERYTHING) && link.phase().mirrors()
+                ? points().view().basesInForce(link).flatMap(replica::stoodAt).orElse(mark)
+                : mark;
+    }
+
+    /** The caller's link may be from before the order ended, and what it has read from after. */
+    private Mark withBase(Link link, PartitionId partition, Mark ofPoint) {
+        LinkView view = points().view();
+        Bases bases = view.bases(link).orElse(null);
+        Link now = bases == null || pinned != null ? null : view.link(link.name());
+        if (now == null || bases == null) {
+            return ofPoint;
+        }
+        Mark base = bases.mark(partition);
+        if (!Layout.isLog(partition)) {
+            TopicImage topic = view.topic(now, partition.topic());
+            return topic != null && now.spec().isJoining(topic.name()) ? ofPoint : ofPoint.max(base);
+        }
+        Shadow shadow = Layout.isLog(partition, Shadow.OFFSETS) ? Shadow.OFFSETS : Shadow.TRANSACTIONS;
+        // Its readers are on other brokers than its leader, which may have heard of the base and gone on.
+        boolean unknown =
+                bases.lack(partition) && now.phase().mirrors() && !now.state().inOrder();
+        if (unknown || base.equals(Mark.START) || StaleShadows.include(broker, now, shadow, partition.index())) {
+            return ofPoint;
+        }
+        return point(link).generation() == bases.generation() ? ofPoint.max(base) : base;
+    }
+
+    /** Notes where each replica without a base ends, before any leader may go on. */
+    void standStill(Link link, Bases bases) {
+        for (Partition partition : localPartitions(broker.view().topics(link))) {
+            partition.log().foreach(log -> {
+                replica(log).standStill(bases);
+                return log;
+            });
+        }
+    }
+
+    private Mark markOfPoint(Link link, PartitionId partition) {
         StoredPoint point = point(link);
         Mark mark = point.mark(partition);
         // A partition that is cut late belongs to the generation before the one that its link writes.
@@ -289,7 +356,7 @@ final class ReplicaCoverage implements Coverage {
             Link link = broker.view().linkOfTopic(log.topicPartition().topic());
             Replica replica = replicas.get(log.producerStateManager());
             if (link != null && replica != null && !link.phase().writerSide()) {
-                hasRead |= catchUp(log, replica, mark(link, replica.id()));
+                hasRead |= catchUp(log, replica, mark(link, replica));
             }
         }
         if (hasRead) {

@@ -22,7 +22,11 @@ import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkVersion;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Positions;
+import io.twinlog.core.link.Shadow;
+import io.twinlog.core.mirror.StaleShadows;
+import io.twinlog.core.point.Bases;
 import io.twinlog.core.point.Layout;
+import io.twinlog.core.point.OnePoint;
 import io.twinlog.core.point.PointCalls.LogEnds;
 import io.twinlog.core.point.PointFollower;
 import io.twinlog.core.point.Standby;
@@ -54,6 +58,7 @@ final class StandbyPoints {
     private static final SecureRandom NAMES = new SecureRandom();
     private static final long SLOW_MS = 500;
     private static final Duration STEP_LIMIT = Duration.ofSeconds(3);
+    private static final Duration ONE_POINT_LIMIT = Duration.ofSeconds(10);
 
     /** A point this old means that a failover would lose noticeably more than the mirror's lag. */
     private static final long STALE_MS = 5_000;
@@ -97,6 +102,12 @@ final class StandbyPoints {
                         Access.NODE,
                         (call, caller) -> onLoop(broker.view().chosen(call.link()), each -> each.beats.backlog())
                                 .orElse(Backlog.UNKNOWN));
+        broker.calls()
+                .serveOnDriverAsync(
+                        Bases.TakeOnePoint.class,
+                        Access.NODE,
+                        (call, caller) -> step(
+                                call.link(), each -> OnePoint.take(each, each.last.generation(), ONE_POINT_LIMIT)));
         broker.health().register(this::report);
         loop.schedule(LOG_INTERVAL, this::logStages);
     }
@@ -143,11 +154,11 @@ final class StandbyPoints {
             }
             now = new Following(link);
             following.put(link.spec().id(), now);
-            now.points.start(LateRaise.headStart(broker, link));
             now.beats.run();
             effects.undate(link, false);
             effects.recall(link);
         }
+        now.seekPoints();
         return now;
     }
 
@@ -171,7 +182,7 @@ final class StandbyPoints {
                 .filter(topic -> Successors.isSuccessor(LinkView.id(topic.id())))
                 .flatMap(topic -> topic.partitions().keySet().stream()
                         .map(index -> new PartitionId(LinkView.id(topic.id()), index)))
-                .anyMatch(partition -> coverage.marked(link, partition) == null);
+                .anyMatch(partition -> !coverage.hasJoined(link, partition));
     }
 
     List<PartitionLag> lags(Link link) {
@@ -204,13 +215,26 @@ final class StandbyPoints {
 
     private CompletableFuture<Done> firstPoint(Following each) {
         PointFollower follower = each.points;
-        CompletableFuture<Done> first =
-                follower.firstPoint().thenCombine(each.beats.established(), (one, other) -> one);
+        CompletableFuture<Done> first = each.ordered
+                ? each.beats.established().thenApply(safe -> requireRenewedShadows(each.last))
+                : follower.firstPoint().thenCombine(each.beats.established(), (one, other) -> one);
         loop.schedule(
                 STEP_LIMIT,
                 () -> first.completeExceptionally(
                         new NoAnswer("there is no usable recovery point yet: " + obstacle(follower))));
         return first;
+    }
+
+    /** A cluster that follows no longer takes its own coordinators for the last word. */
+    private Done requireRenewedShadows(Link link) {
+        for (Shadow shadow : Shadow.values()) {
+            for (int index : broker.view().partitions(shadow.topic(link.spec())).keySet()) {
+                if (StaleShadows.include(broker, link, shadow, index)) {
+                    throw new NoAnswer(shadow.topic(link.spec()) + "-" + index + " has yet to catch up");
+                }
+            }
+        }
+        return Done.DONE;
     }
 
     private CompletableFuture<LevelStarts> reachEnds(Following each, LinkVersion at) {
@@ -243,7 +267,11 @@ final class StandbyPoints {
         report.figures().put("records_at_risk", coverage.recordsAtRisk(link));
         if (broker.isDriver()) {
             onLoop(link, each -> {
-                reportAge(each.points, report);
+                if (each.ordered) {
+                    report.figures().put("commit_hold_ms", 0L);
+                } else {
+                    reportAge(each.points, report);
+                }
                 BeatHealth.report(link, each.beats, each.points, keptUntil(link), report);
                 return Done.DONE;
             });
@@ -283,7 +311,7 @@ final class StandbyPoints {
 
     private void reportUnprotected(Link link, Health.Report report) {
         StoredPoint point = coverage.point(link);
-        if (point.generation() != link.generation()) {
+        if (point.generation() != link.generation() || broker.view().bases(link).isPresent()) {
             return;
         }
         List<String> topics = broker.view().topics(link).stream()
@@ -303,19 +331,37 @@ final class StandbyPoints {
         }
     }
 
-    /** One generation of one link, for as long as this broker drives it and no restore of its writer is accepted. */
+    /** One generation of one link, for as long as this broker drives it no restore of its writer is accepted, and no order begins or ends. */
     private final class Following implements Standby, BeatFollower.Surroundings {
         private final PointFollower points;
         private final BeatFollower beats;
         private final Acceptance since;
+        private final boolean ordered;
+
+        /** See {@link Bases#since}; 0 if there were none. */
+        private final long orderedSince;
+
         private Link last;
+        private boolean seeking;
         private boolean ended;
 
         Following(Link link) {
             last = link;
             since = Acceptance.of(broker.view(), link);
-            points = new PointFollower(this, link.generation());
+            ordered = link.state().inOrder();
+            orderedSince = broker.view().bases(link).map(Bases::since).orElse(0L);
+            points = new PointFollower(this, link.generation(), orderedSince > 0);
             beats = new BeatFollower(this, this, link);
+        }
+
+        /** A point that is begun before the last base is taken may lie below that. */
+        void seekPoints() {
+            if (!seeking
+                    && !ordered
+                    && broker.view().bases(last).map(Bases::complete).orElse(true)) {
+                seeking = true;
+                points.start(LateRaise.headStart(broker, last));
+            }
         }
 
         @Override
@@ -364,6 +410,10 @@ final class StandbyPoints {
                     || now.state().releasing()
                     || !now.spec().id().equals(last.spec().id())
                     || now.generation() != last.generation()
+                    || now.state().inOrder() != ordered
+                    || view.bases(now)
+                            .filter(bases -> bases.since() != orderedSince)
+                            .isPresent()
                     || Acceptance.of(view, now).stamp() != since.stamp()) {
                 ended = true;
                 return null;

@@ -242,6 +242,9 @@ final class Settlement {
     /** Whether the link's point is of the other cluster's last generation. */
     private boolean hasPoint(Link of) {
         LinkView view = broker.view();
+        if (view.bases(of).isPresent() && !StaleShadows.include(broker, of, Shadow.TRANSACTIONS, shard.index)) {
+            return true;
+        }
         return view.attachmentNames(of.name()).stream()
                 .filter(key -> key.startsWith(StoredPoint.KEY_PREFIX))
                 .flatMap(key -> view.attachment(of.name(), key, StoredPoint.Piece.class).stream())
@@ -398,6 +401,10 @@ final class Settlement {
 
     /** A shadow's new leader shows less than it has for a moment. One that stays short must not block for good. */
     private ShadowedIds.Contents readUpToPoint(Link of) {
+        return OwedCommits.completed(broker, of, shard.index, readUpToMark(of));
+    }
+
+    private ShadowedIds.Contents readUpToMark(Link of) {
         ShadowedIds shadow = shadows.apply(of);
         if (coverage.keepsAll(of)) {
             // However long that takes: a decision that was not read would be aborted.

@@ -32,7 +32,12 @@ final class ShadowedIds {
      * @param decision the entry before it, if this one completes a transaction
      * @param outside whether its last transaction there was no link's
      */
-    record Logged(Entry entry, Sighting sighting, @Nullable Entry decision, boolean outside) {}
+    record Logged(
+            Entry entry,
+            Sighting sighting,
+            @Nullable Entry decision,
+            @Nullable Sighting decidedAt,
+            boolean outside) {}
 
     /**
      * @param whole whether it reaches the recovery point
@@ -115,7 +120,8 @@ final class ShadowedIds {
                         owner == null ? null : owner.spec().id());
                 boolean outside = Owners.showsOutside(found.metadata())
                         || (before != null && before.outside() && entry.id().state() == State.EMPTY);
-                latest.put(entry.name(), new Logged(entry, sighting, decision, outside));
+                Sighting decidedAt = before != null && completes ? before.sighting() : null;
+                latest.put(entry.name(), new Logged(entry, sighting, decision, decidedAt, outside));
             } else if (read instanceof TransactionLog.TxnTombstone expired) {
                 latest.remove(expired.transactionId());
             }

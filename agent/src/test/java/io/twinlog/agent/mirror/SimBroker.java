@@ -214,6 +214,7 @@ final class SimBroker {
             case "keepBelow" -> ((UnifiedLog) arguments[1]).logEndOffset();
             case "keepsAll" -> false;
             case "marked" -> cluster.world.point.mark(cluster);
+            case "hasJoined" -> cluster.world.point.mark(cluster) != null;
             case "mark" -> Mark.START;
             default -> true;
         }));

@@ -16,6 +16,7 @@ import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Position;
 import io.twinlog.core.link.Positions;
 import io.twinlog.core.link.Shadow;
+import io.twinlog.core.point.Bases;
 import io.twinlog.core.point.Layout;
 import io.twinlog.core.point.Marks;
 import io.twinlog.core.point.PointCalls.LogEnds;
@@ -92,6 +93,10 @@ public final class BeatFollower {
     private final Surroundings around;
     private final Source source;
     private final long startNanos;
+
+    /** The stream ends with the order. */
+    private final boolean ordered;
+
     private final Causes causes;
     private final Received received = new Received();
     private final Map<PartitionId, Extent> transactionLogs = new HashMap<>();
@@ -124,7 +129,8 @@ public final class BeatFollower {
         this.around = around;
         source = new Source(link.name(), link.spec().id(), link.generation());
         startNanos = standby.loop().nanos();
-        causes = new Causes(link.generation(), partition -> standby.stored().mark(partition) != null);
+        ordered = link.state().inOrder();
+        causes = new Causes(link.generation(), partition -> mark(partition) != null);
     }
 
     /** Asks for beats until {@link Standby#link()} is null. */
@@ -416,7 +422,7 @@ public final class BeatFollower {
                 && (marked == null || !causes.starts.isEmpty() || !marked.offsets.equals(causes.offsets.safe()))
                 && now() - markingAtNanos >= (causes.starts.isEmpty() ? STORE_EVERY : STORE_FOR_STARTS).toNanos()) {
             markingAtNanos = now();
-            marking = new MarkedOffsets(causes, partition -> standby.stored().mark(partition));
+            marking = new MarkedOffsets(causes, this::mark);
         }
         MarkedOffsets next = marking;
         if (next == null || storingMarked) {
@@ -447,7 +453,15 @@ public final class BeatFollower {
                 .handleAsync((committed, failure) -> failure == null && committed.applied(), standby.loop());
     }
 
+    private @Nullable Mark mark(PartitionId partition) {
+        return ordered ? Bases.EVERYTHING : standby.stored().mark(partition);
+    }
+
+    /** In order, a commit is kept as soon as its decision is, which its shadow's track shows. */
     private long commitsUntil() {
+        if (ordered) {
+            return Track.LEVEL;
+        }
         Long nanos = around.commitsKeptUntilNanos();
         return nanos == null ? Track.UNDATED : nanos - startNanos;
     }

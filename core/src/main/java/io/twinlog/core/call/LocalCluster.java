@@ -30,6 +30,11 @@ public interface LocalCluster {
     /** The protocol that every node of this cluster, the other cluster and the witness speak; 0 until all were heard. */
     int protocolWith(Link link);
 
+    /** Whether this node would have the link do without a recovery point while it is level. */
+    default boolean ordersLevelLinks() {
+        return false;
+    }
+
     <T> Optional<T> attachment(String link, String key, Class<T> type);
 
     Set<String> attachmentNames(String link);

@@ -119,7 +119,9 @@ final class Draft {
 
     /** A writer that holds begins anew, so that the standby must catch up before it is level. */
     Draft levelAgain() {
-        return protection.degraded() ? this : raiseTerm().protection(new Protection(Protection.Stage.RETURNING, term));
+        return protection.degraded()
+                ? this
+                : raiseTerm().protection(new Protection(Protection.Stage.RETURNING, term, protection.ordered()));
     }
 
     Draft arming(Arming next) {
@@ -171,6 +173,10 @@ final class Draft {
     Transitions.Move because(String reason) {
         if (!mayBeProtected()) {
             degrade();
+        }
+        if (phase.mirrors() && (protection.degraded() || spec.hasJoining())) {
+            // Added topics are not held, and only a recovery point can take them in.
+            protection = protection.inOrder(false);
         }
         long version = from.state().version() + 1;
         boolean undecided = generation == from.generation()

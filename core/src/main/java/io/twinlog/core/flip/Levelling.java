@@ -65,13 +65,19 @@ final class Levelling {
 
     private CompletableFuture<Link> catchUp() {
         job.doing("catching up with what the writer acknowledged while it was degraded");
-        return job.retry(this::writerStillHolds)
+        return refuseUnvouched()
+                .thenCompose(refused -> job.retry(this::writerStillHolds))
                 .thenCompose(holds -> job.retry(
                         () -> job.call(Address.DRIVER, new Steps.ReconcileTopics(link.at(), false), Site.LONG)))
                 .thenCompose(changes -> reachEnds())
                 .thenCompose(starts -> job.retry(this::copiesAreIntact)
                         .thenCompose(
                                 intact -> job.commit(Transitions.level(link), () -> Map.of(LevelStarts.KEY, starts))));
+    }
+
+    /** What a copy took before this was read while the writer held, if that is then found to hold still. */
+    private CompletableFuture<Done> refuseUnvouched() {
+        return state.protection().ordered() ? job.confirmWithLive() : completedFuture(Done.DONE);
     }
 
     /** Gives the note of the starts, which replaces any from an earlier time. */
@@ -96,7 +102,7 @@ final class Levelling {
         return job.contacts
                 .exchange(link, true)
                 .thenApply(news -> holdingSince(news.link())
-                        .filter(since -> since == state.protection().sinceTerm())
+                        .filter(since -> since.sinceTerm() == state.protection().sinceTerm())
                         .map(since -> Done.DONE)
                         .orElseThrow(Levelling::lapsed));
     }
@@ -105,13 +111,13 @@ final class Levelling {
         return new NoAnswer("the writer is degraded again");
     }
 
-    private Optional<Integer> holdingSince(@Nullable Link writer) {
+    private Optional<Protection> holdingSince(@Nullable Link writer) {
         return Optional.ofNullable(writer)
                 .map(Link::state)
                 .filter(theirs -> theirs.inOffice()
                         && theirs.protection().stage() == Protection.Stage.HOLDING
                         && theirs.ticket().equals(state.ticket())
                         && theirs.agreement().revision() == state.agreement().revision())
-                .map(theirs -> theirs.protection().sinceTerm());
+                .map(LinkState::protection);
     }
 }

@@ -154,6 +154,11 @@ final class Pilot {
         if (next.link.phase() == Phase.WRITING) {
             pinning.start(next);
         }
+        if (next.link.state().stopping()) {
+            next.confirmWithLive().thenCompose(silent -> next.commit(Transitions.stopped(next.link)));
+        }
+        Basing basing = new Basing(next);
+        basing.start();
         if (change != null && next.link.state().releasing()) {
             return new Release(next, archive).run(change).thenApply(ended -> Done.DONE);
         }
@@ -162,7 +167,7 @@ final class Pilot {
                     case WRITING -> new Upkeep(next, archive, returns).run();
                     case FENCED -> new Handover(next, Objects.requireNonNull(order), pauses).run();
                     case REJOINING -> new Rejoin(next, archive).run(this);
-                    case PROMOTING -> new Promotion(next).run(Objects.requireNonNull(order));
+                    case PROMOTING -> basing.before(() -> new Promotion(next).run(Objects.requireNonNull(order)));
                     case FOLLOWING ->
                         next.link.state().hold() == null
                                 ? new Levelling(next).run()

@@ -57,7 +57,8 @@ final class Reactions {
         }
         Order order = peer.state().order();
         if (order != null && isHandedTo(own, peer.state())) {
-            return Optional.of(Transitions.seal(link, order, peer.state().arming()));
+            return Optional.of(Transitions.seal(
+                    link, order, peer.state().arming(), peer.state().inOrder()));
         }
         if (peer.state().inOffice() && peer.generation() > own.generation()) {
             if (!link.spec().topics().isWithin(peer.spec().topics())) {
@@ -170,7 +171,8 @@ final class Reactions {
         // A restored writer can give the number of a change that it forgot to another.
         int ahead = theirs.agreement().revision() - own.agreement().revision();
         boolean newSettings = ahead > 0 || (ahead == 0 && Specs.isTunedOtherwise(link.spec(), writer.spec()));
-        boolean lapsed = !own.protection().degraded() && !own.levelSince().atLeast(theirs.unbrokenSince());
+        boolean lapsed = !own.protection().degraded()
+                && (!own.levelSince().atLeast(theirs.unbrokenSince()) || awaitsVouchingInVain(own, theirs));
         if (!newTerm && !newSettings && !lapsed && !needsPin(own, theirs.pin())) {
             return Optional.empty();
         }
@@ -196,6 +198,11 @@ final class Reactions {
             }
         }
         return Optional.of(draft.because(newSettings ? "the writer changed the settings" : "news of the writer"));
+    }
+
+    /** As when the news of a handover was late, and the old writer's order had ended by then. */
+    private static boolean awaitsVouchingInVain(LinkState own, LinkState theirs) {
+        return own.protection().ordered() && own.levelSince().equals(theirs.unbrokenSince()) && !theirs.vouches();
     }
 
     /** For a pin that the witness has passed on, which works behind a cut line too. */

@@ -34,7 +34,10 @@ final class Returning {
 
     /** Only an armed writer raises its term for this: a lone one would lose the right to grant its own leases. */
     CompletableFuture<?> run() {
-        if (!link.spec().synchronous() || link.spec().paused() || link.state().arming() != Arming.ARMED) {
+        if (!link.spec().synchronous()
+                || link.spec().paused()
+                || link.state().arming() != Arming.ARMED
+                || link.state().stopping()) {
             return completedFuture(Done.DONE);
         }
         return switch (link.state().protection().stage()) {
@@ -42,7 +45,7 @@ final class Returning {
                 job.doing("waiting for the standby to keep up");
                 yield job.sleep(pauses.left())
                         .thenCompose(paused -> job.retry(this::standbyKeepsUp))
-                        .thenCompose(near -> job.commit(Transitions.returnToHolding(link)));
+                        .thenCompose(near -> job.commit(Transitions.returnToHolding(link, job.site.orders(link))));
             }
             case RETURNING -> {
                 pauses.trying();

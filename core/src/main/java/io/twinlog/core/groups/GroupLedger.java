@@ -2,12 +2,14 @@ package io.twinlog.core.groups;
 
 import io.twinlog.core.link.Position;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
@@ -33,7 +35,7 @@ public final class GroupLedger<R> {
     private record Written(Commit commit, long logOffset, boolean transactional) {}
 
     /** @param marker the marker's own offset and epoch */
-    private record Decided(long producerId, Position marker, Map<Key, Written> offsets) {}
+    private record Decided(long producerId, short producerEpoch, Position marker, Map<Key, Written> offsets) {}
 
     private final Map<String, Map<Slot, Written>> offsets = new HashMap<>();
     private final Map<String, Map<Object, R>> membership = new HashMap<>();
@@ -61,14 +63,39 @@ public final class GroupLedger<R> {
     }
 
     public void endTransaction(long producerId, boolean committed, Position marker) {
-        openEpochs.remove(producerId);
+        short epoch = Objects.requireNonNullElse(openEpochs.remove(producerId), (short) -1);
         Map<Key, Written> written = open.remove(producerId);
         if (written != null && committed) {
             overflowed |= decided.size() >= MAX_DECIDED;
             if (!overflowed) {
-                decided.add(new Decided(producerId, marker, written));
+                decided.add(new Decided(producerId, epoch, marker, written));
             }
         }
+    }
+
+    /** A transaction whose offsets do not count yet. */
+    public record Pending(long producerId, int producerEpoch, long logOffset) {}
+
+    /** Lets the offsets of such transactions count, whether or not their markers have come. Returns the others. */
+    public List<Pending> finish(Predicate<Pending> commits) {
+        List<Pending> others = new ArrayList<>();
+        open.forEach((producerId, written) ->
+                finish(producerId, openEpochs.getOrDefault(producerId, (short) -1), written, commits, others));
+        waiting().forEach(each -> finish(each.producerId(), each.producerEpoch(), each.offsets(), commits, others));
+        return others;
+    }
+
+    private void finish(
+            long producerId, short epoch, Map<Key, Written> written, Predicate<Pending> commits, List<Pending> others) {
+        written.values().stream().mapToLong(Written::logOffset).min().ifPresent(first -> {
+            Pending pending = new Pending(producerId, epoch, first);
+            if (commits.test(pending)) {
+                written.forEach(this::put);
+                written.clear();
+            } else {
+                others.add(pending);
+            }
+        });
     }
 
     /** Names the groups that have commits which do not count yet. Their members have read further than is kept. */

@@ -235,7 +235,7 @@ public final class LeaseKeeper {
                 if (!held) {
                     onGained.run();
                 }
-                if (!holding) {
+                if (!holding && !link.state().stopping()) {
                     keepDegraded(link, new Degraded(ticket, asked.untilNanos()));
                 }
             }

@@ -95,6 +95,21 @@ public record LinkState(
         return new Ticket(generation, protection.sinceTerm());
     }
 
+    /** Whether this standby holds every cause of all that it holds, and so keeps no recovery point. */
+    public boolean inOrder() {
+        return protection.ordered() && protection.stage() == Protection.Stage.LEVEL;
+    }
+
+    /** Whether this writer's brokers say, with the records that they send, that nothing has passed its receipt. */
+    public boolean vouches() {
+        return inOffice() && protection.ordered() && !protection.degraded();
+    }
+
+    /** Whether this writer is degraded, but holds everything until none of its brokers vouches. */
+    public boolean stopping() {
+        return inOffice() && protection.ordered() && protection.degraded();
+    }
+
     /** Whether this cluster is cutting copies that leave the link. Its recovery point stands still meanwhile. */
     public boolean releasing() {
         return change != null && !phase.writerSide();

@@ -1,5 +1,6 @@
 package io.twinlog.core.link;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -7,8 +8,13 @@ import org.jspecify.annotations.Nullable;
  * HOLDING to DEGRADED, so one number tells whether it has let anything pass since the standby was level.
  *
  * @param sinceTerm the term in which the writer last began to hold answers
+ * @param ordered on a writer: some broker may still vouch that nothing has passed since that term, so nothing may, even in DEGRADED.
+ *     On a standby: its copies take only what is vouched for, so once it is level it needs no recovery point
  */
-public record Protection(Stage stage, int sinceTerm) {
+public record Protection(
+        Stage stage,
+        int sinceTerm,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean ordered) {
     /** No answer was ever held in this generation. */
     public static final Protection NONE = new Protection(Stage.DEGRADED, -1);
 
@@ -25,6 +31,10 @@ public record Protection(Stage stage, int sinceTerm) {
         LEVEL
     }
 
+    public Protection(Stage stage, int sinceTerm) {
+        this(stage, sinceTerm, false);
+    }
+
     /** A writer that holds nothing, or a standby that claims nothing. */
     public boolean degraded() {
         return stage == Stage.DEGRADED;
@@ -36,7 +46,11 @@ public record Protection(Stage stage, int sinceTerm) {
     }
 
     public Protection at(Stage next) {
-        return new Protection(next, sinceTerm);
+        return new Protection(next, sinceTerm, ordered);
+    }
+
+    public Protection inOrder(boolean now) {
+        return new Protection(stage, sinceTerm, now);
     }
 
     /** On a writer: the term since which its brokers hold every answer; null if they need not. */

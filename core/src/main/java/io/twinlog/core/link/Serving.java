@@ -26,7 +26,7 @@ public record Serving(boolean closed, Set<UUID> awaited, Set<UUID> ignored) {
             "the standby lacks one of the writer's links, and serves no application until it has them all";
 
     public static final String COMPLETE_IT = "Run 'twinlog link replace-standby --all-links' on the writer. If that is"
-            + " lost, 'twinlog open' on the standby gives up the missing links.";
+            + " lost, or has deleted them, 'twinlog open' on the standby gives up the missing links.";
 
     /** An operator sends it to a broker, which sends it to the controller. The answer is the state before. */
     public record OpenCluster() implements Call<Serving> {}

@@ -88,9 +88,14 @@ public final class PointFollower {
     private @Nullable String lastError;
 
     public PointFollower(Standby standby, int generation) {
+        this(standby, generation, false);
+    }
+
+    /** @param afresh whether the first point must be a whole one, although one is stored */
+    public PointFollower(Standby standby, int generation, boolean afresh) {
         this.standby = standby;
         long now = standby.loop().nanos();
-        boolean resume = standby.stored().generation() == generation;
+        boolean resume = !afresh && standby.stored().generation() == generation;
         Link link = standby.link();
         this.widened = resume && link != null && link.state().order() == null;
         this.pointAge = new PointAge(standby);

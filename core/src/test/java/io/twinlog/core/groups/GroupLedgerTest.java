@@ -31,6 +31,18 @@ class GroupLedgerTest {
     }
 
     @Test
+    void aDecidedCommitCountsWhetherOrNotItsMarkerHasCome() {
+        ledger.commitInTransaction(7, EPOCH, "unmarked", SLOT, commit(10, 1), 0);
+        ledger.commitInTransaction(8, EPOCH, "marked", SLOT, commit(20, 1), 1);
+        ledger.endTransaction(8, true, new Position(2, 1));
+        ledger.commitInTransaction(8, EPOCH, "marked", SLOT, commit(30, 1), 3);
+
+        assertThat(ledger.finish(open -> open.producerEpoch() == EPOCH && open.logOffset() < 2))
+                .containsExactly(new GroupLedger.Pending(8, EPOCH, 3));
+        assertThat(List.of(offset("unmarked"), offset("marked"))).containsExactly(10L, 20L);
+    }
+
+    @Test
     void followsARewind() {
         ledger.commit("g", SLOT, commit(90, 1), 0);
         ledger.commit("g", SLOT, commit(10, 1), 1);

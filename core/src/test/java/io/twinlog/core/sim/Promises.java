@@ -61,6 +61,15 @@ final class Promises {
         ONLY_A_NAMED_CAUSE_DEGRADES,
         /** A standby has stored that it is not level before a copy drops a record. */
         NOT_LEVEL_BEFORE_A_DROP,
+        /** Once a broker of the writer has passed a receipt, no leader there says that none has. */
+        NOBODY_VOUCHES_FALSELY,
+
+        /** A standby is in order only once each of its leaders refuses what is not vouched for. */
+        ORDER_BEGINS_ON_EVERY_BROKER,
+
+        /** No copy has a base, and so goes on, while another's leader takes the standby to be in order. */
+        BASES_FOLLOW_A_STANDSTILL,
+
         /** The cluster that has the only whole copy of a topic never becomes its standby. */
         FIRST_COPY_DOES_NOT_FLIP,
         /** P2: a writer lets go of a topic only if a failover would not open it. */
@@ -101,6 +110,9 @@ final class Promises {
     private int doubtfulGeneration = -1;
     /** An operator's word that the other cluster is dead voids P2 if that cluster comes back able to write. */
     boolean oneWriterWaived;
+
+    /** A dead standby's state when its writer was told to continue alone. It is armed, and the operator's word stands for that. */
+    private Link vouchedDead;
 
     private final World world;
     private final Set<StepDone> stepsDone = new HashSet<>();
@@ -231,9 +243,13 @@ final class Promises {
         }
         highestGeneration = Math.max(highestGeneration, now.generation());
         noteUnorderedSeal(was, now);
+        if (SimCauses.notes(was, after, "continue-alone") && cluster.peer().dead) {
+            vouchedDead = cluster.peer().link();
+        }
         checkAddedTopic(cluster, was, now);
         world.receipts.stored(cluster, was, now);
         world.causes.stored(was, after);
+        world.order.stored(cluster, before, after);
         world.stamps.stored(cluster, was, now);
         if (was.phase() == Phase.PROMOTING && now.phase() == Phase.WRITING) {
             opened(cluster, was, cuts(after));
@@ -276,6 +292,7 @@ final class Promises {
                 && !now.spec().coversTopic(topic)) {
             withdrawn += was.spec().isWithdrawnBy(now.spec()) ? 1 : 0;
             if (standby != null
+                    && !(standby.equals(vouchedDead) && cluster.peer().dead)
                     && standby.state().promotable()
                     && standby.generation() == now.generation()
                     && standby.spec().coversTopic(topic)

@@ -47,6 +47,8 @@ class ProtocolSimulationTest {
         LongAdder withdrawn = new LongAdder();
         LongAdder lossless = new LongAdder();
         LongAdder degradings = new LongAdder();
+        LongAdder stops = new LongAdder();
+        LongAdder basings = new LongAdder();
         List<String> broken = LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS)
                 .parallel()
                 .mapToObj(seed -> {
@@ -54,6 +56,8 @@ class ProtocolSimulationTest {
                     Promises promises = world.run();
                     lossless.add(world.receipts.lossless);
                     degradings.add(world.receipts.degradings);
+                    stops.add(world.order.stops);
+                    basings.add(world.order.basings);
                     switchovers.add(promises.switchovers);
                     failovers.add(promises.failovers);
                     takenBack.add(promises.takenBack);
@@ -92,6 +96,7 @@ class ProtocolSimulationTest {
 
         assertThat(lossless.sum()).isGreaterThan(SEEDS / 40);
         assertThat(degradings.sum()).isGreaterThan(SEEDS / 10);
+        assertThat(Math.min(stops.sum(), basings.sum())).isGreaterThan(SEEDS / 100);
         assertThat(leasedBackups.sum()).isGreaterThan(SEEDS / 200);
         assertThat(timedOut.sum()).isGreaterThan(SEEDS / 200);
     }

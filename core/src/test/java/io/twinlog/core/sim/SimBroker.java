@@ -163,6 +163,9 @@ final class SimBroker implements LocalCluster, Loop, Driver.Archive, Driver.Logs
 
     boolean mayPass() {
         Link link = view.link();
+        if (world.weakened(Weakening.PASSES_WHILE_STOPPING) && link.state().stopping()) {
+            return true;
+        }
         return leases.mayPass(link)
                 || (world.weakened(Weakening.METADATA_LETS_PASS)
                         && link.state().protection().degraded());
@@ -280,6 +283,14 @@ final class SimBroker implements LocalCluster, Loop, Driver.Archive, Driver.Logs
         if (call instanceof DriverCalls.AskLogs && doubtsItsLogs && world.weakened(Weakening.DOUBT_STAYS_LOCAL)) {
             return completedFuture(new DriverCalls.LogsState(false, null, false, hearing(view.link())));
         }
+        if (call instanceof DriverCalls.ConfirmView confirm
+                && confirm.offset() >= 0
+                && world.weakened(
+                        cluster.link() != null && cluster.link().phase().writerSide()
+                                ? Weakening.ANY_VIEW_STOPS
+                                : Weakening.ANY_VIEW_BEGINS_THE_ORDER)) {
+            return completedFuture(Done.DONE);
+        }
         if (call instanceof OldMetadata.AskIfConfirmed && world.weakened(Weakening.ANY_FELLOW_CONFIRMS)) {
             return completedFuture(new OldMetadata.Confirmed(view.offset()));
         }
@@ -376,6 +387,11 @@ final class SimBroker implements LocalCluster, Loop, Driver.Archive, Driver.Logs
     @Override
     public long metadataOffset() {
         return view.offset();
+    }
+
+    @Override
+    public boolean ordersLevelLinks() {
+        return world.order.wanted;
     }
 
     @Override

@@ -63,7 +63,7 @@ final class SimCauses {
         }
     }
 
-    private static boolean notes(Link was, Image after, String kind) {
+    static boolean notes(Link was, Image after, String kind) {
         return after.attachments()
                 .getOrDefault("outbox", "")
                 .contains("/" + kind + "/" + was.state().version() + "\"");

@@ -357,6 +357,7 @@ final class SimCluster {
         }
         if (controllerAnswers() && !unnoticed && !live.equals(image.live())) {
             world.note(() -> id + " has live brokers " + live);
+            world.order.membersChange(this);
             publish(new Image(image.offset() + 1, image.links(), image.attachments(), live, image.plainWriter()));
         }
     }

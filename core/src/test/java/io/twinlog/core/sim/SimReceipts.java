@@ -65,6 +65,7 @@ final class SimReceipts {
     void accepts(SimBroker broker) {
         Link link = broker.view.link();
         if (link != null && broker.mayPass()) {
+            world.order.passes(broker);
             passedAt.put(Era.of(link), world.clock.millis());
         }
         if (link != null

@@ -111,7 +111,23 @@ enum Weakening {
     /** A take-back counts on the raise that used to begin at the handover. */
     TAKE_BACK_TRUSTS_AN_EARLY_RAISE,
     /** A change of settings degrades a link that never should. */
-    CHANGE_IGNORES_NEVER;
+    CHANGE_IGNORES_NEVER,
+
+    /** A broker of an ordered writer passes its receipts as soon as it sees DEGRADED. */
+    PASSES_WHILE_STOPPING,
+
+    /** A broker confirms that it has stopped vouching, whatever it has seen. */
+    ANY_VIEW_STOPS,
+
+    /** A standby's broker confirms that it asks for vouchers, whatever it has seen. */
+    ANY_VIEW_BEGINS_THE_ORDER,
+
+    /** It confirms that its copies stand still, whatever it has seen. */
+    ANY_VIEW_STANDS_STILL;
+
+    boolean ordered() {
+        return compareTo(PASSES_WHILE_STOPPING) >= 0;
+    }
 
     boolean synchronous() {
         return compareTo(METADATA_LETS_PASS) >= 0;
@@ -165,6 +181,9 @@ enum Weakening {
             case SILENCE_IS_SLOWNESS -> Promises.Invariant.NO_LONG_PAUSE_FOR_THE_SILENT;
             case DOUBT_STAYS_LOCAL, CHANGE_IGNORES_NEVER -> Promises.Invariant.ONLY_A_NAMED_CAUSE_DEGRADES;
             case TAKE_BACK_TRUSTS_AN_EARLY_RAISE -> Promises.Invariant.RAISED_BEFORE_LEADING;
+            case PASSES_WHILE_STOPPING, ANY_VIEW_STOPS -> Promises.Invariant.NOBODY_VOUCHES_FALSELY;
+            case ANY_VIEW_BEGINS_THE_ORDER -> Promises.Invariant.ORDER_BEGINS_ON_EVERY_BROKER;
+            case ANY_VIEW_STANDS_STILL -> Promises.Invariant.BASES_FOLLOW_A_STANDSTILL;
             case DROPS_WHILE_LEVEL -> Promises.Invariant.NOT_LEVEL_BEFORE_A_DROP;
             default -> synchronous() ? Promises.Invariant.LOSSLESS_TAKES_NOTHING_BACK : Promises.Invariant.ONE_WRITER;
         };

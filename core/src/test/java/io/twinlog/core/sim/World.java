@@ -54,6 +54,7 @@ final class World {
     final SimPermissions permissions = new SimPermissions(this);
     final SimPulses pulses = new SimPulses(this);
     final SimReceipts receipts = new SimReceipts(this);
+    final SimOrder order = new SimOrder(this);
     final SimCauses causes = new SimCauses(this);
     final SimPauses pauses = new SimPauses(this);
     final StrayWitnesses strays = new StrayWitnesses(this);
@@ -95,6 +96,7 @@ final class World {
         theme = weakening == Weakening.NONE ? seed % 7 == 6 ? Theme.TWO_WITNESSES : drawn : weakening.theme();
         synchronous = weakening == Weakening.NONE ? seed % 3 == 2 : weakening.synchronous();
         large = weakening == Weakening.NONE && seed % 2 == 1;
+        order.wanted = weakening == Weakening.NONE ? seed % 12 >= 8 : weakening.ordered();
         network = new SimNetwork(this);
         operator = new SimOperator(this);
         faults = new Faults(this);
@@ -207,6 +209,7 @@ final class World {
                 && standby.state().promotable()
                 && standby.state().ticket().equals(link.state().ticket())
                 && (!link.spec().synchronous() || isProtected(link, standby))
+                && order.isSettled(writer.peer())
                 && (cuts == null || cuts.pending().isEmpty())
                 && !writer.image.attachments().containsKey("outbox")
                 && !writer.peer().image.attachments().containsKey("outbox")

@@ -58,18 +58,27 @@ final class Disasters {
                 sandbox.kill(writer.toString());
                 sandbox.heal(writer.other().toString());
             }
+            case FAILOVER_DEGRADED -> {
+                sandbox.cut(writer.toString(), writer.other().toString());
+                Faults.sleep(FALLING_BEHIND_MS);
+                killBeforeOrAsItIsHeard(writer);
+            }
             case FAILOVER_UNCLEAN -> {
                 electUncleanly(writer, 2, true, this::order);
                 Faults.sleep(WRITING_MS);
-                if (random.nextBoolean()) {
-                    sandbox.heal(writer.toString());
-                    Faults.sleep(random.nextLong(HEARING_MS));
-                }
-                sandbox.kill(writer.toString());
-                sandbox.heal(writer.toString());
+                killBeforeOrAsItIsHeard(writer);
             }
             default -> sandbox.kill(writer.toString());
         }
+    }
+
+    private void killBeforeOrAsItIsHeard(Site writer) {
+        if (random.nextBoolean()) {
+            sandbox.heal(writer.toString());
+            Faults.sleep(random.nextLong(HEARING_MS));
+        }
+        sandbox.kill(writer.toString());
+        sandbox.heal(writer.toString());
     }
 
     private void cutPower(Site writer) {

@@ -116,6 +116,7 @@ final class Scenario {
                             "Cutting " + from + " off from the other sites, but not from its clients.";
                         case FAILOVER_LAGGING ->
                             "Holding some brokers of " + from.other() + " back, then killing " + from + ".";
+                        case FAILOVER_DEGRADED -> "Cutting the line from " + from + ", then killing it.";
                         case FAILOVER_UNCLEAN -> "Making " + from + " elect replicas that are behind, then killing it.";
                         case FAILOVER_POWER_LOSS -> "Cutting the power of " + from + ", with transactions open.";
                         default -> "Killing every node of " + from + ", with transactions open.";

@@ -91,7 +91,7 @@ public final class Settlement {
                     "An offsets shadow of link {} ends short of the recovery point, so its groups may repeat committed work",
                     link.name());
         }
-        boolean holds = reader.hasShrunk() || (isShort && reader.hasLostTail(link));
+        boolean holds = reader.mayLackOrdered(link) || reader.hasShrunk() || (isShort && reader.hasLostTail(link));
         // Before any loses its offsets.
         Set<String> known = holds ? coordinator.run((shard, records) -> Set.copyOf(shard.names())) : Set.of();
         Set<String> rewound = new ConcurrentSkipListSet<>();

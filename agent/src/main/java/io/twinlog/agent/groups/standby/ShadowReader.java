@@ -5,6 +5,7 @@ import io.twinlog.agent.broker.Coverage;
 import io.twinlog.agent.broker.Effects;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.groups.coordinator.GroupRecords;
+import io.twinlog.agent.log.OwedParts;
 import io.twinlog.agent.log.ShortShadows;
 import io.twinlog.agent.mirror.copy.LostMarks;
 import io.twinlog.agent.mirror.replicas.Refills;
@@ -26,6 +27,8 @@ import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Position;
 import io.twinlog.core.link.Shadow;
 import io.twinlog.core.mirror.StaleShadows;
+import io.twinlog.core.point.Bases;
+import io.twinlog.core.report.AbortedTransaction;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -120,13 +123,13 @@ public final class ShadowReader {
                 all || (coverage.coversEveryCommit(link, inPoint, offset, 0) && safe.test(new Position(offset, 0)));
         waiting.release(safe, ledger);
         // Before the release, so that the ledger has every commit of the point that this was judged by.
-        whole = extent.isWhole(
-                !covers(link, new Position(chunk.nextOffset(), 0)), !refilling && chunk.atEnd(), settled);
+        whole = extent.isWhole(!isBelowPoint(link, chunk.nextOffset()), !refilling && chunk.atEnd(), settled);
         lacksOnlyTail = belowTail.isWhole(true, !refilling && chunk.atEnd(), settled);
         ledger.release(
                 marker -> all || covers(link, marker),
                 (producerId, marker) ->
                         all || coverage.coversCommit(link, inPoint, producerId, marker.offset(), marker.leaderEpoch()));
+        finishOwed(link);
         List.copyOf(superseded).stream()
                 .filter(start -> !awaitsFirstCommit(start))
                 .forEach(this::drop);
@@ -301,7 +304,54 @@ public final class ShadowReader {
 
     /** True while a new leader of the shadow has yet to learn its high watermark. */
     public boolean isShortOfPoint(Link link) {
-        return covers(link, new Position(nextOffset, 0));
+        return isBelowPoint(link, nextOffset);
+    }
+
+    /** In order there is none to reach. */
+    private boolean isBelowPoint(Link link, long offset) {
+        return covers(link, new Position(offset, 0))
+                && !point.get().mark(link, inPoint).equals(Bases.EVERYTHING);
+    }
+
+    /**
+     * Lets the offsets count of the commits that were decided when the standby's order ended. Returns whether other
+     * transactions had offsets open then.
+     */
+    private boolean finishOwed(Link link) {
+        Bases bases = broker.view()
+                .basesInForce(link)
+                .filter(some -> !some.lack(inPoint))
+                .orElse(null);
+        if (bases == null) {
+            return false;
+        }
+        String topic = Shadow.OFFSETS.sourceTopic();
+        return ledger
+                .finish(open -> bases.commit(
+                        inPoint,
+                        new AbortedTransaction(
+                                open.producerId(), open.producerEpoch(), topic, inPoint.index(), open.logOffset()),
+                        -1))
+                .stream()
+                .anyMatch(open -> bases.mark(inPoint).covers(open.logOffset(), -1));
+    }
+
+    /**
+     * For a lossy failover by {@link Bases}: whether the ledger may lack offsets of a commit that the cuts keep. Fails while
+     * that may yet be told.
+     */
+    public boolean mayLackOrdered(Link link) {
+        LinkView view = broker.view();
+        Bases bases = view.basesInForce(link).orElse(null);
+        if (bases == null) {
+            return false;
+        }
+        boolean open = finishOwed(link);
+        if (bases.lack(inPoint) || (open && !bases.judged())) {
+            throw new NoAnswer("it is not stored yet where the shadows ended when the standby stopped being level");
+        }
+        return view.mayLackOrdered(link, Shadow.OFFSETS.topic(link.spec()), inPoint.index())
+                || (open && OwedParts.doubtOfDecisions(view, link).isPresent());
     }
 
     /** Whether it lacks commits that the point covers. During a refill the coordinator still has those. */

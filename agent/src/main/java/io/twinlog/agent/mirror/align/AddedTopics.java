@@ -99,7 +99,7 @@ public final class AddedTopics {
                 boolean wasMirrored = cuts == null
                         || cuts.pending().contains(id)
                         || cuts.positions().get(id) != null;
-                if (wasMirrored && broker.service(Coverage.class).marked(link, id) == null) {
+                if (wasMirrored && !broker.service(Coverage.class).hasJoined(link, id)) {
                     return Optional.of(topic.name() + "-" + index);
                 }
             }

@@ -140,7 +140,7 @@ final class LastReplica {
         }
         Leader leader = plan.copy().leader;
         return plan.source().cut() < 0 || band < 0
-                ? broker.service(Coverage.class).marked(link, leader.id()) != null
+                ? broker.service(Coverage.class).hasJoined(link, leader.id())
                 : plan.dropsLostCut();
     }
 }

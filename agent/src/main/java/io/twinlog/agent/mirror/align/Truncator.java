@@ -168,7 +168,7 @@ final class Truncator {
 
     /** A topic that comes back to its link still has its old mark. */
     private boolean isJoining(Link link, Leader leader) {
-        return broker.service(Coverage.class).marked(link, leader.id()) == null
+        return !broker.service(Coverage.class).hasJoined(link, leader.id())
                 || AddedTopics.isUncompared(broker.view(), link, leader);
     }
 

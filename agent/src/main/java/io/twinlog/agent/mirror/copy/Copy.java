@@ -154,7 +154,15 @@ public final class Copy {
 
     /** Read under the partition's lock, so a cut, which takes that lock later, comes after every append. */
     public boolean mayChange() {
-        return owner.mirrors(leader.name().topic());
+        return owner.mirrors(this);
+    }
+
+    /** Whether it stands still until its base is stored. An added topic was never in order. */
+    public boolean awaitsBase() {
+        LinkView view = leader.broker().view();
+        String topic = leader.name().topic();
+        Link link = Logs.linkOf(view, topic);
+        return link != null && view.awaitsBase(link, sharedId()) && !link.spec().isJoining(topic);
     }
 
     /** Whether no alignment or tap of it has ended yet. */

@@ -51,8 +51,9 @@ public final class FirstCopies {
     private static boolean hasJoined(Link link, Copy copy) {
         Coverage coverage = copy.leader.broker().service(Coverage.class);
         // Where no point applies, every offset counts as covered.
-        return coverage.covers(link, copy.leader.id(), 0, -1)
-                && !coverage.covers(link, copy.leader.id(), Long.MAX_VALUE - 1, -1);
+        return link.state().inOrder()
+                || (coverage.covers(link, copy.leader.id(), 0, -1)
+                        && !coverage.covers(link, copy.leader.id(), Long.MAX_VALUE - 1, -1));
     }
 
     public Map<String, Long> figures() {

@@ -3,6 +3,7 @@ package io.twinlog.agent.mirror.copy;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.call.Threads;
+import io.twinlog.agent.feed.Vouchers;
 import io.twinlog.agent.log.Leader;
 import io.twinlog.agent.log.Logs;
 import io.twinlog.agent.mirror.fetches.RestingCopies;
@@ -43,6 +44,7 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.image.TopicImage;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -157,14 +159,20 @@ public final class LinkMirror {
                 && link.spec().id().equals(first.spec().id());
     }
 
-    /** Whether a topic's logs may be changed now. */
-    boolean mirrors(String topic) {
-        Link link = Logs.linkOf(broker.view(), topic);
-        return !stopped && link != null && serves(link) && !isHalted(link, topic);
+    /** Whether a copy's log may be changed now. */
+    boolean mirrors(Copy copy) {
+        Link link = Logs.linkOf(broker.view(), copy.leader.name().topic());
+        return !stopped && link != null && serves(link) && !isHalted(link, copy);
     }
 
-    private static boolean isHalted(Link link, String topic) {
-        return link.spec().paused() || link.releases(topic);
+    private static boolean isHalted(Link link, Copy copy) {
+        return link.spec().paused() || link.releases(copy.leader.name().topic()) || copy.awaitsBase();
+    }
+
+    /** Whether the copies may take the records of an answer. */
+    boolean admits(FetchResponseData answer) {
+        Link link = broker.view().link(first.name());
+        return link == null || !link.state().protection().ordered() || Vouchers.has(answer, link);
     }
 
     public void leadersChanged() {
@@ -259,13 +267,11 @@ public final class LinkMirror {
             }
             if (copy.state() == Copy.State.TRUNCATED) {
                 bumps.add(new Store.Bump(copy.leader.id(), copy.leader.localEpoch()));
-            } else if (tap != null && (isHalted(link, copy.leader.name().topic()) || copy.lacksHead(tap))) {
+            } else if (tap != null && (isHalted(link, copy) || copy.lacksHead(tap))) {
                 tap.release(null);
             } else if (tap != null && !tap.feed().isAnswering()) {
                 unheard.add(tap);
-            } else if (!isHalted(link, copy.leader.name().topic())
-                    && mayClaim
-                    && (raisesLate || isInBand(link, copy))) {
+            } else if (!isHalted(link, copy) && mayClaim && (raisesLate || isInBand(link, copy))) {
                 copy.claim(now).ifPresent(claimed::add);
             }
         }

@@ -3,6 +3,7 @@ package io.twinlog.agent.mirror.cut;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Coverage;
 import io.twinlog.agent.broker.Health;
+import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.broker.Openings;
 import io.twinlog.agent.broker.Quarantine;
 import io.twinlog.agent.call.Access;
@@ -12,6 +13,7 @@ import io.twinlog.agent.log.Internals;
 import io.twinlog.agent.log.Leader;
 import io.twinlog.agent.log.Logs;
 import io.twinlog.agent.log.Losses;
+import io.twinlog.agent.log.OwedParts;
 import io.twinlog.agent.log.UndoneCommits;
 import io.twinlog.agent.mirror.align.AddedTopics;
 import io.twinlog.agent.mirror.copy.LostMarks;
@@ -34,6 +36,7 @@ import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Position;
 import io.twinlog.core.link.Positions;
 import io.twinlog.core.mirror.Lineage;
+import io.twinlog.core.point.Bases;
 import io.twinlog.core.report.AbortedTransaction;
 import io.twinlog.core.report.Problem;
 import io.twinlog.core.report.Suffix;
@@ -211,6 +214,7 @@ public final class Cutter {
         if ((isCut && !isUncompared(link, leader, lineage)) || isOpen(link, leader)) {
             return leader.range(lineage.end(), lineage.end());
         }
+        requireBases(link, leader);
         shortfall(link, leader, lineage).ifPresent(reason -> {
             // The order may have come since this attempt looked for an earlier copy.
             if (!acceptsLoss(link, leader)
@@ -223,6 +227,17 @@ public final class Cutter {
                     broker, link, Losses.Kind.SHORT, List.of(leader.range(lineage.start(), lineage.end())), List.of());
         });
         return leader.range(isCut ? lineage.end() : keepBelow(link, leader, lineage), lineage.end());
+    }
+
+    /** They come by themselves, so a copy that leaves its link waits for them, although it accepts any other loss. */
+    private void requireBases(Link link, Leader leader) {
+        Bases bases = broker.view().basesInForce(link).orElse(null);
+        if (bases != null
+                && !link.spec().isJoining(leader.name().topic())
+                && ((bases.lack(leader.id()) && !UncleanSettings.ordersOpening(link, leader))
+                        || (link.state().releasing() && !bases.judged()))) {
+            throw new NoAnswer("it is not stored yet where the copies ended when the standby stopped being level");
+        }
     }
 
     /** The point's marks lie above all that earlier generations left to the writer, so more of theirs is an old disk's suffix. */
@@ -276,11 +291,29 @@ public final class Cutter {
         if (broker.service(IntactCopies.class).beliesVerdict(link, leader.name())) {
             return Optional.of("its replica may have lost acknowledged records since the failover was judged lossless");
         }
+        Optional<String> ofBases = shortfallOfBases(link, leader);
+        if (ofBases.isPresent()) {
+            return ofBases;
+        }
         return broker.service(AddedTopics.class)
                 .mayTearWith(link, leader)
                 .map(other ->
                         "its topic was joining the link, and its transactions may be torn, since the first copy of "
                                 + other + " had not ended");
+    }
+
+    /** A switchover's rehearsal asks too, whose final point makes the bases needless. */
+    private Optional<String> shortfallOfBases(Link link, Leader leader) {
+        LinkView view = broker.view();
+        if (view.basesInForce(link).isEmpty()
+                || (link.phase().mirrors() && !link.state().releasing())) {
+            return Optional.empty();
+        }
+        if (view.mayLackOrdered(link, leader.name().topic(), leader.id().index())) {
+            return Optional.of(
+                    "its replica may have lost records while the standby was level, and no recovery point shows which");
+        }
+        return OwedParts.doubt(view, link, leader.log(), keepBelow(link, leader, Logs.lineage(leader.log())));
     }
 
     private Optional<Suffix> finish(Link link, Leader leader, Optional<Suffix> suffix) {
@@ -310,7 +343,10 @@ public final class Cutter {
     }
 
     private Set<AbortedTransaction> unmarked(Link link, Leader leader, long cut) {
-        return DroppedMarkers.toCommit(broker.view(), broker.service(Coverage.class), link, leader.log(), cut);
+        LinkView view = broker.view();
+        Set<AbortedTransaction> commits = new HashSet<>(OwedParts.toCommit(view, link, leader.log(), cut));
+        commits.addAll(DroppedMarkers.toCommit(view, broker.service(Coverage.class), link, leader.log(), cut));
+        return commits;
     }
 
     /** A copy that leaves its link keeps no transaction. */

@@ -9,11 +9,13 @@ import io.twinlog.agent.log.Logs;
 import io.twinlog.agent.mirror.copy.Copy;
 import io.twinlog.agent.records.ShadowEnds;
 import io.twinlog.core.Futures;
+import io.twinlog.core.NoAnswer;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Protection;
 import io.twinlog.core.link.Shadow;
 import io.twinlog.core.link.ShrunkCopies;
+import io.twinlog.core.point.Bases;
 import io.twinlog.core.producers.Settled;
 import java.util.Collection;
 import java.util.HashMap;
@@ -22,6 +24,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.image.TopicImage;
 
@@ -53,12 +56,17 @@ public final class IntactCopies {
             }
             Futures.await(levels.endLevel(
                     link, "it drops records of " + copies.get(0).leader.name() + " to follow the writer"));
+            if (link.state().inOrder() || copies.stream().anyMatch(Copy::awaitsBase)) {
+                // What the base covers decides which of the dropped markers a failover writes again.
+                throw new NoAnswer("it waits for its base");
+            }
         }
         truncation.run();
     }
 
     private synchronized void forgetAligned() {
-        dropping.removeIf(copy -> copy.tap() != null || !copy.leader.leads() || !copy.mayChange());
+        dropping.removeIf(
+                copy -> copy.tap() != null || !copy.leader.leads() || !(copy.mayChange() || copy.awaitsBase()));
     }
 
     /** As this broker begins to lead a log that may be shorter than the last leader's. */
@@ -136,10 +144,39 @@ public final class IntactCopies {
             shadows.forEach(unread::remove);
         }
         List<TopicPartition> own = of(link, shrunk);
+        noteForBases(link, own);
         if (!own.isEmpty() && (!isLossless(link) || note(view, link, own))) {
             Futures.await(levels.endLevel(link, mayLack(own.get(0))));
             own.forEach(shrunk::remove);
         }
+    }
+
+    /** Blocks. No mark shows what a copy without a base has lost, so it is in doubt until a whole point has it. */
+    public void noteForBases(Link link) {
+        noteForBases(
+                link,
+                Stream.concat(of(link, shrunk).stream(), of(link, unread).stream())
+                        .toList());
+    }
+
+    private void noteForBases(Link link, List<TopicPartition> names) {
+        LinkView view = broker.view();
+        Bases bases = names.isEmpty() || view.losesNothing(link)
+                ? null
+                : view.bases(link).orElse(null);
+        Map<String, String> notes = new HashMap<>();
+        for (TopicPartition name : names) {
+            Shadow shadow = Logs.shadowNamed(link, name.topic());
+            TopicImage topic = view.image().topics().getTopic(name.topic());
+            if (bases != null
+                    && topic != null
+                    && bases.lack(new PartitionId(
+                            shadow == null ? LinkView.id(topic.id()) : shadow.pointId(), name.partition()))) {
+                notes.put(Bases.shortNote(name.toString()), "{}");
+            }
+        }
+        notes.keySet().removeAll(view.attachmentNames(link.name()));
+        Attachments.store(broker, link, notes);
     }
 
     public boolean isAllStored() {

@@ -16,6 +16,7 @@ import io.twinlog.core.link.Link;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Phase;
 import io.twinlog.core.link.Stamps;
+import io.twinlog.core.point.Bases;
 import io.twinlog.core.point.StoredPoint;
 import io.twinlog.core.report.Problem;
 import java.time.Duration;
@@ -186,6 +187,7 @@ public final class Restores {
             Map<String, String> changes = new HashMap<>(known.at(Acceptance.Stage.COMPARING));
             Stream.of(
                             StoredPoint.KEY_PREFIX,
+                            Bases.KEY,
                             SafeOffsets.KEY,
                             NoteKeys.LOST_MARKS,
                             NoteKeys.DROPPED,

@@ -110,7 +110,10 @@ record LosslessCheck(Evidence evidence, TransactionCheck transactions) implement
                 .filter(flip -> flip.lossy() && !flip.lossAccepted())
                 .forEach(flip -> report(
                         Rule.LOSS_NEEDS_CONSENT, flip.describe() + " was not lossless, and needed no --accept-loss"));
-        if (failovers().anyMatch(flip -> flip.step() != Step.FAILOVER_LAGGING && flip.step() != Step.FAILOVER_UNCLEAN)
+        if (failovers()
+                        .anyMatch(flip -> flip.step() != Step.FAILOVER_LAGGING
+                                && flip.step() != Step.FAILOVER_DEGRADED
+                                && flip.step() != Step.FAILOVER_UNCLEAN)
                 && failovers().noneMatch(flip -> flip.lossless() && !flip.lossAccepted())) {
             report(Rule.FAILOVER_LOSSLESS, "no failover was lossless at its first order");
         }

@@ -19,6 +19,8 @@ public enum Step {
     FAILOVER_ISOLATED,
     /** Holds some standby brokers back, then kills the writer. */
     FAILOVER_LAGGING,
+    /** Cuts the line until the writer has degraded, and kills it before the standby has heard of that or as it catches up. */
+    FAILOVER_DEGRADED,
     /** Makes the writer elect uncleanly, and kills it before the standby has heard of that or just after. */
     FAILOVER_UNCLEAN,
     /** Brings the old writer back and makes it the standby. */
