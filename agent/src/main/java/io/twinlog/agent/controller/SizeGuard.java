@@ -1,6 +1,8 @@
 package io.twinlog.agent.controller;
 
+import io.twinlog.agent.broker.LinkView;
 import io.twinlog.core.link.Link;
+import io.twinlog.core.link.StateCodec;
 import io.twinlog.core.sync.LinkSize;
 import java.util.HashMap;
 import java.util.List;
@@ -54,8 +56,12 @@ final class SizeGuard {
                 LinkSize size = new LinkSize(
                         all.size(),
                         all.values().stream().mapToLong(count -> count).sum());
-                if (!size.fits()) {
-                    throw new PolicyViolationException(size.refusal(link.name()));
+                LinkSize judged =
+                        StateCodec.hasAttachment(quorum.settings(LinkView.STATE), link.name() + "/" + LinkSize.DEFLATES)
+                                ? size
+                                : size.plain();
+                if (!judged.fits()) {
+                    throw new PolicyViolationException(judged.refusal(link.name()));
                 }
             }
         }

@@ -15,6 +15,7 @@ import io.twinlog.core.link.Change;
 import io.twinlog.core.link.EpochBands;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkSpec;
+import io.twinlog.core.sync.LinkSize;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
@@ -42,6 +43,20 @@ final class LinkCreation {
                     .map(side -> side.details().get(LinkChecks.LOCKED_OUT))
                     .filter(Objects::nonNull)
                     .toList();
+        }
+
+        boolean speaksSeventh() {
+            return Stream.of(writer, standby)
+                    .allMatch(side -> LinkChecks.number(side, LinkChecks.PROTOCOL, 0) >= ProtocolVersion.SEVENTH);
+        }
+
+        /** The writer has judged by the higher limit. */
+        private Fit checkSize() {
+            LinkSize size = LinkSize.of(writer.topics());
+            if (size.fits() && !size.plain().fits() && !speaksSeventh()) {
+                throw new Refusal(size.plain().refusal(writerSpec.name()));
+            }
+            return this;
         }
     }
 
@@ -122,7 +137,7 @@ final class LinkCreation {
                 .thenCompose(
                         reached -> site.call(Address.DRIVER, new Steps.InspectForLink(writerSpec, null), Site.LONG))
                 .thenCompose(writer -> site.call(standby, new Steps.InspectForLink(standbySpec, writer), Site.LONG)
-                        .thenApply(theirs -> new Fit(writerSpec, standbySpec, writer, theirs)));
+                        .thenApply(theirs -> new Fit(writerSpec, standbySpec, writer, theirs).checkSize()));
     }
 
     private CompletableFuture<Operator.LinkInfo> store(

@@ -9,7 +9,6 @@ import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Done;
 import io.twinlog.core.call.LinkChecks;
 import io.twinlog.core.call.Operator;
-import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.core.call.Steps;
 import io.twinlog.core.call.Unsupported;
 import io.twinlog.core.link.Change;
@@ -27,7 +26,6 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /** Gives a link to a cluster that was installed again, or restored from before the link. The writer goes on writing. */
 final class Replacement {
@@ -269,8 +267,7 @@ final class Replacement {
 
     /** A node of release 0.5.1 drops them when it stores the link. */
     private static boolean keepTenures(LinkCreation.Fit fit) {
-        return Stream.of(fit.writer(), fit.standby())
-                .allMatch(side -> LinkChecks.number(side, LinkChecks.PROTOCOL, 0) >= ProtocolVersion.SEVENTH);
+        return fit.speaksSeventh();
     }
 
     /** A link of the same name that is in the way is one that was deleted after the backup. */

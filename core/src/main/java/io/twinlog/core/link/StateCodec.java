@@ -1,5 +1,6 @@
 package io.twinlog.core.link;
 
+import io.twinlog.core.store.Deflated;
 import io.twinlog.core.store.Json;
 import io.twinlog.core.store.Malformed;
 import java.util.ArrayList;
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Lays links and their attachments out as the settings of a broker that does not exist.
  *
- * <p>A value is JSON, split into pieces that fit a metadata record: {@code v1/LINK/NAME#0}, {@code #1} and so on. The
+ * <p>A value is JSON, {@link Deflated} if it is very long, and split into pieces that fit a metadata record: {@code v1/LINK/NAME#0}, {@code #1} and so on. The
  * link itself has the empty name.
  */
 public final class StateCodec {
@@ -63,7 +64,11 @@ public final class StateCodec {
     }
 
     public static Optional<String> attachment(Map<String, String> settings, String link, String name) {
-        return pieces(settings, link, name).map(pieces -> String.join("", pieces));
+        return pieces(settings, link, name).map(StateCodec::json);
+    }
+
+    public static String json(List<String> pieces) {
+        return Deflated.json(String.join("", pieces));
     }
 
     /** Unlike the joined text, they are quick to compare with those of an earlier image. */
@@ -110,11 +115,12 @@ public final class StateCodec {
     public static Map<String, String> changes(Map<String, String> settings, String link, Map<String, String> values) {
         Map<String, String> changes = new TreeMap<>();
         values.forEach((name, json) -> {
+            String text = Deflated.ifLong(json);
             int piece = 0;
-            for (int start = 0; start < json.length(); piece++) {
-                int end = Math.min(json.length(), start + PIECE_CHARS);
-                end -= Character.isHighSurrogate(json.charAt(end - 1)) && end < json.length() ? 1 : 0;
-                changes.put(key(link, name, piece), json.substring(start, end));
+            for (int start = 0; start < text.length(); piece++) {
+                int end = Math.min(text.length(), start + PIECE_CHARS);
+                end -= Character.isHighSurrogate(text.charAt(end - 1)) && end < text.length() ? 1 : 0;
+                changes.put(key(link, name, piece), text.substring(start, end));
                 start = end;
             }
             for (; settings.containsKey(key(link, name, piece)); piece++) {

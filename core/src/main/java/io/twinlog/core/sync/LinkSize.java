@@ -9,12 +9,21 @@ import java.util.Optional;
 /**
  * A promotion stores a link's cuts in one batch of the metadata log, after the seal. So a link is kept to a size at which
  * they always fit, and no flip is refused for it.
+ *
+ * @param limit of the partitions, plus two for each topic
  */
-public record LinkSize(int topics, long partitions) {
-    /** Of the partitions, plus two for each topic. */
-    public static final int LIMIT = 90_000;
+public record LinkSize(int topics, long partitions, int limit) {
+    public static final int LIMIT = 140_000;
 
-    private static final int WARNING = LIMIT / 5 * 4;
+    /** While a node of either cluster runs release 0.5.1, which deflates nothing. */
+    public static final int PLAIN_LIMIT = 90_000;
+
+    /** The attachment by which a controller knows that none does. A link gets it on its way to that limit. */
+    public static final String DEFLATES = "deflates";
+
+    public LinkSize(int topics, long partitions) {
+        this(topics, partitions, LIMIT);
+    }
 
     public static LinkSize of(Collection<LocalCluster.Topic> topics) {
         return new LinkSize(
@@ -22,8 +31,16 @@ public record LinkSize(int topics, long partitions) {
                 topics.stream().mapToLong(LocalCluster.Topic::partitions).sum());
     }
 
+    public LinkSize plain() {
+        return new LinkSize(topics, partitions, PLAIN_LIMIT);
+    }
+
     public boolean fits() {
-        return weight() <= LIMIT;
+        return weight() <= limit;
+    }
+
+    public boolean maySoonNeedDeflating() {
+        return weight() > PLAIN_LIMIT / 2;
     }
 
     private long weight() {
@@ -31,12 +48,13 @@ public record LinkSize(int topics, long partitions) {
     }
 
     public String refusal(String link) {
-        return "Link " + link + " would have " + this + "; put some topics in another link.";
+        return "Link " + link + " would have " + this + "; put some topics in another link"
+                + (limit < LIMIT && weight() <= LIMIT ? ", or upgrade both clusters and the witness." : ".");
     }
 
     /** An earlier release let a link grow beyond the limit. */
     public Optional<Problem> problem() {
-        return weight() < WARNING
+        return weight() < limit / 5 * 4
                 ? Optional.empty()
                 : Optional.of(new Problem(
                         "link-size",
@@ -53,6 +71,6 @@ public record LinkSize(int topics, long partitions) {
                 topics,
                 partitions,
                 weight(),
-                LIMIT);
+                limit);
     }
 }
