@@ -2,6 +2,7 @@
 After a planned switchover back, every replica must lead with all that the other cluster served.
 
 `emptied` loses all of its records, `trimmed` some below the cut, and `passed` some beyond it.
+At a second failover the new writer deletes `trimmed` past its cut, which the old one must not report as its own loss.
 """
 
 from lib import main, named, need, pair, read, until, write
@@ -14,6 +15,19 @@ PARTITIONS = [(topic, n) for topic in DELETED_BELOW for n in range(3)]
 def fill(servers, prefix, count):
     for topic, n in PARTITIONS:
         write(servers, topic, named(prefix, 0, count), n, **{"batch.num.messages": 5})
+
+
+def fail_over_and_delete_past_the_cut(p):
+    write(p.east, "trimmed", named("back", 0, 20), 0)
+    trim(p.east, "trimmed", 190, 0)
+    until(lambda: extent(p.west, "trimmed", 0) == (190, 200), "the standby has the records and the start")
+    await_ready(p.west)
+    p.act("isolate", "east")
+    p.command("failover", p.west, "--depose-live-writer")
+    write(p.west, "trimmed", named("again", 0, 20), 0)
+    trim(p.west, "trimmed", 210, 0)
+    p.act("heal", "east")
+    p.command("rejoin", p.east)
 
 
 def check():
@@ -44,6 +58,8 @@ def check():
         expired = named_in(p, p.east, "expired")
         need(expired == {"emptied", "passed"}, f"deleted records beyond the cut are reported for {expired}")
         need(not named_in(p, p.east, "unsynced"), "a log that was copied again passes for one that lost power")
+        fail_over_and_delete_past_the_cut(p)
+        need("trimmed" not in named_in(p, p.east, "expired"), "records deleted below the cut are reported as beyond it")
         return "the switchover lost nothing"
 
 

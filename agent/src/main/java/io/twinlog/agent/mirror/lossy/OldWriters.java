@@ -91,7 +91,9 @@ public final class OldWriters {
     private long cut(Link link, Plan plan) {
         Lineage past = plan.source().past(link.generation());
         int own = link.generation() - 1;
-        if (past.belowBand(own).end() < past.end()) {
+        // A log that starts past its cut has forgotten those epochs, but the cut names the last one.
+        Integer cutEpoch = plan.source().cutEpoch();
+        if (past.belowBand(own).end() < past.end() || (cutEpoch != null && EpochBands.bandOf(cutEpoch) == own)) {
             return past.end();
         }
         return broker.view()
