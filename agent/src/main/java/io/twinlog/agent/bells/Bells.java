@@ -3,12 +3,14 @@ package io.twinlog.agent.bells;
 import io.twinlog.agent.bells.ReportClients.Kind;
 import io.twinlog.agent.bells.ReportClients.Wanted;
 import io.twinlog.agent.bells.ReportClients.Who;
+import io.twinlog.agent.bells.ReportPulses.Pulse;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Clients;
 import io.twinlog.agent.broker.Health;
 import io.twinlog.agent.broker.Write;
 import io.twinlog.agent.call.Access;
 import io.twinlog.core.call.Address;
+import io.twinlog.core.call.Done;
 import io.twinlog.core.call.Loop;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.producers.Recent;
@@ -23,6 +25,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
+import org.apache.kafka.common.message.ApiVersionsResponseData;
+import org.apache.kafka.common.message.GetTelemetrySubscriptionsResponseData;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.network.ListenerName;
@@ -56,6 +60,8 @@ public final class Bells {
     private final Loop loop;
     private final Arrivals arrivals;
     private final BootstrapSockets bootstrapSockets;
+    private final Subscriptions subscriptions;
+    private final Map<String, Pulses> pulses = new ConcurrentHashMap<>();
     private final Map<String, Keeper> keepers = new ConcurrentHashMap<>();
     private final Map<String, Sightings> sightings = new ConcurrentHashMap<>();
     private final Recent<Who, Grant> doorGrants = new Recent<>(MAX_DOOR_LURES);
@@ -71,21 +77,52 @@ public final class Bells {
         loop = broker.threads().loop("bells");
         arrivals = new Arrivals(broker);
         bootstrapSockets = new BootstrapSockets(loop);
+        subscriptions = new Subscriptions(broker, this::hold, this::pulse);
         this.setting = setting;
     }
 
     public void register() {
         if (ApiKeys.API_VERSIONS.latestVersion() >= NAMING_VERSION) {
-            quiet = setting.get();
-            broker.threads().repeat("bells-setting", SETTING_PAUSE, () -> quiet = setting.get());
+            readSettings();
+            broker.threads().repeat("bells-setting", SETTING_PAUSE, this::readSettings);
         }
         for (ApiKeys api : ApiKeys.values()) {
             broker.requests().before(api, this::intercept);
         }
         broker.requests().after(ApiKeys.METADATA, this::describe);
         broker.requests().after(ApiKeys.PRODUCE, this::acknowledge);
+        broker.requests().after(ApiKeys.API_VERSIONS, (request, response) -> {
+            subscriptions.offer(request, (ApiVersionsResponseData) response.data());
+            return response;
+        });
+        broker.requests().after(ApiKeys.GET_TELEMETRY_SUBSCRIPTIONS, (request, response) -> {
+            subscriptions.subscribed(request, (GetTelemetrySubscriptionsResponseData) response.data());
+            return response;
+        });
         broker.calls().serveAsync(ReportClients.class, Access.NODE, (call, caller) -> answer(call));
+        broker.calls().serveAsync(ReportPulses.class, Access.NODE, (call, caller) -> answer(call));
         broker.health().register(this::count);
+    }
+
+    private void readSettings() {
+        subscriptions.refresh();
+        quiet = setting.get();
+    }
+
+    private Duration hold(Request request) {
+        Duration hold = quiet;
+        return hold.isZero() || sights.apply(listener(request)).links().isEmpty() ? Duration.ZERO : hold;
+    }
+
+    private void pulse(Request request, int validMs) {
+        Sightings seen = sightings.get(listener(request));
+        Who who = seen == null ? null : seen.on(request);
+        pulses.computeIfAbsent(listener(request), name -> new Pulses(broker, name, () -> sights.apply(name), loop))
+                .heard(new Pulse(
+                        name(request),
+                        who == null ? -1 : who.producerId(),
+                        request.header().correlationId(),
+                        validMs));
     }
 
     /** Whether a consumer was lured to this connection. Its requests for a leader are then no reason to hang up. */
@@ -117,8 +154,14 @@ public final class Bells {
             case API_VERSIONS -> {
                 return greet(request, request.body(ApiVersionsRequest.class).data());
             }
-            case METADATA, FIND_COORDINATOR, GET_TELEMETRY_SUBSCRIPTIONS -> {
+            case METADATA, FIND_COORDINATOR -> {
                 return false;
+            }
+            case GET_TELEMETRY_SUBSCRIPTIONS -> {
+                return subscriptions.subscribes(request);
+            }
+            case PUSH_TELEMETRY -> {
+                return subscriptions.pushes(request);
             }
             case INIT_PRODUCER_ID -> {
                 return arrivals.refuses(request);
@@ -308,11 +351,25 @@ public final class Bells {
         if (call.keeper() != broker.brokerId()) {
             return broker.network().call(new Address.Broker(call.keeper()), call, RELAY_TIMEOUT);
         }
-        String listener = sights.apply(call.listener()).links().isEmpty() ? onlyListener() : call.listener();
-        return CompletableFuture.completedFuture(new ReportClients.Answer(
-                listener == null || quiet.isZero()
-                        ? List.of()
-                        : keeper(listener).report(call)));
+        Keeper keeper = keeperFor(call.listener());
+        return CompletableFuture.completedFuture(
+                new ReportClients.Answer(keeper == null ? List.of() : keeper.report(call)));
+    }
+
+    private CompletableFuture<Done> answer(ReportPulses call) {
+        if (call.keeper() != broker.brokerId()) {
+            return broker.network().call(new Address.Broker(call.keeper()), call, RELAY_TIMEOUT);
+        }
+        Keeper keeper = keeperFor(call.listener());
+        if (keeper != null) {
+            keeper.seats.pulses(call.pulses(), System.nanoTime());
+        }
+        return CompletableFuture.completedFuture(Done.DONE);
+    }
+
+    private @Nullable Keeper keeperFor(String callersListener) {
+        String listener = sights.apply(callersListener).links().isEmpty() ? onlyListener() : callersListener;
+        return listener == null || quiet.isZero() ? null : keeper(listener);
     }
 
     /** The clusters' listeners may have different names, if each has one. */

@@ -16,10 +16,9 @@ final class Grant {
     Grant(Wanted wanted, Node keeper, @Nullable Grant before) {
         this.wanted = wanted;
         this.keeper = keeper;
-        mayDisturb = new AtomicBoolean(wanted.yours());
-        mayLure = before != null && before.wanted.attempt() == wanted.attempt()
-                ? before.mayLure
-                : new AtomicBoolean(true);
+        Grant same = before != null && before.wanted.attempt() == wanted.attempt() ? before : null;
+        mayDisturb = same != null && wanted.yours() ? same.mayDisturb : new AtomicBoolean(wanted.yours());
+        mayLure = same != null ? same.mayLure : new AtomicBoolean(true);
     }
 
     /** True once, if a write or a fetch may be refused for it. */

@@ -1,9 +1,12 @@
 package io.twinlog.agent.bells;
 
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** A socket that never gets past its greeting, so that its client neither uses it nor lets it idle out. */
 final class HeldSocket {
+    private static final long LONGEST_ROUND_NANOS = TimeUnit.MILLISECONDS.toNanos(1200);
+
     private Greeting last;
     private boolean waits = true;
     private long greetedNanos;
@@ -26,6 +29,8 @@ final class HeldSocket {
     void greeted(Greeting greeting, int sockets, long now) {
         last = greeting;
         waits = true;
+        // A client that was held up, as by its garbage collector, had no chance to send anything else.
+        activeNanos += Math.max(0, now - greetedNanos - LONGEST_ROUND_NANOS);
         greetedNanos = now;
         ifQuiet += sockets;
         int others = greeting.correlation() - ifQuiet;

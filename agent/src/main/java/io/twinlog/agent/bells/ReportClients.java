@@ -36,7 +36,7 @@ record ReportClients(String listener, int keeper, List<Seen> clients) implements
      *
      * @param nodes the IDs under which it should dial the keeper
      * @param attempt a broker lures once for each
-     * @param yours whether the caller is the one broker that may disturb the client's work for this attempt
+     * @param yours whether the caller may disturb the client's work, once for this attempt
      */
     record Wanted(Who who, List<Integer> nodes, int attempt, boolean yours) {
         /** Stands for the ID under which the keeper is listed anyway. */

@@ -4,6 +4,7 @@ import io.twinlog.agent.bells.ReportClients.Kind;
 import io.twinlog.agent.bells.ReportClients.Seen;
 import io.twinlog.agent.bells.ReportClients.Wanted;
 import io.twinlog.agent.bells.ReportClients.Who;
+import io.twinlog.agent.bells.ReportPulses.Pulse;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -15,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 final class Seat {
     /** Fewer in the time that a quiet client is held, and it would be let go again and again. */
     private static final int BUSY_REQUESTS = 3;
+
+    private static final int YOUNG_REQUESTS = 20;
+    private static final long SELDOM_NANOS = TimeUnit.SECONDS.toNanos(3);
 
     private static final int QUICK_ATTEMPTS = 10;
     private static final long QUICK_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
@@ -29,6 +33,8 @@ final class Seat {
 
     int coordinator = -1;
     long reportedNanos;
+    /** By a report of its work, or by a pulse. */
+    long heardNanos;
     /** Its name on its sockets here, which differs from the writer's if an address is translated on the way. */
     long localName;
 
@@ -43,7 +49,11 @@ final class Seat {
     @Nullable
     String door;
 
+    /** Whether it would say that it closes. Any other's {@code close()} would wait for the keeper's timer. */
+    boolean announces;
+
     private boolean busy;
+    private boolean seldom;
     private long windowNanos;
     private int windowCorrelation;
     private int highestCorrelation;
@@ -56,6 +66,7 @@ final class Seat {
         who = first.who();
         localName = who.name();
         seatedNanos = now;
+        reportedNanos = now;
         windowNanos = now;
         windowCorrelation = first.correlation();
         dueNanos = now;
@@ -63,7 +74,9 @@ final class Seat {
     }
 
     void reported(Seen seen, long quietNanos, long now) {
+        seldom = now - reportedNanos >= SELDOM_NANOS;
         reportedNanos = now;
+        heardNanos = now;
         coordinator = seen.coordinator();
         highestCorrelation = Math.max(highestCorrelation, seen.correlation());
         long span = now - windowNanos;
@@ -99,7 +112,23 @@ final class Seat {
     }
 
     boolean isWanted() {
-        return busy && who.kind() != Kind.UNTESTED && !isComplete();
+        return busy && announces && who.kind() != Kind.UNTESTED && !isComplete();
+    }
+
+    /** The next write of a producer that seldom writes is unlikely to reach the broker that reported its last. */
+    boolean isWantedEverywhere() {
+        return isWanted() && who.kind() == Kind.IDEMPOTENT && seldom && attempt > 0 && failures <= QUICK_ATTEMPTS;
+    }
+
+    /** Among clients of one name, a young one's close must not keep driving an old one away. */
+    boolean mayHaveSent(Pulse pulse) {
+        if (pulse.name() != who.name() && pulse.name() != localName) {
+            return false;
+        }
+        long known = bell == null ? windowCorrelation : bell.last().correlation();
+        return pulse.producerId() >= 0
+                ? pulse.producerId() == who.producerId()
+                : known <= 2L * pulse.correlation() + YOUNG_REQUESTS;
     }
 
     /** Starts an attempt, if one is due. They grow rare, since each costs the client a moment. */

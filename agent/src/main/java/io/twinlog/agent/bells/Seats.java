@@ -4,6 +4,7 @@ import io.twinlog.agent.bells.ReportClients.Kind;
 import io.twinlog.agent.bells.ReportClients.Seen;
 import io.twinlog.agent.bells.ReportClients.Wanted;
 import io.twinlog.agent.bells.ReportClients.Who;
+import io.twinlog.agent.bells.ReportPulses.Pulse;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -15,13 +16,15 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.ObjIntConsumer;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The clients of one listener whose sockets this broker keeps. It has no thread and no clock.
  *
  * <p>A held greeting is a request in flight, and Java's {@code close()} waits for those without a limit. So a client is let
- * go once it has sent nothing else for a while, although its writer was alive.
+ * go when it says that it closes. If that word is lost, it is let go once it has sent nothing else for a while, although its
+ * writer was alive.
  */
 final class Seats {
     /** Each greeting is answered once in so many turns. */
@@ -38,6 +41,8 @@ final class Seats {
     private static final long GONE_NANOS = TimeUnit.SECONDS.toNanos(10);
     /** Bounds the wait of a client whose sockets elsewhere make it look active. */
     private static final long UNREPORTED_NANOS = TimeUnit.SECONDS.toNanos(60);
+    /** The same, if pulses with its name still come. They may be another client's. */
+    private static final long LONGEST_PAUSE_NANOS = TimeUnit.HOURS.toNanos(1);
     /** By then a default client goes back to its bootstrap servers by itself. */
     private static final long LONGEST_SILENCE_NANOS = TimeUnit.MINUTES.toNanos(5);
     /** A client that has just started is not yet counted as left out. */
@@ -53,6 +58,9 @@ final class Seats {
     private final Map<Integer, Seat> byId = new HashMap<>();
     private final Map<Long, Set<Seat>> byName = new HashMap<>();
     private final Map<String, Seat> backDoors = new HashMap<>();
+    /** Until when a client of each name can be trusted to announce its close. */
+    private final Map<Long, Long> announcing = new HashMap<>();
+
     private long quietNanos;
     private long reportNanos;
     private long aliveNanos;
@@ -95,6 +103,7 @@ final class Seats {
                     : seats.get(seen.who());
             if (seat != null) {
                 seat.reported(seen, quietNanos, now);
+                seat.announces = announces(seat, now);
                 if (seat.isWanted() && admit(seat, room) && seat.attempts(now)) {
                     granted.add(seat);
                 }
@@ -102,9 +111,27 @@ final class Seats {
         }
         // Any broker may get the request for metadata by which the others are lured.
         return byId.values().stream()
-                .filter(seat -> granted.contains(seat) || (seat.isWanted() && seat.who.kind() != Kind.IDEMPOTENT))
-                .map(seat -> seat.wanted(backDoorId, granted.contains(seat)))
+                .filter(seat -> granted.contains(seat)
+                        || seat.isWantedEverywhere()
+                        || (seat.isWanted() && seat.who.kind() != Kind.IDEMPOTENT))
+                .map(seat -> seat.wanted(backDoorId, granted.contains(seat) || seat.isWantedEverywhere()))
                 .toList();
+    }
+
+    synchronized void pulses(List<Pulse> pulses, long now) {
+        for (Pulse pulse : pulses) {
+            if (pulse.closes() && calledNanos == null) {
+                byId.values().stream().filter(seat -> seat.mayHaveSent(pulse)).forEach(seat -> seat.letGo(now));
+            } else if (announcing.size() < MAX_SEATS || announcing.containsKey(pulse.name())) {
+                announcing.put(pulse.name(), now + TimeUnit.MILLISECONDS.toNanos(pulse.validMs()));
+            }
+        }
+    }
+
+    private boolean announces(Seat seat, long now) {
+        return Stream.of(seat.who.name(), seat.localName)
+                .map(announcing::get)
+                .anyMatch(until -> until != null && until - now > 0);
     }
 
     private boolean admit(Seat seat, int room) {
@@ -163,7 +190,8 @@ final class Seats {
 
     private boolean greetBell(Greeting greeting, long now) {
         Seat seat = byId.get(greeting.node());
-        if (seat == null || (seat.bell == null ? calledNanos != null : !seat.bell.carries(greeting))) {
+        if (seat == null
+                || (seat.bell == null ? calledNanos != null || !seat.isWanted() : !seat.bell.carries(greeting))) {
             greeting.hangUp();
         } else if (seat.bell == null) {
             rename(seat, greeting.name());
@@ -268,9 +296,14 @@ final class Seats {
     }
 
     private void forgetUnreported(long now) {
+        announcing.values().removeIf(until -> now - until > 0);
         for (Seat seat : new ArrayList<>(seats.values())) {
-            if (reportNanos - seat.reportedNanos > UNREPORTED_NANOS
-                    || now - seat.reportedNanos > LONGEST_SILENCE_NANOS) {
+            if (announces(seat, now)) {
+                seat.heardNanos = now;
+            }
+            if (reportNanos - seat.heardNanos > UNREPORTED_NANOS
+                    || now - seat.heardNanos > LONGEST_SILENCE_NANOS
+                    || now - seat.reportedNanos > LONGEST_PAUSE_NANOS) {
                 seat.letGo(now);
                 seats.remove(seat.who);
                 byId.remove(seat.id);

@@ -144,17 +144,21 @@ final class Sightings {
         return List.copyOf(seen.values());
     }
 
-    /** Every broker chooses the same, and a keeper that leaves or comes moves only its own clients. */
     @SuppressWarnings("ReferenceEquality")
     private int keeperOf(Visitor visitor) {
         if (visitor.chosenAmong != keepers) {
             visitor.chosenAmong = keepers;
-            visitor.keeper = keepers.stream()
-                    .map(Node::id)
-                    .max(Comparator.comparingLong(id -> new SplittableRandom(visitor.who.name() + id).nextLong()))
-                    .orElseThrow();
+            visitor.keeper = keeperOf(visitor.who.name(), keepers);
         }
         return visitor.keeper;
+    }
+
+    /** Every broker chooses the same, and a keeper that leaves or comes moves only its own clients. */
+    static int keeperOf(long name, List<Node> keepers) {
+        return keepers.stream()
+                .map(Node::id)
+                .max(Comparator.comparingLong(id -> new SplittableRandom(name + id).nextLong()))
+                .orElseThrow();
     }
 
     private int coordinator(@Nullable String transactionalId) {

@@ -17,6 +17,7 @@ final class RequestWays {
             Way.of(ApiKeys.values())
                     .before("ClosedCluster", "UnconfirmedLogins", "Bells", "Following", "ForeignNames")
                     .after("SharedAnswers"),
+            Way.of(ApiKeys.API_VERSIONS, ApiKeys.GET_TELEMETRY_SUBSCRIPTIONS).after("Bells"),
 
             // Records, and where to find them.
             Way.of(ApiKeys.PRODUCE).before("WritePath").gate("WritePath").after("WritePath", "Bells"),

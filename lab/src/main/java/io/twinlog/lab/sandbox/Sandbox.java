@@ -349,6 +349,12 @@ public final class Sandbox implements AutoCloseable {
         pause(target);
     }
 
+    /** As {@link #silence}, and a client's attempt to connect goes unanswered too, as after a loss of power. */
+    public void blackOut(String cluster) {
+        silence(cluster);
+        cluster(cluster).brokers().parallelStream().forEach(broker -> Backlog.fill(broker.port(Node.CLIENTS)));
+    }
+
     /** Silently drops what one site sends to another. The way back stays open. */
     public void cut(String fromSite, String toSite) {
         processes.relay().cut(site(fromSite), site(toSite));

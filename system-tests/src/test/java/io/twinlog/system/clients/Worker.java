@@ -4,9 +4,13 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Properties;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -14,19 +18,31 @@ import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.serialization.Serdes;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
+import org.apache.kafka.streams.KafkaStreams;
+import org.apache.kafka.streams.StreamsBuilder;
+import org.apache.kafka.streams.errors.StreamsUncaughtExceptionHandler.StreamThreadExceptionResponse;
+import org.apache.kafka.streams.kstream.Consumed;
+import org.apache.kafka.streams.kstream.Produced;
 
 /** One Java client on a thread of its own, which takes one step after another and closes it in the end. */
 final class Worker {
     static final String TOPIC = "orders";
+    static final String RESULTS = "results";
+    private static final Duration PAUSE = Duration.ofSeconds(8);
 
     enum Kind {
         IDEMPOTENT,
         PLAIN,
         TRANSACTIONAL,
         CLASSIC,
-        CONSUMER
+        CONSUMER,
+        /** An idempotent producer that pauses for longer than a keeper holds a quiet client. */
+        SELDOM,
+        STREAMS,
+        STREAMS_ONCE
     }
 
     final String name;
@@ -39,7 +55,7 @@ final class Worker {
     private final int partitions;
     private final AtomicLong longestNanos = new AtomicLong();
     private volatile long stepNanos = System.nanoTime();
-    private volatile boolean stops;
+    private final CountDownLatch stopped = new CountDownLatch(1);
 
     Worker(String name, Kind kind, int partitions, Map<String, Object> common) {
         this.name = name;
@@ -55,7 +71,15 @@ final class Worker {
     }
 
     void stop() {
-        stops = true;
+        stopped.countDown();
+    }
+
+    private boolean stopsWithin(Duration time) {
+        try {
+            return stopped.await(time.toMillis(), TimeUnit.MILLISECONDS);
+        } catch (InterruptedException e) {
+            return true;
+        }
     }
 
     /** The longest time without a step since this was last asked. */
@@ -73,13 +97,18 @@ final class Worker {
     private void work(Map<String, Object> settings) {
         switch (kind) {
             case CLASSIC, CONSUMER -> {
-                settings.putAll(Map.of("group.id", name, "group.protocol", kind.name()));
+                settings.putIfAbsent("group.id", name);
+                settings.put("group.protocol", kind.name());
                 read(settings);
                 return;
             }
             case PLAIN -> settings.put("enable.idempotence", "false");
             case TRANSACTIONAL -> settings.put("transactional.id", name);
-            case IDEMPOTENT -> {}
+            case STREAMS, STREAMS_ONCE -> {
+                process(settings);
+                return;
+            }
+            case IDEMPOTENT, SELDOM -> {}
         }
         // This paces it.
         settings.put("linger.ms", "50");
@@ -87,9 +116,9 @@ final class Worker {
             if (kind == Kind.TRANSACTIONAL) {
                 producer.initTransactions();
             }
-            while (!stops) {
+            do {
                 write(producer);
-            }
+            } while (!stopsWithin(kind == Kind.SELDOM ? PAUSE : Duration.ZERO));
         }
     }
 
@@ -128,10 +157,29 @@ final class Worker {
         }
     }
 
+    private void process(Map<String, Object> settings) {
+        Properties properties = new Properties();
+        properties.putAll(settings);
+        properties.put("application.id", name);
+        properties.put("processing.guarantee", kind == Kind.STREAMS ? "at_least_once" : "exactly_once_v2");
+        StreamsBuilder topology = new StreamsBuilder();
+        topology.stream(TOPIC, Consumed.with(Serdes.String(), Serdes.String()))
+                .peek((key, value) -> stepped())
+                .to(RESULTS, Produced.with(Serdes.String(), Serdes.String()));
+        try (KafkaStreams streams = new KafkaStreams(topology.build(), properties)) {
+            streams.setUncaughtExceptionHandler(failure -> {
+                errors.add(new ExecutionException(failure));
+                return StreamThreadExceptionResponse.REPLACE_THREAD;
+            });
+            streams.start();
+            stopsWithin(Duration.ofDays(1));
+        }
+    }
+
     private void read(Map<String, Object> settings) {
         try (var consumer = new KafkaConsumer<>(settings, new StringDeserializer(), new StringDeserializer())) {
             consumer.subscribe(List.of(TOPIC));
-            while (!stops) {
+            while (!stopsWithin(Duration.ZERO)) {
                 if (!consumer.poll(Duration.ofMillis(100)).isEmpty()) {
                     stepped();
                 }

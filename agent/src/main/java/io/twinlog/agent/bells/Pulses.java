@@ -1,0 +1,93 @@
+package io.twinlog.agent.bells;
+
+import io.twinlog.agent.bells.ReportPulses.Pulse;
+import io.twinlog.agent.broker.Broker;
+import io.twinlog.core.call.Address;
+import io.twinlog.core.call.Loop;
+import io.twinlog.core.call.ProtocolVersion;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.network.ListenerName;
+
+/**
+ * Passes one listener's pulses on to the clients' keepers. A client sends them to any broker that it knows, and has a keeper
+ * in each cluster that stands by for a link.
+ */
+final class Pulses {
+    private static final int MAX_CLIENTS = 100_000;
+    private static final Duration PAUSE_A_KEEPER = Duration.ofMillis(200);
+    private static final Duration SHORTEST_ROUND = Duration.ofSeconds(1);
+    private static final Duration LONGEST_ROUND = Duration.ofSeconds(10);
+    private static final Duration TIMEOUT = Duration.ofSeconds(2);
+
+    private final Broker broker;
+    private final String listener;
+    private final Supplier<Sight> sight;
+    private final Loop loop;
+    private final Map<Long, Pulse> unsent = new ConcurrentHashMap<>();
+
+    Pulses(Broker broker, String listener, Supplier<Sight> sight, Loop loop) {
+        this.broker = broker;
+        this.listener = listener;
+        this.sight = sight;
+        this.loop = loop;
+        loop.execute(this::sendRound);
+    }
+
+    void heard(Pulse pulse) {
+        if (pulse.closes()) {
+            loop.execute(() -> send(List.of(pulse)));
+        } else if (unsent.size() < MAX_CLIENTS) {
+            unsent.put(pulse.name(), pulse);
+        }
+    }
+
+    private void sendRound() {
+        long pauseNanos = PAUSE_A_KEEPER.toNanos() * sight.get().peers().size();
+        loop.schedule(
+                Duration.ofNanos(Math.min(LONGEST_ROUND.toNanos(), Math.max(SHORTEST_ROUND.toNanos(), pauseNanos))),
+                this::sendRound);
+        List<Pulse> pulses = new ArrayList<>(unsent.values());
+        pulses.forEach(pulse -> unsent.remove(pulse.name()));
+        if (!pulses.isEmpty()) {
+            send(pulses);
+        }
+    }
+
+    private void send(List<Pulse> pulses) {
+        Sight now = sight.get();
+        if (now.peerAnswers()) {
+            now.written().stream()
+                    .filter(link -> broker.protocolWith(link) >= ProtocolVersion.SEVENTH)
+                    .findFirst()
+                    .ifPresent(link -> send(pulses, now.peers(), keeper -> Address.peer(link.spec())));
+        }
+        if (now.links().stream()
+                .anyMatch(link -> link.phase().mirrors() && broker.protocolWith(link) >= ProtocolVersion.SEVENTH)) {
+            send(
+                    pulses,
+                    broker.server().metadataCache().getAliveBrokerNodes(new ListenerName(listener)),
+                    Address.Broker::new);
+        }
+    }
+
+    /** One that is lost only leaves its client to the keeper's timer. */
+    private void send(List<Pulse> pulses, List<Node> keepers, Function<Integer, Address> way) {
+        if (keepers.isEmpty()) {
+            return;
+        }
+        pulses.stream()
+                .collect(Collectors.groupingBy(
+                        pulse -> Sightings.keeperOf(pulse.name(), keepers), HashMap::new, Collectors.toList()))
+                .forEach((keeper, its) ->
+                        broker.network().call(way.apply(keeper), new ReportPulses(listener, keeper, its), TIMEOUT));
+    }
+}

@@ -1,0 +1,155 @@
+package io.twinlog.agent.bells;
+
+import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.broker.Clients;
+import io.twinlog.agent.network.Pipelining;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.ObjIntConsumer;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
+import org.apache.kafka.common.message.ApiVersionsResponseData;
+import org.apache.kafka.common.message.GetTelemetrySubscriptionsResponseData;
+import org.apache.kafka.common.message.PushTelemetryRequestData;
+import org.apache.kafka.common.message.PushTelemetryResponseData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.ApiVersionsRequest;
+import org.apache.kafka.common.requests.ApiVersionsResponse;
+import org.apache.kafka.common.requests.GetTelemetrySubscriptionsRequest;
+import org.apache.kafka.common.requests.GetTelemetrySubscriptionsResponse;
+import org.apache.kafka.common.requests.PushTelemetryRequest;
+import org.apache.kafka.common.requests.PushTelemetryResponse;
+import org.apache.kafka.network.Request;
+
+/**
+ * Has a Java client say when it closes, by a telemetry subscription that matches no metric. Its empty pushes show that it
+ * lives while it has nothing to write, and the last one comes as {@code close()} begins. An operator's own subscription takes
+ * precedence, and is only watched.
+ */
+final class Subscriptions {
+    private static final String NO_METRIC = "io.twinlog.no.metric";
+    /** A keeper takes two or three requests for a sign of life. */
+    private static final int PUSHES_A_HOLD = 5;
+    /** Three of the longest rounds of {@link Pulses}. */
+    private static final int VALID_MS = 30_000;
+    /** Two of Kafka's default intervals. */
+    private static final int OPERATORS_VALID_MS = 11 * 60_000;
+
+    private final Broker broker;
+    private final Function<Request, Duration> holds;
+    private final ObjIntConsumer<Request> pulses;
+    private volatile int id;
+
+    /**
+     * @param holds zero if no client of the request's listener is called
+     * @param pulses hears for how many ms a request's client will announce its close; 0 if it may be closing
+     */
+    Subscriptions(Broker broker, Function<Request, Duration> holds, ObjIntConsumer<Request> pulses) {
+        this.broker = broker;
+        this.holds = holds;
+        this.pulses = pulses;
+    }
+
+    /** Our ID changes with the operator's subscriptions. Kafka then gets the next push, and has its client subscribe anew. */
+    void refresh() {
+        int sum = NO_METRIC.hashCode();
+        if (hasPlugIn()) {
+            for (String name : broker.server().clientMetricsManager().listClientMetricsResources()) {
+                sum += broker.server()
+                        .metadataCache()
+                        .config(new ConfigResource(ConfigResource.Type.CLIENT_METRICS, name))
+                        .hashCode();
+            }
+        }
+        id = sum;
+    }
+
+    private boolean hasPlugIn() {
+        return broker.server().clientMetricsManager().isTelemetryExporterConfigured();
+    }
+
+    private boolean concerns(Request request) {
+        return !holds.apply(request).isZero()
+                && !Clients.isTool(request.context())
+                && !Clients.isFrameworkAdmin(request.context());
+    }
+
+    /** Kafka offers telemetry only with a plug-in, and a client that once finds none never asks again. */
+    void offer(Request request, ApiVersionsResponseData answer) {
+        ApiVersionsRequestData hello = request.body(ApiVersionsRequest.class).data();
+        if (answer.errorCode() == Errors.NONE.code()
+                && answer.apiKeys().find(ApiKeys.PUSH_TELEMETRY.id) == null
+                && Clients.heedsBells(hello)
+                && concerns(request)) {
+            answer.apiKeys().add(ApiVersionsResponse.toApiVersion(ApiKeys.GET_TELEMETRY_SUBSCRIPTIONS));
+            answer.apiKeys().add(ApiVersionsResponse.toApiVersion(ApiKeys.PUSH_TELEMETRY));
+        }
+    }
+
+    /** Returns whether it has answered. */
+    boolean subscribes(Request request) {
+        if (!Clients.heedsBells(request.context()) || !concerns(request)) {
+            return false;
+        }
+        Uuid instance =
+                request.body(GetTelemetrySubscriptionsRequest.class).data().clientInstanceId();
+        boolean first = instance.equals(Uuid.ZERO_UUID);
+        if (!first) {
+            // One that began to close between two subscriptions would not say so, and push for ever.
+            pulses.accept(request, 0);
+        }
+        if (hasPlugIn()) {
+            return false;
+        }
+        answer(
+                request,
+                new GetTelemetrySubscriptionsResponse(new GetTelemetrySubscriptionsResponseData()
+                        .setClientInstanceId(first ? Uuid.randomUuid() : instance)));
+        return true;
+    }
+
+    /** For Kafka's answer, or the blank one of {@link #subscribes}. */
+    void subscribed(Request request, GetTelemetrySubscriptionsResponseData answer) {
+        Duration hold = holds.apply(request);
+        if (answer.errorCode() != Errors.NONE.code()
+                || hold.isZero()
+                || !Clients.heedsBells(request.context())
+                || !concerns(request)) {
+            return;
+        }
+        if (answer.requestedMetrics().isEmpty()) {
+            answer.setSubscriptionId(id)
+                    .setRequestedMetrics(List.of(NO_METRIC))
+                    .setAcceptedCompressionTypes(List.of())
+                    .setPushIntervalMs((int) hold.toMillis() / PUSHES_A_HOLD);
+        } else {
+            pulses.accept(request, OPERATORS_VALID_MS);
+        }
+    }
+
+    /** Returns whether it has answered. */
+    boolean pushes(Request request) {
+        if (!Clients.heedsBells(request.context()) || !concerns(request)) {
+            return false;
+        }
+        PushTelemetryRequestData push = request.body(PushTelemetryRequest.class).data();
+        boolean ours = push.subscriptionId() == id;
+        pulses.accept(request, push.terminating() ? 0 : ours ? VALID_MS : OPERATORS_VALID_MS);
+        if (ours) {
+            answer(request, new PushTelemetryResponse(new PushTelemetryResponseData()));
+        }
+        return ours;
+    }
+
+    private void answer(Request request, AbstractResponse answer) {
+        if (Pipelining.waitingBefore(request) > 0) {
+            // Or the writes behind it would wait until those before it have reached the standby.
+            Pipelining.readPast(broker.requests().apis().requestChannel(), request);
+        }
+        broker.requests().respond(request, answer);
+    }
+}
