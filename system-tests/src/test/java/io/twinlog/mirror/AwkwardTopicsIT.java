@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.twinlog.PlugIns;
 import io.twinlog.lab.sandbox.Sandbox;
 import io.twinlog.lab.sandbox.SandboxOptions;
 import java.io.IOException;
@@ -57,7 +58,7 @@ class AwkwardTopicsIT {
                         .withoutLink()
                         .brokers(1)
                         .heap("768m")
-                        .kafkaLibs("west", RefusingPolicy.beside(libs))
+                        .kafkaLibs("west", PlugIns.besideKafka(RefusingPolicy.class, libs))
                         .setting("west", "create.topic.policy.class.name", RefusingPolicy.class.getName())
                         .setting("west", "alter.config.policy.class.name", RefusingPolicy.class.getName()));
         east = new Site(sandbox, "east");

@@ -114,7 +114,7 @@ public final class Bells {
         return hold.isZero() || sights.apply(listener(request)).links().isEmpty() ? Duration.ZERO : hold;
     }
 
-    private void pulse(Request request, int validMs) {
+    private void pulse(Request request, boolean closes) {
         Sightings seen = sightings.get(listener(request));
         Who who = seen == null ? null : seen.on(request);
         pulses.computeIfAbsent(listener(request), name -> new Pulses(broker, name, () -> sights.apply(name), loop))
@@ -122,7 +122,7 @@ public final class Bells {
                         name(request),
                         who == null ? -1 : who.producerId(),
                         request.header().correlationId(),
-                        validMs));
+                        closes));
     }
 
     /** Whether a consumer was lured to this connection. Its requests for a leader are then no reason to hang up. */
@@ -303,7 +303,9 @@ public final class Bells {
         }
         Who who = seen.on(request);
         if (who != null && who.kind() == Kind.IDEMPOTENT) {
-            Lures.hideEpochs(data);
+            if (seen.grant(who) != null) {
+                Lures.hideEpochs(data);
+            }
         } else if (isCalm(request)) {
             lure(request, data, seen, who);
         }

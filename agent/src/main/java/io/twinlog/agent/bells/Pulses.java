@@ -6,7 +6,6 @@ import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Loop;
 import io.twinlog.core.call.ProtocolVersion;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,31 +31,45 @@ final class Pulses {
     private final String listener;
     private final Supplier<Sight> sight;
     private final Loop loop;
-    private final Map<Long, Pulse> unsent = new ConcurrentHashMap<>();
+    private final Map<Long, Heard> last = new ConcurrentHashMap<>();
+    private long sentNanos = System.nanoTime();
+    private boolean stoodBy;
+
+    private record Heard(Pulse pulse, long nanos) {}
 
     Pulses(Broker broker, String listener, Supplier<Sight> sight, Loop loop) {
         this.broker = broker;
         this.listener = listener;
         this.sight = sight;
         this.loop = loop;
-        loop.execute(this::sendRound);
+        loop.schedule(SHORTEST_ROUND, this::sendRound);
     }
 
     void heard(Pulse pulse) {
         if (pulse.closes()) {
+            last.remove(pulse.name());
             loop.execute(() -> send(List.of(pulse)));
-        } else if (unsent.size() < MAX_CLIENTS) {
-            unsent.put(pulse.name(), pulse);
+        } else if (last.size() < MAX_CLIENTS || last.containsKey(pulse.name())) {
+            last.put(pulse.name(), new Heard(pulse, System.nanoTime()));
         }
     }
 
     private void sendRound() {
-        long pauseNanos = PAUSE_A_KEEPER.toNanos() * sight.get().peers().size();
+        Sight seen = sight.get();
+        long pauseNanos = PAUSE_A_KEEPER.toNanos() * seen.peers().size();
         loop.schedule(
                 Duration.ofNanos(Math.min(LONGEST_ROUND.toNanos(), Math.max(SHORTEST_ROUND.toNanos(), pauseNanos))),
                 this::sendRound);
-        List<Pulse> pulses = new ArrayList<>(unsent.values());
-        pulses.forEach(pulse -> unsent.remove(pulse.name()));
+        long now = System.nanoTime();
+        last.values().removeIf(heard -> now - heard.nanos() > Pulse.VALID_NANOS);
+        // A flip can break a client's push, and its new keeper would then hear nothing for five minutes.
+        boolean all = seen.standsBy() && !stoodBy;
+        List<Pulse> pulses = last.values().stream()
+                .filter(heard -> all || heard.nanos() - sentNanos >= 0)
+                .map(Heard::pulse)
+                .toList();
+        sentNanos = now;
+        stoodBy = seen.standsBy();
         if (!pulses.isEmpty()) {
             send(pulses);
         }

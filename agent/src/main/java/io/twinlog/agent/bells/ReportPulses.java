@@ -3,17 +3,17 @@ package io.twinlog.agent.bells;
 import io.twinlog.core.Call;
 import io.twinlog.core.call.Done;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 
 /** From any broker to a keeper of either cluster: what its clients' telemetry has told. */
 record ReportPulses(String listener, int keeper, List<Pulse> pulses) implements Call<Done> {
     /**
      * @param name a hash of the client's ID and address
      * @param producerId -1 unless its connection has carried an idempotent write
-     * @param validMs for how long it can be trusted to announce its close; 0 if it may be closing now
+     * @param closes whether it may be closing now. Otherwise it will say so when it does
      */
-    record Pulse(long name, long producerId, int correlation, int validMs) {
-        boolean closes() {
-            return validMs == 0;
-        }
+    record Pulse(long name, long producerId, int correlation, boolean closes) {
+        /** Twice Kafka's default interval, which is also a client's pause after a push that failed. */
+        static final long VALID_NANOS = TimeUnit.MINUTES.toNanos(11);
     }
 }

@@ -33,8 +33,6 @@ final class Seat {
 
     int coordinator = -1;
     long reportedNanos;
-    /** By a report of its work, or by a pulse. */
-    long heardNanos;
     /** Its name on its sockets here, which differs from the writer's if an address is translated on the way. */
     long localName;
 
@@ -76,7 +74,6 @@ final class Seat {
     void reported(Seen seen, long quietNanos, long now) {
         seldom = now - reportedNanos >= SELDOM_NANOS;
         reportedNanos = now;
-        heardNanos = now;
         coordinator = seen.coordinator();
         highestCorrelation = Math.max(highestCorrelation, seen.correlation());
         long span = now - windowNanos;

@@ -1,6 +1,5 @@
 package io.twinlog.agent.bells;
 
-import io.twinlog.agent.bells.ReportClients.Kind;
 import io.twinlog.agent.bells.ReportClients.Seen;
 import io.twinlog.agent.bells.ReportClients.Wanted;
 import io.twinlog.agent.bells.ReportClients.Who;
@@ -16,7 +15,6 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.ObjIntConsumer;
 import java.util.random.RandomGenerator;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,7 +56,7 @@ final class Seats {
     private final Map<Integer, Seat> byId = new HashMap<>();
     private final Map<Long, Set<Seat>> byName = new HashMap<>();
     private final Map<String, Seat> backDoors = new HashMap<>();
-    /** Until when a client of each name can be trusted to announce its close. */
+    /** When a client of each name last showed that it would announce its close. */
     private final Map<Long, Long> announcing = new HashMap<>();
 
     private long quietNanos;
@@ -103,35 +101,35 @@ final class Seats {
                     : seats.get(seen.who());
             if (seat != null) {
                 seat.reported(seen, quietNanos, now);
-                seat.announces = announces(seat, now);
+                seat.announces = lastPulse(seat) != null;
                 if (seat.isWanted() && admit(seat, room) && seat.attempts(now)) {
                     granted.add(seat);
                 }
             }
         }
-        // Any broker may get the request for metadata by which the others are lured.
+        // Any broker may get the request for metadata that lures a client, or prepares it.
         return byId.values().stream()
-                .filter(seat -> granted.contains(seat)
-                        || seat.isWantedEverywhere()
-                        || (seat.isWanted() && seat.who.kind() != Kind.IDEMPOTENT))
+                .filter(Seat::isWanted)
                 .map(seat -> seat.wanted(backDoorId, granted.contains(seat) || seat.isWantedEverywhere()))
                 .toList();
     }
 
     synchronized void pulses(List<Pulse> pulses, long now) {
         for (Pulse pulse : pulses) {
-            if (pulse.closes() && calledNanos == null) {
-                byId.values().stream().filter(seat -> seat.mayHaveSent(pulse)).forEach(seat -> seat.letGo(now));
+            if (pulse.closes()) {
+                byId.values().stream()
+                        .filter(seat -> calledNanos == null && seat.mayHaveSent(pulse))
+                        .forEach(seat -> seat.letGo(now));
             } else if (announcing.size() < MAX_SEATS || announcing.containsKey(pulse.name())) {
-                announcing.put(pulse.name(), now + TimeUnit.MILLISECONDS.toNanos(pulse.validMs()));
+                announcing.put(pulse.name(), now);
             }
         }
     }
 
-    private boolean announces(Seat seat, long now) {
-        return Stream.of(seat.who.name(), seat.localName)
-                .map(announcing::get)
-                .anyMatch(until -> until != null && until - now > 0);
+    /** It has its local name only in pulses that it sends to this cluster. */
+    private @Nullable Long lastPulse(Seat seat) {
+        Long atWriter = announcing.get(seat.who.name());
+        return atWriter != null ? atWriter : announcing.get(seat.localName);
     }
 
     private boolean admit(Seat seat, int room) {
@@ -296,13 +294,13 @@ final class Seats {
     }
 
     private void forgetUnreported(long now) {
-        announcing.values().removeIf(until -> now - until > 0);
+        announcing.values().removeIf(nanos -> now - nanos > Pulse.VALID_NANOS);
         for (Seat seat : new ArrayList<>(seats.values())) {
-            if (announces(seat, now)) {
-                seat.heardNanos = now;
-            }
-            if (reportNanos - seat.heardNanos > UNREPORTED_NANOS
-                    || now - seat.heardNanos > LONGEST_SILENCE_NANOS
+            Long pulseNanos = lastPulse(seat);
+            long heardNanos =
+                    pulseNanos != null && pulseNanos - seat.reportedNanos > 0 ? pulseNanos : seat.reportedNanos;
+            if (reportNanos - heardNanos > UNREPORTED_NANOS
+                    || now - heardNanos > LONGEST_SILENCE_NANOS
                     || now - seat.reportedNanos > LONGEST_PAUSE_NANOS) {
                 seat.letGo(now);
                 seats.remove(seat.who);

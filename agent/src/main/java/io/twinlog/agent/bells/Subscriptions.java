@@ -5,8 +5,8 @@ import io.twinlog.agent.broker.Clients;
 import io.twinlog.agent.network.Pipelining;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
-import java.util.function.ObjIntConsumer;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
@@ -34,21 +34,17 @@ final class Subscriptions {
     private static final String NO_METRIC = "io.twinlog.no.metric";
     /** A keeper takes two or three requests for a sign of life. */
     private static final int PUSHES_A_HOLD = 5;
-    /** Three of the longest rounds of {@link Pulses}. */
-    private static final int VALID_MS = 30_000;
-    /** Two of Kafka's default intervals. */
-    private static final int OPERATORS_VALID_MS = 11 * 60_000;
 
     private final Broker broker;
     private final Function<Request, Duration> holds;
-    private final ObjIntConsumer<Request> pulses;
+    private final BiConsumer<Request, Boolean> pulses;
     private volatile int id;
 
     /**
      * @param holds zero if no client of the request's listener is called
-     * @param pulses hears for how many ms a request's client will announce its close; 0 if it may be closing
+     * @param pulses hears of each sign from a client that has a subscription, and whether it may be closing
      */
-    Subscriptions(Broker broker, Function<Request, Duration> holds, ObjIntConsumer<Request> pulses) {
+    Subscriptions(Broker broker, Function<Request, Duration> holds, BiConsumer<Request, Boolean> pulses) {
         this.broker = broker;
         this.holds = holds;
         this.pulses = pulses;
@@ -100,7 +96,7 @@ final class Subscriptions {
         boolean first = instance.equals(Uuid.ZERO_UUID);
         if (!first) {
             // One that began to close between two subscriptions would not say so, and push for ever.
-            pulses.accept(request, 0);
+            pulses.accept(request, true);
         }
         if (hasPlugIn()) {
             return false;
@@ -127,7 +123,7 @@ final class Subscriptions {
                     .setAcceptedCompressionTypes(List.of())
                     .setPushIntervalMs((int) hold.toMillis() / PUSHES_A_HOLD);
         } else {
-            pulses.accept(request, OPERATORS_VALID_MS);
+            pulses.accept(request, false);
         }
     }
 
@@ -138,7 +134,7 @@ final class Subscriptions {
         }
         PushTelemetryRequestData push = request.body(PushTelemetryRequest.class).data();
         boolean ours = push.subscriptionId() == id;
-        pulses.accept(request, push.terminating() ? 0 : ours ? VALID_MS : OPERATORS_VALID_MS);
+        pulses.accept(request, push.terminating());
         if (ours) {
             answer(request, new PushTelemetryResponse(new PushTelemetryResponseData()));
         }

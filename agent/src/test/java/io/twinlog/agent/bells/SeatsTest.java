@@ -6,6 +6,7 @@ import io.twinlog.agent.bells.ReportClients.Kind;
 import io.twinlog.agent.bells.ReportClients.Seen;
 import io.twinlog.agent.bells.ReportClients.Wanted;
 import io.twinlog.agent.bells.ReportClients.Who;
+import io.twinlog.agent.bells.ReportPulses.Pulse;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -45,6 +46,9 @@ class SeatsTest {
         boolean heedsLures = true;
         boolean knowsCluster = true;
         boolean gone;
+        boolean announces = true;
+        /** Whether it pushes telemetry once a second, while it has nothing else to send. */
+        boolean lives;
 
         Client(long name, long producerId, Kind kind) {
             who = new Who(name, producerId, kind);
@@ -59,6 +63,10 @@ class SeatsTest {
             } else if (heedsLures && sockets.putIfAbsent(node, "c" + connections++) == null) {
                 greet(node);
             }
+        }
+
+        void pulse(long producerId, boolean closes) {
+            seats.pulses(List.of(new Pulse(who.name(), producerId, correlation, closes)), now);
         }
 
         void greet(int id) {
@@ -98,7 +106,7 @@ class SeatsTest {
 
     private void pass(int seconds) {
         for (int second = 0; second < seconds; second++) {
-            clients.values().forEach(client -> client.correlation += client.requestsASecond);
+            clients.values().forEach(client -> client.correlation += client.requestsASecond + (client.lives ? 1 : 0));
             if (writerReports) {
                 report();
             }
@@ -111,12 +119,15 @@ class SeatsTest {
     }
 
     private void report() {
+        clients.values().stream()
+                .filter(client -> client.announces && (client.lives || client.requestsASecond > 0))
+                .forEach(client -> client.pulse(-1, false));
         List<Seen> seen = clients.values().stream()
                 .filter(client -> client.requestsASecond > 0)
                 .map(client -> new Seen(client.who, client.correlation - 1, COORDINATOR))
                 .toList();
         seats.report(seen, QUIET, room, BACK_DOOR, now).stream()
-                .filter(Wanted::yours)
+                .filter(wanted -> wanted.yours() && clients.get(wanted.who()).requestsASecond > 0)
                 .forEach(wanted -> clients.get(wanted.who()).lured(wanted));
     }
 
@@ -150,7 +161,90 @@ class SeatsTest {
     }
 
     @Test
-    void aClosingProducerIsLetGoAlthoughItsTwinWorksOn() {
+    void aProducerThatSaysItClosesIsLetGoAtOnceAndALateLureDoesNotCatchIt() {
+        Client closing = producer(1);
+        Client twin = new Client(1, 2, Kind.IDEMPOTENT);
+        pass(20);
+        int bell = Collections.max(closing.sockets.keySet());
+
+        closing.pulse(1, true);
+        closing.lured(new Wanted(closing.who, List.of(bell), 9, true));
+
+        assertThat(closing.sockets).isEmpty();
+        assertThat(twin.sockets).hasSize(2);
+    }
+
+    @Test
+    void theCloseOfAShortLivedClientSparesAnOldOneOfItsName() {
+        Client old = producer(1);
+        pass(60);
+
+        new Client(1, 2, Kind.IDEMPOTENT).pulse(-1, true);
+        assertThat(old.sockets).hasSize(2);
+
+        old.pulse(-1, true);
+        assertThat(old.sockets).isEmpty();
+    }
+
+    @Test
+    void aClientThatWouldNotSayItClosesIsOnlyCounted() {
+        Client client = producer(1);
+        client.announces = false;
+
+        pass(60);
+
+        assertThat(client.lures).isZero();
+        assertThat(seats.count(now)).isEqualTo(new Seats.Counts(0, 1));
+    }
+
+    @Test
+    void aProducerThatPausesKeepsItsSocketsForAnHour() {
+        Client client = producer(1);
+        client.lives = true;
+        pass(20);
+        client.requestsASecond = 0;
+
+        pass(3590);
+        assertThat(client.sockets).hasSize(2);
+
+        pass(20);
+        assertThat(client.sockets).isEmpty();
+    }
+
+    @Test
+    void aClientThatIsHeldUpForLongerThanTheHoldKeepsItsSockets() {
+        Client client = producer(1);
+        pass(20);
+        client.requestsASecond = 0;
+        client.gone = true;
+        pass(7);
+
+        client.gone = false;
+        client.sockets.keySet().forEach(client::greet);
+        pass(1);
+
+        assertThat(client.sockets).hasSize(2);
+    }
+
+    @Test
+    void everyBrokerMayLureAProducerThatSeldomWrites() {
+        Client client = producer(1);
+        client.heedsLures = false;
+        client.lives = true;
+        for (int write = 0; write < 2; write++) {
+            client.requestsASecond = 1;
+            pass(1);
+            client.requestsASecond = 0;
+            pass(30);
+        }
+
+        assertThat(seats.report(List.of(), QUIET, room, BACK_DOOR, now))
+                .singleElement()
+                .matches(Wanted::yours);
+    }
+
+    @Test
+    void aClosingProducerWhoseWordIsLostIsLetGoAlthoughItsTwinWorksOn() {
         Client closing = producer(1);
         Client twin = new Client(1, 2, Kind.IDEMPOTENT);
         twin.requestsASecond = 50;
@@ -251,7 +345,7 @@ class SeatsTest {
     }
 
     @Test
-    void aProducerThatSeldomWritesIsNeverLured() {
+    void aProducerThatWouldBeLetGoBetweenItsWritesIsNeverLured() {
         Client client = producer(1);
 
         for (int write = 0; write < 100; write++) {

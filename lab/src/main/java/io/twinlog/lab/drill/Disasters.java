@@ -45,7 +45,7 @@ final class Disasters {
 
     void loseRegion(Step step, Site writer) {
         switch (step) {
-            case FAILOVER_SILENT -> sandbox.silence(writer.toString());
+            case FAILOVER_SILENT -> sandbox.blackOut(writer.toString());
             case FAILOVER_ISOLATED -> sandbox.isolate(writer.toString());
             case FAILOVER_LATE -> {
                 sandbox.kill(writer.toString());

@@ -111,7 +111,7 @@ final class Scenario {
         if (step.losesRegion()) {
             narrator.accept(
                     switch (step) {
-                        case FAILOVER_SILENT -> "Freezing every node of " + from + ".";
+                        case FAILOVER_SILENT -> "Freezing every node of " + from + ", and dropping its packets.";
                         case FAILOVER_ISOLATED ->
                             "Cutting " + from + " off from the other sites, but not from its clients.";
                         case FAILOVER_LAGGING ->

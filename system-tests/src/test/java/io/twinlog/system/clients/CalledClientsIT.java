@@ -2,18 +2,22 @@ package io.twinlog.system.clients;
 
 import static io.twinlog.lab.sandbox.Sandbox.EAST;
 import static io.twinlog.lab.sandbox.Sandbox.WEST;
+import static io.twinlog.system.clients.PrintingExporter.EXPORTED;
 import static io.twinlog.system.clients.Wire.get;
 import static io.twinlog.system.clients.Worker.TOPIC;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.Brokers;
+import io.twinlog.PlugIns;
 import io.twinlog.lab.sandbox.Await;
 import io.twinlog.lab.sandbox.Sandbox;
 import io.twinlog.lab.sandbox.SandboxOptions;
 import io.twinlog.system.clients.Worker.Kind;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -21,10 +25,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.common.config.ConfigResource;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
@@ -37,12 +45,14 @@ import org.junit.jupiter.api.io.TempDir;
 
 /**
  * The standby calls Java clients out of a silent region. Their timeouts are an hour, so nothing else could move them, and no
- * step is timed. With one broker a side, no consumer has an idle socket that it could prefer to its door. With -Dsecured=true they use TLS and SASL.
+ * step is timed. West has an operator's telemetry plug-in. With one broker a side, no consumer has an idle socket that it could prefer to its door. With -Dsecured=true they use TLS and SASL.
  */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class CalledClientsIT {
     private static final Duration LIMIT = Duration.ofSeconds(150);
+    private static final String HOLD = "silent.region.hold.ms";
+    private static final Duration LONGEST_HOLD = Duration.ofSeconds(60);
     private static final int HOUR = 3_600_000;
     private static final int PARTITIONS = 2;
 
@@ -50,9 +60,13 @@ class CalledClientsIT {
     private Sandbox sandbox;
 
     @BeforeAll
-    void start(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) {
-        SandboxOptions options =
-                new SandboxOptions().brokers(1).combined().agentSetting("silent.region.hold.ms", "5000");
+    void start(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir, @TempDir Path libs) throws IOException {
+        SandboxOptions options = new SandboxOptions()
+                .brokers(1)
+                .combined()
+                .agentSetting(HOLD, "5000")
+                .kafkaLibs(WEST, PlugIns.besideKafka(PrintingExporter.class, libs))
+                .setting(WEST, "metric.reporters", PrintingExporter.class.getName());
         sandbox = Sandbox.up(dir, Boolean.getBoolean("secured") ? options.secured() : options);
         sandbox.twinlog(EAST, "link", "alter", "--degrade-after", "never");
         try (Admin admin = Admin.create(sandbox.clientSettings(sandbox.east().direct()))) {
@@ -74,45 +88,82 @@ class CalledClientsIT {
 
     @Test
     @Order(1)
-    void aProducerThatHoldsItsSocketsCanStillClose() {
-        Worker closing = start("closing", Kind.IDEMPOTENT);
-        awaitCallable(WEST, workers.size() + 1);
+    void aClientThatHoldsItsSocketsClosesWithoutWaitingForTheKeepersTimer() throws IOException {
+        List<Worker> closing = List.of(start("closing", Kind.IDEMPOTENT), start("leaving", Kind.CONSUMER));
+        awaitCallable(WEST, workers.size() + closing.size());
+        setHold(WEST, LONGEST_HOLD);
+        awaitSteps(workers.get(0), 60);
 
-        closing.stop();
+        closing.forEach(Worker::stop);
 
-        awaitClosed(closing);
+        // The consumer would give up waiting after 30 s.
+        closing.forEach(worker -> awaitClosed(worker, LONGEST_HOLD.minusSeconds(35)));
+        setHold(WEST, Duration.ofSeconds(5));
+    }
+
+    /** A running broker reads it every two seconds. */
+    private void setHold(String cluster, Duration hold) throws IOException {
+        Path file = Path.of(sandbox.cluster(cluster).brokers().get(0).dir(), "twinlog.properties");
+        Files.writeString(file, "%n%s=%d%n".formatted(HOLD, hold.toMillis()), StandardOpenOption.APPEND);
     }
 
     @Test
     @Order(2)
-    void aSwitchoverCallsNobodyAndTheNextStandbyTakesTheSockets() throws IOException {
+    void aSwitchoverCallsNobodyAndTheNextStandbyTakesTheSockets() {
         sandbox.awaitProtected(WEST);
 
         sandbox.twinlog(WEST, "switchover");
 
         awaitProgress();
         awaitCallable(EAST, workers.size());
-        for (var broker : sandbox.west().brokers()) {
-            assertThat(Files.readString(Path.of(broker.dir(), "node.log"))).doesNotContain("out of the silent cluster");
-        }
+        assertThat(logOfWest()).doesNotContain("out of the silent cluster");
         assertThat(workers).allMatch(worker -> worker.errors.isEmpty());
     }
 
     @Test
     @Order(3)
-    void everyClientLeavesASilentRegionAndStoresEachRecordOnce() {
+    void anOperatorsSubscriptionTakesThePlaceOfTwinlogs() {
+        var subscription = new ConfigResource(ConfigResource.Type.CLIENT_METRICS, "watched");
+        List<AlterConfigOp> settings =
+                Map.of("metrics", "*", "interval.ms", "1000", "match", "client_id=watched").entrySet().stream()
+                        .map(one -> new AlterConfigOp(
+                                new ConfigEntry(one.getKey(), one.getValue()), AlterConfigOp.OpType.SET))
+                        .toList();
+        Map<String, Object> onlyWest = sandbox.clientSettings(sandbox.west().clients());
+        Worker watched = new Worker("watched", Kind.IDEMPOTENT, PARTITIONS, onlyWest);
+        awaitSteps(watched, 20);
+
+        try (Admin admin = Admin.create(sandbox.clientSettings(sandbox.west().direct()))) {
+            get(admin.incrementalAlterConfigs(Map.of(subscription, settings)).all());
+        }
+
+        Await.until(LIMIT, () -> logOfWest().contains(EXPORTED + "watched"), () -> "the plug-in got no metrics");
+        watched.stop();
+        awaitClosed(watched, LIMIT);
+        assertThat(logOfWest()).doesNotContain(EXPORTED + "payments");
+    }
+
+    @Test
+    @Order(4)
+    void everyClientLeavesASilentRegionAlsoAfterAPauseAndStoresEachRecordOnce() {
         sandbox.awaitProtected(EAST);
         // The last lure must be over, or its client would be asking the writer for metadata.
         awaitProgress();
         awaitCallable(EAST, workers.size());
-        sandbox.silence(WEST);
+        CompletableFuture<Void> failedOver = new CompletableFuture<>();
+        workers.get(0).pauseUntil(failedOver);
+        // Each lingers for 50 ms, so this outlasts the hold. A producer that was let go now could not be lured again.
+        awaitSteps(workers.get(1), 140);
+        awaitCallable(EAST, workers.size());
+        sandbox.blackOut(WEST);
 
         sandbox.twinlog(EAST, "failover");
 
+        failedOver.complete(null);
         awaitProgress();
         List<Worker> writers = workers.subList(0, 2);
         writers.forEach(Worker::stop);
-        writers.forEach(CalledClientsIT::awaitClosed);
+        writers.forEach(writer -> awaitClosed(writer, LIMIT));
         for (Worker writer : writers) {
             List<String> expected = IntStream.range(0, writer.steps.get())
                     .boxed()
@@ -133,8 +184,16 @@ class CalledClientsIT {
                 .toList();
     }
 
-    private static void awaitClosed(Worker worker) {
-        Await.until(LIMIT, worker.ended::isDone, () -> "close() of " + worker.name + " still waits");
+    private String logOfWest() {
+        try {
+            return Files.readString(sandbox.west().brokers().get(0).output());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static void awaitClosed(Worker worker, Duration limit) {
+        Await.until(limit, worker.ended::isDone, () -> "close() of " + worker.name + " still waits");
         worker.ended.join();
     }
 
@@ -154,12 +213,13 @@ class CalledClientsIT {
     }
 
     private void awaitProgress() {
-        for (Worker worker : workers) {
-            int goal = worker.steps.get() + 20;
-            Await.until(
-                    LIMIT, () -> worker.steps.get() >= goal || worker.ended.isDone(), () -> worker.name + " is stuck");
-            assertThat(worker.ended).isNotDone();
-        }
+        workers.forEach(worker -> awaitSteps(worker, 20));
+    }
+
+    private static void awaitSteps(Worker worker, int steps) {
+        int goal = worker.steps.get() + steps;
+        Await.until(LIMIT, () -> worker.steps.get() >= goal || worker.ended.isDone(), () -> worker.name + " is stuck");
+        assertThat(worker.ended).isNotDone();
     }
 
     private Worker start(String name, Kind kind) {

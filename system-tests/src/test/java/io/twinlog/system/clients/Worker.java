@@ -54,6 +54,7 @@ final class Worker {
     final CompletableFuture<Void> ended;
     private final int partitions;
     private final AtomicLong longestNanos = new AtomicLong();
+    private volatile CompletableFuture<?> pause = CompletableFuture.completedFuture(null);
     private volatile long stepNanos = System.nanoTime();
     private final CountDownLatch stopped = new CountDownLatch(1);
 
@@ -72,6 +73,11 @@ final class Worker {
 
     void stop() {
         stopped.countDown();
+    }
+
+    /** A producer stays open, and writes nothing until then. */
+    void pauseUntil(CompletableFuture<?> end) {
+        pause = end;
     }
 
     private boolean stopsWithin(Duration time) {
@@ -117,6 +123,7 @@ final class Worker {
                 producer.initTransactions();
             }
             do {
+                pause.join();
                 write(producer);
             } while (!stopsWithin(kind == Kind.SELDOM ? PAUSE : Duration.ZERO));
         }

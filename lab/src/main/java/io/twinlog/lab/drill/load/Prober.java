@@ -9,6 +9,8 @@ import java.util.Map;
 final class Prober extends Worker {
     /** Between flips it writes once in a while, so that Kafka's client keeps its metadata. */
     private static final long IDLE_PERIOD_US = 120 * Clock.SECOND_US;
+    /** Only the answers to its writes can lead it to the standby, and that takes three or four. */
+    private static final long CALLED_PERIOD_US = 3 * Clock.SECOND_US;
 
     private final int[] topics;
 
@@ -24,12 +26,13 @@ final class Prober extends Worker {
         try {
             awaitMetadata(producer, Arrays.stream(topics));
             ready = true;
+            long idleUs = stage.layout.profile().calledClients() ? CALLED_PERIOD_US : IDLE_PERIOD_US;
             long lastUs = 0;
             for (long dueUs = Clock.nowUs();
                     stage.producing;
                     dueUs += stage.layout.profile().probeMs() * 1_000L) {
                 Clock.sleepUntil(dueUs);
-                if (stage.probing || dueUs - lastUs > IDLE_PERIOD_US) {
+                if (stage.probing || dueUs - lastUs > idleUs) {
                     long sentUs = dueUs;
                     Arrays.stream(topics)
                             .flatMap(stage.layout::partitionsOf)

@@ -59,24 +59,34 @@ final class Stage {
         return new SplittableRandom(seed * 1_000_003 + client.code());
     }
 
+    /** For an admin client or a light one, which no standby calls. */
     Map<String, Object> settings(Client client) {
+        return settings(client, layout.profile().tunedClients());
+    }
+
+    private Map<String, Object> stockSettings(Client client) {
+        boolean called = layout.profile().calledClients() && client.site().isEmpty();
+        return settings(client, layout.profile().tunedClients() && !called);
+    }
+
+    private Map<String, Object> settings(Client client, boolean tuned) {
         Map<String, Object> settings =
                 addresses.settingsFor(client.site().map(addresses::direct).orElse(addresses.clients()));
         settings.put("client.id", layout.kafkaName(client));
-        if (layout.profile().tunedClients()) {
+        if (tuned) {
             TUNED.forEach(settings::putIfAbsent);
         }
         return settings;
     }
 
     KafkaProducer<byte[], byte[]> producer(Client client, Map<String, Object> more) {
-        Map<String, Object> settings = settings(client);
+        Map<String, Object> settings = stockSettings(client);
         settings.putAll(more);
         return new KafkaProducer<>(settings, new ByteArraySerializer(), new MetadataCounter(client, events));
     }
 
     KafkaConsumer<byte[], byte[]> consumer(Client client, Map<String, Object> more) {
-        Map<String, Object> settings = settings(client);
+        Map<String, Object> settings = stockSettings(client);
         settings.putAll(Map.of(
                 "enable.auto.commit", false, "auto.offset.reset", "earliest", "allow.auto.create.topics", false));
         settings.putAll(more);

@@ -125,11 +125,14 @@ public record Profile(
         return retentionS > 0;
     }
 
-    /** Clients keep their default settings unless a region goes silent, and the standby does not call them out of it. */
+    /** Whether the clients that no standby calls have the settings for a silent region. */
     public boolean tunedClients() {
-        boolean called =
-                !agentSettings.getOrDefault("silent.region.hold.ms", "0").equals("0");
-        return shortTimeouts || (steps.contains(Step.FAILOVER_SILENT) && !called);
+        return shortTimeouts || steps.contains(Step.FAILOVER_SILENT);
+    }
+
+    /** Whether stock Java producers and consumers keep their defaults although a region goes silent. */
+    public boolean calledClients() {
+        return tunedClients() && !shortTimeouts;
     }
 
     private static void require(boolean condition, String rule) {

@@ -32,6 +32,7 @@ public final class Profiles {
             "fifty-flips",
             "torn",
             "power-loss",
+            "silent",
             "neighbours",
             "reference",
             "reference-wide",

@@ -18,3 +18,5 @@ warmup_s = 15
 steps = switchover, rebuild-standby|restore-standby, fault, failover-isolated, rejoin, unclean-election|unclean-elections|unclean-allowed, failover-silent, rejoin, failover-lagging|failover-unclean|failover-power-loss, rejoin, switchover
 faults_in_flips = true
 compacted = true
+# Its faults leave clients no time to open their sockets to the standby.
+short_timeouts = true
