@@ -38,12 +38,8 @@ public final class NodeSettings {
     private static final int DEFAULT_INTERVAL_MS = 20;
     private static final int LONGEST_INTERVAL_MS = 250;
     private static final String HOLD = "silent.region.hold.ms";
-    /**
-     * Off. With 5000, default Java 4.4 clients leave a silent region in seconds, not minutes. But their close() takes that much
-     * longer, and it has had no independent attack and no run on separate machines. Turn it on after those. See
-     * journal/calling-clients-out-of-a-silent-region.md.
-     */
-    private static final int DEFAULT_HOLD_MS = 0;
+    /** See journal/calling-clients-out-of-a-silent-region.md. */
+    private static final int DEFAULT_HOLD_MS = 5_000;
 
     private final @Nullable Path file;
     private final Duration mirrorInterval;

@@ -154,7 +154,11 @@ public final class Bells {
             case API_VERSIONS -> {
                 return greet(request, request.body(ApiVersionsRequest.class).data());
             }
-            case METADATA, FIND_COORDINATOR -> {
+            case METADATA -> {
+                asks(request);
+                return false;
+            }
+            case FIND_COORDINATOR -> {
                 return false;
             }
             case GET_TELEMETRY_SUBSCRIPTIONS -> {
@@ -186,7 +190,12 @@ public final class Bells {
                 || sights.apply(listener).links().isEmpty()) {
             return false;
         }
-        Greeting greeting = new KeptGreeting(broker.requests(), request, name(request), hello.nodeId());
+        Greeting greeting = new KeptGreeting(
+                broker.requests(),
+                request,
+                name(request),
+                hello.nodeId(),
+                broker.clusterId().equals(hello.clusterId()));
         if (greeting.node() != broker.brokerId() && keeper(listener).seats.greet(greeting, System.nanoTime())) {
             return true;
         }
@@ -220,6 +229,12 @@ public final class Bells {
                             arrivals.opened(backDoor, coordinator);
                             closeLater(name, backDoor);
                         }));
+    }
+
+    private void asks(Request request) {
+        if (isDoor(request)) {
+            keeper(listener(request)).seats.askedAtDoor(name(request));
+        }
     }
 
     private boolean mayBeDoor(Request request) {
@@ -296,6 +311,7 @@ public final class Bells {
         if (quiet.isZero() || !Clients.heedsBells(request.context())) {
             return response;
         }
+        asks(request);
         MetadataResponseData data = (MetadataResponseData) response.data();
         Sightings seen = sightings(request);
         if (seen == null || arrivals.lend(request, data)) {

@@ -42,8 +42,8 @@ final class Keeper {
 
     private static final int MAX_CONNECTIONS = 100_000;
     private static final int MAX_CLIENTS = 5_000;
-    /** Each has two sockets, so they take a quarter of a limit at most. */
-    private static final int CONNECTIONS_A_CLIENT = 8;
+    /** Each has up to three sockets, so they take a quarter of a limit at most. */
+    private static final int CONNECTIONS_A_CLIENT = 12;
 
     private static final int SECOND_BOOTSTRAP_SERVER = -2;
 

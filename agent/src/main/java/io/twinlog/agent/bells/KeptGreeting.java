@@ -6,7 +6,8 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.network.Request;
 
 /** An ApiVersions request that Kafka has not seen. */
-record KeptGreeting(Requests requests, Request request, long name, int node) implements Greeting {
+record KeptGreeting(Requests requests, Request request, long name, int node, boolean knowsThisCluster)
+        implements Greeting {
     @Override
     public String connection() {
         return request.context().connectionId;

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -26,9 +27,12 @@ final class Seat {
     /** A client that has kept its sockets for this long was not to blame for losing them. */
     private static final long SETTLED_NANOS = TimeUnit.MINUTES.toNanos(5);
 
+    private static final long BACK_DOOR_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+    private static final long KNOCK_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
+
     final Who who;
     final long seatedNanos;
-    /** The node ID of its bell or knocker; 0 until it is first lured. */
+    /** The node ID of its bell, which is even; 0 until it is first lured. Its knocker has the next. */
     int id;
 
     int coordinator = -1;
@@ -36,9 +40,12 @@ final class Seat {
     /** Its name on its sockets here, which differs from the writer's if an address is translated on the way. */
     long localName;
 
-    /** A producer's bell, or a consumer's knocker. */
     @Nullable
     HeldSocket bell;
+
+    /** For a client that can have no back door. It is tried first, and the bell only if that fails. */
+    @Nullable
+    HeldSocket knocker;
 
     @Nullable
     HeldSocket backDoor;
@@ -50,6 +57,10 @@ final class Seat {
     /** Whether it would say that it closes. Any other's {@code close()} would wait for the keeper's timer. */
     boolean announces;
 
+    /** Whether it has asked at its door since the call. */
+    boolean arrived;
+
+    private int checks;
     private boolean busy;
     private boolean seldom;
     private long windowNanos;
@@ -96,7 +107,11 @@ final class Seat {
     }
 
     boolean isComplete() {
-        return bell != null && !lacksDoor() && !lacksBackDoor();
+        return bell != null && !lacksKnocker() && !lacksDoor() && !lacksBackDoor();
+    }
+
+    private boolean lacksKnocker() {
+        return who.kind() != Kind.IDEMPOTENT && knocker == null;
     }
 
     private boolean lacksDoor() {
@@ -123,7 +138,7 @@ final class Seat {
             return false;
         }
         long known = bell == null ? windowCorrelation : bell.last().correlation();
-        return pulse.producerId() >= 0
+        return pulse.producerId() >= 0 && who.producerId() >= 0
                 ? pulse.producerId() == who.producerId()
                 : known <= 2L * pulse.correlation() + YOUNG_REQUESTS;
     }
@@ -145,6 +160,9 @@ final class Seat {
         if (bell == null) {
             nodes.add(id);
         }
+        if (lacksKnocker()) {
+            nodes.add(id + 1);
+        }
         if (lacksDoor() || lacksBackDoor()) {
             nodes.add(isConsumer() ? Wanted.DOOR : backDoorId);
         }
@@ -164,16 +182,52 @@ final class Seat {
     }
 
     List<HeldSocket> held() {
-        return Stream.of(bell, backDoor).filter(Objects::nonNull).toList();
+        return Stream.of(bell, knocker, backDoor).filter(Objects::nonNull).toList();
     }
 
     void drop(HeldSocket socket) {
         socket.last().hangUp();
         if (socket == bell) {
             bell = null;
+        } else if (socket == knocker) {
+            knocker = null;
         } else {
             backDoor = null;
         }
+    }
+
+    /** For each turn of a call. */
+    void call(long sinceNanos, long now) {
+        if (who.kind() == Kind.IDEMPOTENT) {
+            answer(backDoor, Greeting::repeat);
+            if (backDoor == null || sinceNanos > BACK_DOOR_WAIT_NANOS) {
+                answer(bell, Greeting::ring);
+            }
+            return;
+        }
+        if (knocker != null && isConsumer()) {
+            // A ring would empty its metadata, and so start a rebalance.
+            drop(knocker);
+        }
+        answer(knocker, Greeting::ring);
+        if (bell == null || arrived || bell.last().knowsThisCluster()) {
+            return;
+        }
+        // The first greeting shows that it has heard the knock, and the second that it is asking at a dead socket.
+        if (checks == 2) {
+            answer(bell, Greeting::ring);
+        } else if ((checks == 0 || now - bell.greetedNanos() > KNOCK_WAIT_NANOS) && answer(bell, Greeting::repeat)) {
+            checks++;
+        }
+    }
+
+    /** Returns whether a greeting was waiting. */
+    private static boolean answer(@Nullable HeldSocket socket, Consumer<Greeting> answer) {
+        Greeting waiting = socket == null ? null : socket.take();
+        if (waiting != null) {
+            answer.accept(waiting);
+        }
+        return waiting != null;
     }
 
     /** It is lured again only once it has shown anew that it is at work. */

@@ -33,10 +33,10 @@ final class Seats {
     private static final int FIRST_ID = 900_000_000;
 
     private static final int IDS = 99_000_000;
-    /** A bell, a back door and, if a consumer has the same name, a knocker. */
-    private static final int MOST_SOCKETS = 3;
+    /** A producer's two and, if a consumer has the same name, that one's. */
+    private static final int MOST_SOCKETS = 4;
     /** A classic consumer repeats its greeting only when it polls or sends a heartbeat. */
-    private static final long GONE_NANOS = TimeUnit.SECONDS.toNanos(10);
+    private static final long GONE_NANOS = TimeUnit.SECONDS.toNanos(20);
     /** Bounds the wait of a client whose sockets elsewhere make it look active. */
     private static final long UNREPORTED_NANOS = TimeUnit.SECONDS.toNanos(60);
     /** The same, if pulses with its name still come. They may be another client's. */
@@ -46,9 +46,8 @@ final class Seats {
     /** A client that has just started is not yet counted as left out. */
     private static final long NEW_NANOS = TimeUnit.SECONDS.toNanos(30);
 
-    private static final long BACK_DOOR_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
-    /** A rung bell is closed only when its client has had time to read the answer. */
-    private static final long CALL_NANOS = TimeUnit.SECONDS.toNanos(5);
+    /** A rung bell is closed only when its client has had time to read the answer. A consumer may need three heartbeats. */
+    private static final long CALL_NANOS = TimeUnit.SECONDS.toNanos(12);
 
     private final RandomGenerator random;
     private final ObjIntConsumer<Greeting> backDoorOpened;
@@ -134,7 +133,7 @@ final class Seats {
 
     private boolean admit(Seat seat, int room) {
         while (seat.id == 0 && byId.size() < room) {
-            int id = FIRST_ID + random.nextInt(IDS);
+            int id = FIRST_ID + 2 * random.nextInt(IDS / 2);
             if (byId.putIfAbsent(id, seat) == null) {
                 seat.id = id;
                 byName.computeIfAbsent(seat.localName, name -> new HashSet<>()).add(seat);
@@ -143,7 +142,7 @@ final class Seats {
         return seat.id != 0;
     }
 
-    /** The consumer of this name that lacks its knocker, for a request at its door. */
+    /** The consumer of this name that lacks a held socket, for a request at its door. */
     synchronized @Nullable Wanted wantedAtDoor(long name) {
         return named(name).stream()
                 .filter(seat -> calledNanos == null && seat.isConsumer() && seat.isWanted() && seat.door != null)
@@ -161,6 +160,12 @@ final class Seats {
             }
         }
         return false;
+    }
+
+    synchronized void askedAtDoor(long name) {
+        named(name).stream()
+                .filter(seat -> calledNanos != null && seat.isConsumer())
+                .forEach(seat -> seat.arrived = true);
     }
 
     synchronized List<String> doors() {
@@ -183,19 +188,24 @@ final class Seats {
         if (greeting.node() >= 0 && !isLure(greeting.node())) {
             return false;
         }
-        return isLure(greeting.node()) ? greetBell(greeting, now) : greetUnnamed(greeting, now);
+        return isLure(greeting.node()) ? greetLured(greeting, now) : greetUnnamed(greeting, now);
     }
 
-    private boolean greetBell(Greeting greeting, long now) {
-        Seat seat = byId.get(greeting.node());
-        if (seat == null
-                || (seat.bell == null ? calledNanos != null || !seat.isWanted() : !seat.bell.carries(greeting))) {
+    private boolean greetLured(Greeting greeting, long now) {
+        Seat seat = byId.get(greeting.node() & ~1);
+        boolean bell = seat != null && greeting.node() == seat.id;
+        HeldSocket held = seat == null ? null : bell ? seat.bell : seat.knocker;
+        if (seat == null || (held == null ? calledNanos != null || !seat.isWanted() : !held.carries(greeting))) {
             greeting.hangUp();
-        } else if (seat.bell == null) {
-            rename(seat, greeting.name());
-            seat.bell = new HeldSocket(greeting, now);
+        } else if (held != null) {
+            held.greeted(greeting, sockets(seat), now);
         } else {
-            seat.bell.greeted(greeting, sockets(seat), now);
+            rename(seat, greeting.name());
+            if (bell) {
+                seat.bell = new HeldSocket(greeting, now);
+            } else {
+                seat.knocker = new HeldSocket(greeting, now);
+            }
         }
         return true;
     }
@@ -212,8 +222,10 @@ final class Seats {
             return false;
         }
         for (Seat seat : named(greeting.name())) {
-            if (seat.bell != null && seat.bell.carries(greeting)) {
-                return leavesByItself(seat, seat.bell, greeting, now);
+            for (HeldSocket socket : seat.held()) {
+                if (socket.carries(greeting)) {
+                    return leavesByItself(seat, socket, greeting, now);
+                }
             }
         }
         Seat nearest = named(greeting.name()).stream()
@@ -262,7 +274,7 @@ final class Seats {
     /** Answers the greetings whose turn it is, or goes on with a call. Returns whether any client has a place here. */
     synchronized boolean turn(int turn, long now) {
         if (calledNanos != null) {
-            goOnCalling(now - calledNanos);
+            goOnCalling(now - calledNanos, now);
             return true;
         }
         for (Seat seat : byId.values()) {
@@ -314,33 +326,19 @@ final class Seats {
         });
     }
 
-    /** Begins to call every client out of the other cluster, and returns how many have a bell or a knocker. */
+    /** Begins to call every client out of the other cluster, and returns how many have a bell. */
     synchronized long call(long now) {
         calledNanos = now;
         long called = byId.values().stream().filter(seat -> seat.bell != null).count();
-        goOnCalling(0);
+        goOnCalling(0, now);
         return called;
     }
 
-    private void goOnCalling(long sinceNanos) {
+    private void goOnCalling(long sinceNanos, long now) {
         if (sinceNanos > CALL_NANOS) {
             clear();
-            return;
-        }
-        for (Seat seat : byId.values()) {
-            Greeting atBackDoor = seat.backDoor == null ? null : seat.backDoor.take();
-            if (atBackDoor != null) {
-                atBackDoor.repeat();
-            }
-            if (seat.bell != null && seat.isConsumer()) {
-                // A ring would empty its metadata, and so start a rebalance.
-                seat.drop(seat.bell);
-            } else if (seat.bell != null && (seat.backDoor == null || sinceNanos > BACK_DOOR_WAIT_NANOS)) {
-                Greeting atBell = seat.bell.take();
-                if (atBell != null) {
-                    atBell.ring();
-                }
-            }
+        } else {
+            byId.values().forEach(seat -> seat.call(sinceNanos, now));
         }
     }
 

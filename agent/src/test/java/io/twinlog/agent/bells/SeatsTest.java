@@ -46,6 +46,7 @@ class SeatsTest {
         boolean heedsLures = true;
         boolean knowsCluster = true;
         boolean gone;
+        boolean moved;
         boolean announces = true;
         /** Whether it pushes telemetry once a second, while it has nothing else to send. */
         boolean lives;
@@ -82,6 +83,11 @@ class SeatsTest {
         @Override
         public long name() {
             return client.who.name();
+        }
+
+        @Override
+        public boolean knowsThisCluster() {
+            return client.moved;
         }
 
         @Override
@@ -295,14 +301,36 @@ class SeatsTest {
         writerReports = false;
 
         assertThat(seats.call(now)).isEqualTo(2);
-        pass(1);
+        seats.askedAtDoor(2);
+        pass(4);
 
         assertThat(producer.events).containsExactly("served " + BACK_DOOR, "rung");
         assertThat(lent).containsExactly(COORDINATOR);
         assertThat(consumer.events).isEmpty();
-        assertThat(consumer.sockets).isEmpty();
-        pass(6);
+        assertThat(consumer.sockets).hasSize(1);
+        pass(9);
         assertThat(producer.sockets).containsOnlyKeys(BACK_DOOR);
+        assertThat(consumer.sockets).isEmpty();
+    }
+
+    @Test
+    void aClientWithoutABackDoorIsRungOnlyIfTheKnockDoesNotBringIt() {
+        Client stuck = new Client(1, -1, Kind.CONSUMER);
+        Client moved = new Client(2, -1, Kind.CONSUMER);
+        Client plain = new Client(3, -1, Kind.PLAIN);
+        pass(20);
+        writerReports = false;
+
+        seats.call(now);
+        pass(1);
+        assertThat(stuck.events).isEmpty();
+        assertThat(plain.events).containsExactly("rung");
+        moved.moved = true;
+        pass(3);
+
+        assertThat(stuck.events).containsExactly("rung");
+        assertThat(moved.events).isEmpty();
+        assertThat(plain.events).containsExactly("rung", "rung");
     }
 
     @Test
@@ -364,7 +392,7 @@ class SeatsTest {
         pass(20);
 
         client.gone = true;
-        pass(12);
+        pass(22);
 
         assertThat(seats.count(now).callable()).isZero();
     }

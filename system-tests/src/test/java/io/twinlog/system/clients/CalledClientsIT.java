@@ -45,7 +45,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /**
  * The standby calls Java clients out of a silent region. Their timeouts are an hour, so nothing else could move them, and no
- * step is timed. West has an operator's telemetry plug-in. With one broker a side, no consumer has an idle socket that it could prefer to its door. With -Dsecured=true they use TLS and SASL.
+ * step is timed. East has an operator's telemetry plug-in. With one broker a side, no consumer has an idle socket that it could prefer to its door. With -Dsecured=true they use TLS and SASL.
  */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
@@ -64,9 +64,8 @@ class CalledClientsIT {
         SandboxOptions options = new SandboxOptions()
                 .brokers(1)
                 .combined()
-                .agentSetting(HOLD, "5000")
-                .kafkaLibs(WEST, PlugIns.besideKafka(PrintingExporter.class, libs))
-                .setting(WEST, "metric.reporters", PrintingExporter.class.getName());
+                .kafkaLibs(EAST, PlugIns.besideKafka(PrintingExporter.class, libs))
+                .setting(EAST, "metric.reporters", PrintingExporter.class.getName());
         sandbox = Sandbox.up(dir, Boolean.getBoolean("secured") ? options.secured() : options);
         sandbox.twinlog(EAST, "link", "alter", "--degrade-after", "never");
         try (Admin admin = Admin.create(sandbox.clientSettings(sandbox.east().direct()))) {
@@ -116,42 +115,21 @@ class CalledClientsIT {
 
         awaitProgress();
         awaitCallable(EAST, workers.size());
-        assertThat(logOfWest()).doesNotContain("out of the silent cluster");
+        assertThat(log(WEST)).doesNotContain("out of the silent cluster");
         assertThat(workers).allMatch(worker -> worker.errors.isEmpty());
     }
 
     @Test
     @Order(3)
-    void anOperatorsSubscriptionTakesThePlaceOfTwinlogs() {
-        var subscription = new ConfigResource(ConfigResource.Type.CLIENT_METRICS, "watched");
-        List<AlterConfigOp> settings =
-                Map.of("metrics", "*", "interval.ms", "1000", "match", "client_id=watched").entrySet().stream()
-                        .map(one -> new AlterConfigOp(
-                                new ConfigEntry(one.getKey(), one.getValue()), AlterConfigOp.OpType.SET))
-                        .toList();
-        Map<String, Object> onlyWest = sandbox.clientSettings(sandbox.west().clients());
-        Worker watched = new Worker("watched", Kind.IDEMPOTENT, PARTITIONS, onlyWest);
-        awaitSteps(watched, 20);
-
-        try (Admin admin = Admin.create(sandbox.clientSettings(sandbox.west().direct()))) {
-            get(admin.incrementalAlterConfigs(Map.of(subscription, settings)).all());
-        }
-
-        Await.until(LIMIT, () -> logOfWest().contains(EXPORTED + "watched"), () -> "the plug-in got no metrics");
-        watched.stop();
-        awaitClosed(watched, LIMIT);
-        assertThat(logOfWest()).doesNotContain(EXPORTED + "payments");
-    }
-
-    @Test
-    @Order(4)
     void everyClientLeavesASilentRegionAlsoAfterAPauseAndStoresEachRecordOnce() {
+        Worker resting = start("resting", Kind.IDEMPOTENT);
+        workers.add(0, resting);
         sandbox.awaitProtected(EAST);
         // The last lure must be over, or its client would be asking the writer for metadata.
         awaitProgress();
         awaitCallable(EAST, workers.size());
         CompletableFuture<Void> failedOver = new CompletableFuture<>();
-        workers.get(0).pauseUntil(failedOver);
+        resting.pauseUntil(failedOver);
         // Each lingers for 50 ms, so this outlasts the hold. A producer that was let go now could not be lured again.
         awaitSteps(workers.get(1), 140);
         awaitCallable(EAST, workers.size());
@@ -161,7 +139,7 @@ class CalledClientsIT {
 
         failedOver.complete(null);
         awaitProgress();
-        List<Worker> writers = workers.subList(0, 2);
+        List<Worker> writers = workers.subList(0, 3);
         writers.forEach(Worker::stop);
         writers.forEach(writer -> awaitClosed(writer, LIMIT));
         for (Worker writer : writers) {
@@ -176,6 +154,30 @@ class CalledClientsIT {
         }
     }
 
+    @Test
+    @Order(4)
+    void anOperatorsSubscriptionTakesThePlaceOfTwinlogs() {
+        var subscription = new ConfigResource(ConfigResource.Type.CLIENT_METRICS, "watched");
+        List<AlterConfigOp> settings =
+                Map.of("metrics", "*", "interval.ms", "1000", "match", "client_id=watched").entrySet().stream()
+                        .map(one -> new AlterConfigOp(
+                                new ConfigEntry(one.getKey(), one.getValue()), AlterConfigOp.OpType.SET))
+                        .toList();
+        Map<String, Object> onlyEast = sandbox.clientSettings(sandbox.east().clients());
+        Worker watched = new Worker("watched", Kind.IDEMPOTENT, PARTITIONS, onlyEast);
+        Worker other = new Worker("other", Kind.IDEMPOTENT, PARTITIONS, onlyEast);
+        workers.addAll(List.of(watched, other));
+        awaitSteps(watched, 20);
+
+        try (Admin admin = Admin.create(sandbox.clientSettings(sandbox.east().direct()))) {
+            get(admin.incrementalAlterConfigs(Map.of(subscription, settings)).all());
+        }
+
+        Await.until(LIMIT, () -> log(EAST).contains(EXPORTED + "watched"), () -> "the plug-in got no metrics");
+        awaitSteps(other, 60);
+        assertThat(log(EAST)).doesNotContain(EXPORTED + "other");
+    }
+
     private List<String> stored(Worker writer) {
         return Stored.readAll(sandbox.clientSettings(sandbox.east().direct()), TOPIC).stream()
                 .sorted(Comparator.comparing(Stored::partition))
@@ -184,9 +186,9 @@ class CalledClientsIT {
                 .toList();
     }
 
-    private String logOfWest() {
+    private String log(String cluster) {
         try {
-            return Files.readString(sandbox.west().brokers().get(0).output());
+            return Files.readString(sandbox.cluster(cluster).brokers().get(0).output());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
