@@ -115,7 +115,8 @@ groups:
           summary: "Link {{ $labels.link }} has been paused for an hour."
           description: "Run 'twinlog link resume'."
       - alert: TwinlogProblem
-        expr: max by (link, code) (twinlog_problem) == 1
+        # No broker can tell whether a client that it cannot call has the settings instead.
+        expr: max by (link, code) (twinlog_problem{code!="clients-uncallable"}) == 1
         for: 30m
         labels: {severity: warning}
         annotations:

@@ -19,8 +19,8 @@ public final class UncalledClients {
                         new Problem(
                                 "clients-uncallable",
                                 false,
-                                "%d of %d working clients could not be called out of a silent region. Only Java 4.4's can, and only while they keep sending."
+                                "%d of %d working clients could not be called out of a silent region. Only Java 4.4's can, if they started after the link and have not turned enable.metrics.push off."
                                         .formatted(left, left + figures.getOrDefault(CALLABLE, 0L)),
-                                "Give the others the manual's settings for a silent region, beginning with request.timeout.ms=5000, or socket.timeout.ms=5000 for librdkafka."));
+                                "See that the others have the manual's settings for a silent region, beginning with request.timeout.ms=5000, or socket.timeout.ms=5000 for librdkafka."));
     }
 }
