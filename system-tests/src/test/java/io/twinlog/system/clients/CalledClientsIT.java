@@ -194,7 +194,7 @@ class CalledClientsIT {
         }
     }
 
-    private static void awaitClosed(Worker worker, Duration limit) {
+    static void awaitClosed(Worker worker, Duration limit) {
         Await.until(limit, worker.ended::isDone, () -> "close() of " + worker.name + " still waits");
         worker.ended.join();
     }
@@ -218,7 +218,7 @@ class CalledClientsIT {
         workers.forEach(worker -> awaitSteps(worker, 20));
     }
 
-    private static void awaitSteps(Worker worker, int steps) {
+    static void awaitSteps(Worker worker, int steps) {
         int goal = worker.steps.get() + steps;
         Await.until(LIMIT, () -> worker.steps.get() >= goal || worker.ended.isDone(), () -> worker.name + " is stuck");
         assertThat(worker.ended).isNotDone();

@@ -52,6 +52,7 @@ final class Worker {
 
     final Queue<Exception> errors = new ConcurrentLinkedQueue<>();
     final CompletableFuture<Void> ended;
+    private final List<String> topics;
     private final int partitions;
     private final AtomicLong longestNanos = new AtomicLong();
     private volatile CompletableFuture<?> pause = CompletableFuture.completedFuture(null);
@@ -59,6 +60,12 @@ final class Worker {
     private final CountDownLatch stopped = new CountDownLatch(1);
 
     Worker(String name, Kind kind, int partitions, Map<String, Object> common) {
+        this(name, kind, List.of(TOPIC), partitions, common);
+    }
+
+    /** A producer writes the topics in turn. */
+    Worker(String name, Kind kind, List<String> topics, int partitions, Map<String, Object> common) {
+        this.topics = topics;
         this.name = name;
         this.kind = kind;
         this.partitions = partitions;
@@ -136,7 +143,11 @@ final class Worker {
         try {
             CompletableFuture<Exception> sent = new CompletableFuture<>();
             producer.send(
-                    new ProducerRecord<>(TOPIC, steps.get() % partitions, null, name + " " + steps.get()),
+                    new ProducerRecord<>(
+                            topics.get(steps.get() / partitions % topics.size()),
+                            steps.get() % partitions,
+                            null,
+                            name + " " + steps.get()),
                     (stored, failure) -> sent.complete(failure));
             if (sent.join() != null) {
                 throw new KafkaException(sent.join());
@@ -170,7 +181,7 @@ final class Worker {
         properties.put("application.id", name);
         properties.put("processing.guarantee", kind == Kind.STREAMS ? "at_least_once" : "exactly_once_v2");
         StreamsBuilder topology = new StreamsBuilder();
-        topology.stream(TOPIC, Consumed.with(Serdes.String(), Serdes.String()))
+        topology.stream(topics, Consumed.with(Serdes.String(), Serdes.String()))
                 .peek((key, value) -> stepped())
                 .to(RESULTS, Produced.with(Serdes.String(), Serdes.String()));
         try (KafkaStreams streams = new KafkaStreams(topology.build(), properties)) {
@@ -185,7 +196,7 @@ final class Worker {
 
     private void read(Map<String, Object> settings) {
         try (var consumer = new KafkaConsumer<>(settings, new StringDeserializer(), new StringDeserializer())) {
-            consumer.subscribe(List.of(TOPIC));
+            consumer.subscribe(topics);
             while (!stopsWithin(Duration.ZERO)) {
                 if (!consumer.poll(Duration.ofMillis(100)).isEmpty()) {
                     stepped();
