@@ -44,11 +44,13 @@ final class BaseCalls {
     private final Broker broker;
     private final ReplicaCoverage coverage;
     private final IntactCopies intact;
+    private final UnheardFollowers unheard;
 
     BaseCalls(Broker broker, ReplicaCoverage coverage, IntactCopies intact) {
         this.broker = broker;
         this.coverage = coverage;
         this.intact = intact;
+        unheard = new UnheardFollowers(broker);
     }
 
     void serve() {
@@ -71,13 +73,17 @@ final class BaseCalls {
             throw new NoAnswer("its metadata is behind");
         }
         Link link = broker.awaitLink(call.link());
-        coverage.standStill(link, stored(link));
+        Bases stored = stored(link);
+        coverage.standStill(link, stored);
+        unheard.cutOff(link, stored, lacking(link, stored), call.asked());
         return Done.DONE;
     }
 
+    /** A dry run asks while the order lasts. */
     private Bases stored(Link link) {
-        return broker.view()
-                .basesInForce(link)
+        LinkView view = broker.view();
+        return view.basesInForce(link)
+                .or(() -> view.bases(link))
                 .orElseThrow(() -> new NoAnswer("link " + link.name() + " needs no bases"));
     }
 
@@ -112,11 +118,16 @@ final class BaseCalls {
                 .toList();
     }
 
+    private List<Leader> lacking(Link link, Bases stored) {
+        return Leader.of(broker, view -> LinkMirror.topicsAndShadows(view, link)).stream()
+                .filter(leader -> stored.lack(sharedId(link, leader))
+                        && needsBase(broker.view(), link, leader.name().topic(), leader.id()))
+                .toList();
+    }
+
     private Marks read(Link link) throws InterruptedException {
-        Bases stored = stored(link);
-        List<Leader> leaders = new ArrayList<>(Leader.of(broker, view -> LinkMirror.topicsAndShadows(view, link)));
-        leaders.removeIf(leader -> !stored.lack(sharedId(link, leader))
-                || !needsBase(broker.view(), link, leader.name().topic(), leader.id()));
+        List<Leader> leaders = new ArrayList<>(lacking(link, stored(link)));
+        leaders.removeAll(unheard.following(link));
         intact.noteForBases(link);
         // Waits out an append that began before the order ended.
         leaders.removeIf(leader -> !leader.exclusive(() -> true, () -> {}));

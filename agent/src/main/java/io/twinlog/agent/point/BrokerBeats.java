@@ -20,6 +20,8 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
+import org.apache.kafka.storage.internals.log.UnifiedLog;
 
 /** Every broker's part in the stream of positions, and the writer's driver's. */
 final class BrokerBeats {
@@ -32,6 +34,7 @@ final class BrokerBeats {
     private final SafeEffects effects;
     private final EarlyAcks acks;
     private final LogDisks disks;
+    private final Predicate<UnifiedLog> awaitsMarker;
     private final Map<Source, LedExtents> extents = new ConcurrentHashMap<>();
 
     BrokerBeats(
@@ -41,7 +44,9 @@ final class BrokerBeats {
             ReplicaCoverage coverage,
             SafeEffects effects,
             EarlyAcks acks,
-            LogDisks disks) {
+            LogDisks disks,
+            Predicate<UnifiedLog> awaitsMarker) {
+        this.awaitsMarker = awaitsMarker;
         this.disks = disks;
         this.acks = acks;
         this.broker = broker;
@@ -100,7 +105,8 @@ final class BrokerBeats {
     }
 
     private LedExtents extents(Source source) {
-        return extents.computeIfAbsent(source, absent -> new LedExtents(broker, coordinator, coverage, acks));
+        return extents.computeIfAbsent(
+                source, absent -> new LedExtents(broker, coordinator, coverage, acks, awaitsMarker));
     }
 
     private static Link writing(LinkView view, Source source) {

@@ -5,7 +5,6 @@ import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.broker.Openings;
 import io.twinlog.agent.call.Access;
 import io.twinlog.agent.mirror.Mirror;
-import io.twinlog.agent.producers.LostMarkers;
 import io.twinlog.core.NoAnswer;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.Mark;
@@ -29,6 +28,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Predicate;
 import kafka.cluster.Partition;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
 import org.jspecify.annotations.Nullable;
@@ -40,8 +40,10 @@ final class LeaderCalls {
 
     private final Broker broker;
     private final ReplicaCoverage coverage;
+    private final Predicate<UnifiedLog> awaitsMarker;
 
-    LeaderCalls(Broker broker, ReplicaCoverage coverage) {
+    LeaderCalls(Broker broker, ReplicaCoverage coverage, Predicate<UnifiedLog> awaitsMarker) {
+        this.awaitsMarker = awaitsMarker;
         this.broker = broker;
         this.coverage = coverage;
     }
@@ -57,7 +59,6 @@ final class LeaderCalls {
         Link link = broker.awaitLink(call.link());
         ImageLayout layout = new ImageLayout(broker.view(), link);
         Openings openings = broker.service(Openings.class);
-        LostMarkers lost = broker.service(LostMarkers.class);
         Map<PartitionId, LedLog> logs = new HashMap<>();
         Map<PartitionId, Long> ends = new HashMap<>();
         Map<PartitionId, Long> limits = new HashMap<>();
@@ -67,7 +68,7 @@ final class LeaderCalls {
             if (log != null
                     && (Layout.isLog(led.partition())
                             || (openings.isOpen(link, log.partition())
-                                    && (call.last() || !lost.awaitsMarker(log.log()))))) {
+                                    && (call.last() || !awaitsMarker.test(log.log()))))) {
                 logs.put(led.partition(), log);
                 ends.put(led.partition(), call.last() ? log.log().logEndOffset() : 0);
                 limits.put(

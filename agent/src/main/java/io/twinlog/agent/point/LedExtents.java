@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Predicate;
 import kafka.cluster.Partition;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +31,7 @@ final class LedExtents {
     private final Coordinator coordinator;
     private final ReplicaCoverage coverage;
     private final EarlyAcks acks;
+    private final Predicate<UnifiedLog> awaitsMarker;
     private final Sent sent = new Sent(ThreadLocalRandom.current().nextLong());
     private @Nullable ImageLayout listed;
     private List<Watched> watched = List.of();
@@ -55,7 +57,13 @@ final class LedExtents {
         }
     }
 
-    LedExtents(Broker broker, Coordinator coordinator, ReplicaCoverage coverage, EarlyAcks acks) {
+    LedExtents(
+            Broker broker,
+            Coordinator coordinator,
+            ReplicaCoverage coverage,
+            EarlyAcks acks,
+            Predicate<UnifiedLog> awaitsMarker) {
+        this.awaitsMarker = awaitsMarker;
         this.acks = acks;
         this.broker = broker;
         this.coordinator = coordinator;
@@ -138,6 +146,10 @@ final class LedExtents {
     }
 
     private Extent written(Link link, Watched each, LedLog led) {
+        // Its coordinator has that commit complete, so a standby without a point would abort this part.
+        if (link.state().vouches() && awaitsMarker.test(led.log())) {
+            return Extent.UNKNOWN;
+        }
         long start = led.log().logStartOffset();
         PartitionId id = each.led.partition();
         long acknowledged = acks.end(id, led.log());

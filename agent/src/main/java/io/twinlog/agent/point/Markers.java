@@ -95,6 +95,7 @@ final class Markers {
     /** By transactional ID, those of a link that this cluster does not write: until it does, or overwrites them. */
     private final Map<String, Decided> parked = new ConcurrentHashMap<>();
 
+    private final Map<UUID, Long> ended = new ConcurrentHashMap<>();
     private final ThreadLocal<Boolean> sending = ThreadLocal.withInitial(() -> false);
 
     Markers(Broker broker, Coordinator coordinator, DecidedCommits decisions, CoordinatorLogs logs) {
@@ -152,6 +153,11 @@ final class Markers {
         }
     }
 
+    /** How many transactions of a link have been decided here. */
+    long ended(UUID link) {
+        return ended.getOrDefault(link, 0L);
+    }
+
     MarkerGate<Decided> gate() {
         return gate;
     }
@@ -168,6 +174,7 @@ final class Markers {
         }
         TransactionMetadata transaction = decided.transaction();
         Set<UUID> links = Coordinator.linksOf(broker.view(), decided.partitions(), decided.updatedMs());
+        links.forEach(link -> ended.merge(link, 1L, Long::sum));
         boolean commit = decided.result() == TransactionResult.COMMIT;
         Ending<Decided> ending = new Ending<>(
                 transaction.transactionalId(), links, commit, coordinator.logs.isLoadingOnThisThread(), decided);

@@ -4,6 +4,7 @@ import io.twinlog.core.link.Link;
 import io.twinlog.core.link.Shadow;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Stream;
@@ -30,9 +31,9 @@ public interface LocalCluster {
     /** The protocol that every node of this cluster, the other cluster and the witness speak; 0 until all were heard. */
     int protocolWith(Link link);
 
-    /** Whether this node would have the link do without a recovery point while it is level. */
-    default boolean ordersLevelLinks() {
-        return false;
+    /** After how many transactions a level link does without a recovery point; empty if it never does. */
+    default OptionalInt ordersAfter() {
+        return OptionalInt.empty();
     }
 
     <T> Optional<T> attachment(String link, String key, Class<T> type);

@@ -3,6 +3,7 @@ package io.twinlog.core.flip;
 import io.twinlog.core.NoAnswer;
 import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Done;
+import io.twinlog.core.call.LocalCluster;
 import io.twinlog.core.call.Steps;
 import io.twinlog.core.link.Cuts;
 import io.twinlog.core.link.Ending;
@@ -90,14 +91,16 @@ final class Basing {
 
     /** A copy that went on sooner would give receipts, whose effects could reach another below its base. */
     private CompletableFuture<?> standStill() {
-        return Rounds.askAll(job.site, new Bases.StandStill(link.at(), job.site.cluster.metadataOffset()), Site.QUICK);
+        LocalCluster cluster = job.site.cluster;
+        return Rounds.askAll(
+                job.site, new Bases.StandStill(link.at(), cluster.metadataOffset(), cluster.liveBrokers()), Site.QUICK);
     }
 
     /** Fails unless it has stored more. */
     private CompletableFuture<Done> take(Bases stored) {
         return job.call(Address.DRIVER, new Bases.TakeBases(link.at()), Site.LONG)
                 .thenCompose(taken -> {
-                    if (!taken.exceed(stored)) {
+                    if (!taken.exceed(stored) || !(taken.complete() || someMayGoOn())) {
                         throw new NoAnswer("some copies have no steady leader, and so no base");
                     }
                     return job.commit(
@@ -105,6 +108,13 @@ final class Basing {
                                     () -> Map.of(Bases.KEY, Json.write(taken)))
                             .thenApply(done -> Done.DONE);
                 });
+    }
+
+    /** A copy without a base may have a fenced leader, which would take the effects of the others' receipts while they are vouched for. */
+    private boolean someMayGoOn() {
+        return !link.phase().mirrors()
+                || state.releasing()
+                || job.contacts.peerIs(writer -> writer.hasStoppedVouching(state.levelSince()));
     }
 
     /** The point is begun afresh once the last base is stored, so a whole one lies above them all. */

@@ -111,6 +111,10 @@ final class Draft {
         return protection(protection.at(Protection.Stage.DEGRADED));
     }
 
+    Draft ordered(boolean next) {
+        return protection(protection.inOrder(next));
+    }
+
     /** An operator has said that the writer shall go on without its standby, whatever the policy. */
     Draft toldNotToWait() {
         toldNotToWait = true;
@@ -121,7 +125,8 @@ final class Draft {
     Draft levelAgain() {
         return protection.degraded()
                 ? this
-                : raiseTerm().protection(new Protection(Protection.Stage.RETURNING, term, protection.ordered()));
+                : raiseTerm()
+                        .protection(new Protection(Protection.Stage.RETURNING, term).inOrder(protection.ordered()));
     }
 
     Draft arming(Arming next) {

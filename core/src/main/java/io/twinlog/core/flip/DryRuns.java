@@ -3,6 +3,7 @@ package io.twinlog.core.flip;
 import io.twinlog.core.NoAnswer;
 import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Done;
+import io.twinlog.core.call.LocalCluster;
 import io.twinlog.core.call.Operator;
 import io.twinlog.core.call.Steps;
 import io.twinlog.core.link.Cuts;
@@ -10,14 +11,17 @@ import io.twinlog.core.link.Link;
 import io.twinlog.core.link.Order;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Positions;
+import io.twinlog.core.point.Bases;
 import io.twinlog.core.report.FlipReport;
 import io.twinlog.core.sync.Names;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** What a flip would report if it ran now. Nothing is changed. */
@@ -39,7 +43,7 @@ final class DryRuns {
                 .handle((all, someArePending) -> Done.DONE)
                 .thenCompose(cut -> lossy && order.lossless()
                         ? leaveOutDecided(site, link, found)
-                        : CompletableFuture.completedFuture(cut))
+                        : lossy ? leaveOutOwed(site, link, found) : CompletableFuture.completedFuture(cut))
                 .thenCombine(found.readKeptUntil(site, link), (cut, read) -> cut)
                 .thenCombine(found.readGaps(site, link), (cut, read) -> {
                     found.leaseEnds(site.loop.wallMillis() - sinceLeaseMs(link, contacts, order));
@@ -69,6 +73,25 @@ final class DryRuns {
                     if (failure == null) {
                         found.sortOpen(aborting);
                     }
+                    return Done.DONE;
+                });
+    }
+
+    /** Leaders know which commits a failover by {@link Bases} finishes only once those are stored. */
+    private static CompletableFuture<Done> leaveOutOwed(Site site, Link link, Findings found) {
+        if (Bases.of(site.cluster, link).filter(bases -> !bases.judged()).isEmpty()) {
+            return CompletableFuture.completedFuture(Done.DONE);
+        }
+        Map<String, UUID> ids = site.cluster.topics(link.name()).stream()
+                .collect(Collectors.toMap(LocalCluster.Topic::name, LocalCluster.Topic::id));
+        return site.call(Address.DRIVER, new Bases.TakeBases(link.at()), Site.LONG)
+                .handle((bases, failure) -> {
+                    found.aborted.removeIf(open -> {
+                        UUID topic = ids.get(open.topic());
+                        return failure == null
+                                && topic != null
+                                && bases.commit(new PartitionId(topic, open.partition()), open, -1);
+                    });
                     return Done.DONE;
                 });
     }

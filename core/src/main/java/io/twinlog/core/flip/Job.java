@@ -152,16 +152,6 @@ final class Job {
         return Futures.all(answers).thenApply(all -> Done.DONE);
     }
 
-    /**
-     * Returns once each live broker has seen this state of the link, and which others are fenced. So none of them follows a
-     * leader that has not.
-     */
-    CompletableFuture<Done> confirmWithLive() {
-        return retry(() -> Rounds.askAll(
-                        site, new DriverCalls.ConfirmView(link.at(), false, site.cluster.metadataOffset()), Site.QUICK))
-                .thenApply(all -> Done.DONE);
-    }
-
     private void watch(BooleanSupplier condition, CompletableFuture<Done> met) {
         whileCurrent(site.await(() -> dropped || condition.getAsBoolean(), RECHECK))
                 .thenAccept(holds -> {

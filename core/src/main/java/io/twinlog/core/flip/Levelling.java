@@ -11,7 +11,9 @@ import io.twinlog.core.call.Steps;
 import io.twinlog.core.link.Arming;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkState;
+import io.twinlog.core.link.Phase;
 import io.twinlog.core.link.Protection;
+import io.twinlog.core.point.Bases;
 import io.twinlog.core.store.Json;
 import java.util.Map;
 import java.util.Optional;
@@ -39,7 +41,7 @@ final class Levelling {
             case DEGRADED -> begin();
             case LEVELLING -> catchUp();
             // Without a writer it stays as it is, since a broker that knows better may yet answer.
-            case LEVEL -> isContinuous().thenCompose(known -> known ? completedFuture(link) : begin());
+            case LEVEL -> isContinuous().thenCompose(known -> known ? order() : begin());
             case RETURNING, HOLDING -> completedFuture(Done.DONE);
         };
     }
@@ -60,13 +62,12 @@ final class Levelling {
                         // A truncation stores its notes in the state that it began in, so that state must stand.
                         .thenCompose(heard -> copiesAreIntact())
                         .thenApply(intact -> holdingSince(job.contacts.peer()).orElseThrow(Levelling::lapsed)))
-                .thenCompose(since -> job.commit(Transitions.beginLevelling(link, since)));
+                .thenCompose(since -> job.commit(Transitions.beginLevelling(link, since.sinceTerm())));
     }
 
     private CompletableFuture<Link> catchUp() {
         job.doing("catching up with what the writer acknowledged while it was degraded");
-        return refuseUnvouched()
-                .thenCompose(refused -> job.retry(this::writerStillHolds))
+        return job.retry(this::writerStillHolds)
                 .thenCompose(holds -> job.retry(
                         () -> job.call(Address.DRIVER, new Steps.ReconcileTopics(link.at(), false), Site.LONG)))
                 .thenCompose(changes -> reachEnds())
@@ -75,9 +76,49 @@ final class Levelling {
                                 intact -> job.commit(Transitions.level(link), () -> Map.of(LevelStarts.KEY, starts))));
     }
 
-    /** What a copy took before this was read while the writer held, if that is then found to hold still. */
-    private CompletableFuture<Done> refuseUnvouched() {
-        return state.protection().ordered() ? job.confirmWithLive() : completedFuture(Done.DONE);
+    /** A level standby gives its recovery point up while the writer vouches. See {@link Bases}. */
+    private CompletableFuture<Link> order() {
+        Protection protection = state.protection();
+        if (job.site.cluster.ordersAfter().isEmpty()) {
+            return protection.ordered() ? job.commit(Transitions.leaveOrder(link)) : completedFuture(link);
+        }
+        if (protection.entering()) {
+            return enter();
+        }
+        return protection.ordered() || link.spec().hasJoining()
+                ? completedFuture(link)
+                : job.retry(this::everyWriterVouches).thenCompose(all -> job.commit(Transitions.askForVouchers(link)));
+    }
+
+    private CompletableFuture<Done> everyWriterVouches() {
+        return job.until(() -> vouchingWriter().isPresent()
+                        && Bases.of(job.site.cluster, link).map(Bases::complete).orElse(true))
+                .thenCompose(heard -> job.call(
+                        Address.peer(link.spec()),
+                        new DriverCalls.ConfirmWithLive(
+                                vouchingWriter().orElseThrow(Levelling::lapsed).at()),
+                        Site.LONG));
+    }
+
+    private Optional<Link> vouchingWriter() {
+        Link writer = job.contacts.livePeer();
+        return Optional.ofNullable(writer)
+                .filter(theirs -> theirs.phase() == Phase.WRITING
+                        && theirs.state().vouches()
+                        && holdingSince(theirs).isPresent()
+                        && theirs.state().levelSince().equals(state.levelSince()));
+    }
+
+    /**
+     * What a copy took before it asked for vouchers was read while the writer held, if that is then found to hold still. The ends
+     * of a writer that vouches lie beyond each marker that it has lost and must write again.
+     */
+    private CompletableFuture<Link> enter() {
+        return job.retry(() -> Rounds.confirmView(job.site, link.at()))
+                .thenCompose(asking -> job.retry(this::writerStillHolds))
+                .thenCompose(holds -> reachEnds())
+                .thenCompose(starts -> job.retry(this::copiesAreIntact))
+                .thenCompose(intact -> job.commit(Transitions.enterOrder(link)));
     }
 
     /** Gives the note of the starts, which replaces any from an earlier time. */

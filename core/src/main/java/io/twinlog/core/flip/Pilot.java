@@ -154,9 +154,7 @@ final class Pilot {
         if (next.link.phase() == Phase.WRITING) {
             pinning.start(next);
         }
-        if (next.link.state().stopping()) {
-            next.confirmWithLive().thenCompose(silent -> next.commit(Transitions.stopped(next.link)));
-        }
+        new Vouching(next).start();
         Basing basing = new Basing(next);
         basing.start();
         if (change != null && next.link.state().releasing()) {

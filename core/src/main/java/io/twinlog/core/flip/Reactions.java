@@ -171,9 +171,9 @@ final class Reactions {
         // A restored writer can give the number of a change that it forgot to another.
         int ahead = theirs.agreement().revision() - own.agreement().revision();
         boolean newSettings = ahead > 0 || (ahead == 0 && Specs.isTunedOtherwise(link.spec(), writer.spec()));
-        boolean lapsed = !own.protection().degraded()
-                && (!own.levelSince().atLeast(theirs.unbrokenSince()) || awaitsVouchingInVain(own, theirs));
-        if (!newTerm && !newSettings && !lapsed && !needsPin(own, theirs.pin())) {
+        boolean lapsed = !own.protection().degraded() && !own.levelSince().atLeast(theirs.unbrokenSince());
+        boolean unvouched = awaitsVouchingInVain(own, theirs);
+        if (!newTerm && !newSettings && !lapsed && !unvouched && !needsPin(own, theirs.pin())) {
             return Optional.empty();
         }
         boolean staged = Joining.widens(link.spec(), writer.spec())
@@ -187,6 +187,9 @@ final class Reactions {
         }
         if (lapsed) {
             draft.degrade();
+        }
+        if (unvouched) {
+            draft.ordered(false);
         }
         if (newTerm) {
             draft.term(theirs.term()).arming(armed ? Arming.ARMED : Arming.SOLO);

@@ -45,7 +45,7 @@ final class Returning {
                 job.doing("waiting for the standby to keep up");
                 yield job.sleep(pauses.left())
                         .thenCompose(paused -> job.retry(this::standbyKeepsUp))
-                        .thenCompose(near -> job.commit(Transitions.returnToHolding(link, job.site.orders(link))));
+                        .thenCompose(near -> job.commit(Transitions.returnToHolding(link)));
             }
             case RETURNING -> {
                 pauses.trying();

@@ -8,6 +8,7 @@ import io.twinlog.core.call.Done;
 import io.twinlog.core.call.LocalCluster;
 import io.twinlog.core.call.Steps;
 import io.twinlog.core.link.Link;
+import io.twinlog.core.link.LinkVersion;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.sync.Names;
 import java.time.Duration;
@@ -79,6 +80,12 @@ final class Rounds {
                 .stream()
                         .map(id -> site.call(new Address.Broker(id), step, timeout))
                         .toList());
+    }
+
+    /** Fails unless each live broker has seen this state of the link, and who is fenced. So none follows a leader that has not. */
+    static CompletableFuture<Done> confirmView(Site site, LinkVersion link) {
+        return askAll(site, new DriverCalls.ConfirmView(link, false, site.cluster.metadataOffset()), Site.QUICK)
+                .thenApply(all -> Done.DONE);
     }
 
     /** Rounds of a coordinators' step. One succeeds when, with the earlier ones, it has done each of their partitions. */

@@ -97,7 +97,7 @@ public record LinkState(
 
     /** Whether this standby holds every cause of all that it holds, and so keeps no recovery point. */
     public boolean inOrder() {
-        return protection.ordered() && protection.stage() == Protection.Stage.LEVEL;
+        return protection.ordered() && !protection.entering() && protection.stage() == Protection.Stage.LEVEL;
     }
 
     /** Whether this writer's brokers say, with the records that they send, that nothing has passed its receipt. */
@@ -108,6 +108,14 @@ public record LinkState(
     /** Whether this writer is degraded, but holds everything until none of its brokers vouches. */
     public boolean stopping() {
         return inOffice() && protection.ordered() && protection.degraded();
+    }
+
+    /** Whether no live broker of this writer vouches any more for a period of holding, or for an earlier one. */
+    public boolean hasStoppedVouching(Ticket period) {
+        return inOffice()
+                && (protection.degraded()
+                        ? !protection.ordered() && levelSince().atLeast(period)
+                        : protection.stage() == Protection.Stage.HOLDING && !period.atLeast(levelSince()));
     }
 
     /** Whether this cluster is cutting copies that leave the link. Its recovery point stands still meanwhile. */

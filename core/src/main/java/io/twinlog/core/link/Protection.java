@@ -9,12 +9,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param sinceTerm the term in which the writer last began to hold answers
  * @param ordered on a writer: some broker may still vouch that nothing has passed since that term, so nothing may, even in DEGRADED.
- *     On a standby: its copies take only what is vouched for, so once it is level it needs no recovery point
+ *     On a level standby: its copies take only what is vouched for, so it needs no recovery point
+ * @param entering on such a standby: some broker may not know that yet, so it still keeps the point
  */
 public record Protection(
         Stage stage,
         int sinceTerm,
-        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean ordered) {
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean ordered,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean entering) {
     /** No answer was ever held in this generation. */
     public static final Protection NONE = new Protection(Stage.DEGRADED, -1);
 
@@ -32,7 +34,7 @@ public record Protection(
     }
 
     public Protection(Stage stage, int sinceTerm) {
-        this(stage, sinceTerm, false);
+        this(stage, sinceTerm, false, false);
     }
 
     /** A writer that holds nothing, or a standby that claims nothing. */
@@ -46,11 +48,15 @@ public record Protection(
     }
 
     public Protection at(Stage next) {
-        return new Protection(next, sinceTerm, ordered);
+        return new Protection(next, sinceTerm, ordered, entering);
     }
 
     public Protection inOrder(boolean now) {
-        return new Protection(stage, sinceTerm, now);
+        return new Protection(stage, sinceTerm, now, false);
+    }
+
+    public Protection enteringOrder() {
+        return new Protection(stage, sinceTerm, true, true);
     }
 
     /** On a writer: the term since which its brokers hold every answer; null if they need not. */

@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 
@@ -41,8 +42,18 @@ public record Bases(int generation, long since, Marks marks, List<Decided> decid
      */
     public record Decided(int log, long producerId, int producerEpoch, Map<String, List<Integer>> partitions) {}
 
-    /** To each broker: returns once it has stopped the copies that have no base, and its metadata has reached the offset. */
-    public record StandStill(LinkVersion link, long offset) implements Call<Done> {}
+    /** To each broker of the writer. */
+    public record CountTransactions(LinkVersion link) implements Call<Ended> {}
+
+    /** @param count the link's transactions that this broker's coordinator has ended since it started */
+    public record Ended(long count) {}
+
+    /**
+     * To each broker: returns once it has stopped the copies that have no base, and its metadata has reached the offset.
+     *
+     * @param asked any other broker may go on taking the order to last
+     */
+    public record StandStill(LinkVersion link, long offset, Set<Integer> asked) implements Call<Done> {}
 
     /** To the standby's driver: the stored bases, with those that can be taken now. */
     public record TakeBases(LinkVersion link) implements Call<Bases> {}
@@ -58,6 +69,20 @@ public record Bases(int generation, long since, Marks marks, List<Decided> decid
     /** Those of the generation that this cluster follows, or last followed. */
     public static Optional<Bases> of(LocalCluster cluster, Link link) {
         return cluster.attachment(link.name(), KEY, Bases.class).filter(bases -> bases.areFor(link));
+    }
+
+    /**
+     * The transaction logs for which a writer that is stopping must wait, since a fenced broker may still lead them. An operator who
+     * has given the standby up has accepted that.
+     */
+    public static List<String> unheardCoordinators(LocalCluster cluster, Link writer) {
+        return writer.state().stopping()
+                        && writer.spec().synchronous()
+                        && writer.state().arming().bindsWriter()
+                ? cluster.leaderless().stream()
+                        .filter(name -> name.startsWith(Shadow.TRANSACTIONS.sourceTopic() + "-"))
+                        .toList()
+                : List.of();
     }
 
     /** The name of the note that a copy may have lost records before it had its base. */

@@ -34,7 +34,11 @@ final class OrderedPair {
         OWED_WHEREVER_IT_BEGINS,
         SHORT_COPY_OPENS,
         SHORT_SHADOW_ABORTS,
-        SHORT_SHADOW_COMMITS
+        SHORT_SHADOW_COMMITS,
+        ENTERS_BESIDE_A_LOST_MARKER,
+        GOES_ON_BESIDE_A_FENCED_LEADER,
+        FENCED_FOLLOWER_KEEPS_FETCHING,
+        ADDED_COPY_GOES_ON_AT_ONCE
     }
 
     private static final class Copy {
@@ -51,6 +55,17 @@ final class OrderedPair {
 
         boolean followerHasBase;
 
+        /** Until this step its leader is fenced: it hears nothing and is not asked, but copies and gives receipts. */
+        int fencedUntil;
+
+        /** The same for its follower, to the end of the run. */
+        boolean followerFenced;
+
+        /** Its topic joins the link as the order ends. */
+        boolean added;
+
+        boolean joined;
+
         Copy(PartitionId id) {
             this.id = id;
         }
@@ -66,6 +81,7 @@ final class OrderedPair {
     private final Set<OrderedWriter.Transaction> seen = new HashSet<>();
     private Bases bases = new Bases(0, 1, Marks.NONE, List.of(), false, false);
     private boolean ended;
+    private int step;
     int owed;
 
     OrderedPair(long seed, Weakened weakened) {
@@ -79,7 +95,16 @@ final class OrderedPair {
         int degradesAt = random.nextInt(900);
         int endsAt = random.nextInt(900);
         int losesPowerAt = random.nextInt(2400);
-        for (int step = 0; step < 1200; step++) {
+        Copy odd = copies.get(random.nextInt(OrderedWriter.STATE));
+        switch (random.nextInt(8)) {
+            case 0 -> odd.fencedUntil = endsAt + random.nextInt(300);
+            case 1 -> odd.followerFenced = true;
+            case 2 -> odd.added = true;
+            case 3 -> enterAfterALostMarker();
+            default -> {}
+        }
+        writer.leaveOut(odd.added ? odd.id.index() : -1);
+        for (; step < 1200; step++) {
             int log = random.nextInt(copies.size());
             ended |= step == endsAt;
             if (step == losesPowerAt && bases.lack(copies.get(log).id)) {
@@ -100,6 +125,17 @@ final class OrderedPair {
         return Optional.empty();
     }
 
+    /** The order begins once the copies have reached the ends that the writer names. */
+    private void enterAfterALostMarker() {
+        writer.commitAndLoseAMarker();
+        if (weakened != Weakened.ENTERS_BESIDE_A_LOST_MARKER) {
+            writer.writeLostMarker();
+        }
+        for (int log = 0; log < copies.size(); log++) {
+            copies.get(log).end = writer.log(log).size();
+        }
+    }
+
     private void losePower(Copy copy) {
         copy.end = Math.max(0, copy.end - random.nextInt(6));
         copy.highWatermark = Math.min(copy.highWatermark, copy.end);
@@ -112,6 +148,10 @@ final class OrderedPair {
         Copy copy = copies.get(log);
         boolean takes =
                 copy.ended ? !bases.lack(copy.id) : writer.vouches(log) || weakened == Weakened.TAKES_WITHOUT_A_VOUCHER;
+        if (copy.added) {
+            takes = copy.ended && (takes || weakened == Weakened.ADDED_COPY_GOES_ON_AT_ONCE);
+            copy.joined |= takes && copy.end == writer.log(log).size();
+        }
         if (takes) {
             copy.end = Math.min(writer.log(log).size(), copy.end + 1 + random.nextInt(4));
         }
@@ -126,7 +166,7 @@ final class OrderedPair {
 
     private void learn(int log) {
         Copy copy = copies.get(log);
-        if (!ended || random.nextInt(3) > 0) {
+        if (!ended || step < copy.fencedUntil || random.nextInt(3) > 0) {
             return;
         }
         if (!copy.ended) {
@@ -134,10 +174,17 @@ final class OrderedPair {
             copy.stoodAt = copy.end;
         } else if (!bases.lack(copy.id)) {
             copy.followerHasBase = true;
-        } else if (copies.stream().allMatch(each -> each.ended)
-                || weakened == Weakened.GOES_ON_BEFORE_ALL_STAND_STILL) {
+        } else if (!copy.added
+                && (copies.stream().allMatch(this::standsStill)
+                        || weakened == Weakened.GOES_ON_BEFORE_ALL_STAND_STILL)) {
             bases = withBase(bases, log);
         }
+    }
+
+    private boolean standsStill(Copy copy) {
+        return copy.ended
+                || (step < copy.fencedUntil
+                        && (writer.hasStopped() || weakened == Weakened.GOES_ON_BESIDE_A_FENCED_LEADER));
     }
 
     private Bases withBase(Bases before, int log) {
@@ -148,16 +195,22 @@ final class OrderedPair {
                 log == OrderedWriter.STATE && weakened != Weakened.OWED_COMMITS_ARE_ABORTED
                         ? writer.decidedBelow(end)
                         : List.of(),
-                copies.stream().map(each -> each.id).toList());
+                copies.stream().filter(each -> !each.added).map(each -> each.id).toList());
     }
 
     private void read(int log) {
         Copy copy = copies.get(log);
-        long covered = copy.followerHasBase
-                ? bases.mark(copy.id).offset()
-                : copy.stoodAt < 0 || weakened == Weakened.FOLLOWER_SHOWS_ALL_UNTIL_IT_HAS_THE_BASE
-                        ? copy.end
-                        : copy.stoodAt;
+        if (copy.added) {
+            return;
+        }
+        // Under a new leader epoch, a fenced follower stays where it was.
+        long covered = copy.followerFenced && weakened == Weakened.FENCED_FOLLOWER_KEEPS_FETCHING
+                ? copy.end
+                : copy.followerHasBase && !copy.followerFenced
+                        ? bases.mark(copy.id).offset()
+                        : copy.stoodAt < 0 || weakened == Weakened.FOLLOWER_SHOWS_ALL_UNTIL_IT_HAS_THE_BASE
+                                ? copy.end
+                                : copy.stoodAt;
         writer.log(log).subList(0, Math.min(cut(log, covered), copy.highWatermark)).stream()
                 .filter(OrderedWriter.Batch::commits)
                 .forEach(marker -> seen.add(marker.of()));
@@ -175,7 +228,8 @@ final class OrderedPair {
     private Optional<String> failOver() {
         Bases all = bases;
         for (int log = 0; log < copies.size(); log++) {
-            all = all.lack(copies.get(log).id) ? withBase(all, log) : all;
+            Copy copy = copies.get(log);
+            all = all.lack(copy.id) && (!copy.added || copy.joined) ? withBase(all, log) : all;
         }
         all = all.doubting(log -> copies.get(log).mayBeShort && weakened != Weakened.SHORT_SHADOW_COMMITS);
         Map<Integer, Map<OrderedWriter.Transaction, Integer>> kept = new HashMap<>();
@@ -207,7 +261,8 @@ final class OrderedPair {
     /** The committed transactions of a log, each with its number of records; empty if it stays closed. */
     private Optional<Map<OrderedWriter.Transaction, Integer>> open(int log, Bases all) {
         Copy copy = copies.get(log);
-        if (copy.mayBeShort && weakened != Weakened.SHORT_COPY_OPENS) {
+        boolean unmarked = copy.added && !all.marks().byPartition().containsKey(copy.id);
+        if (unmarked || (copy.mayBeShort && weakened != Weakened.SHORT_COPY_OPENS)) {
             return Optional.empty();
         }
         Map<OrderedWriter.Transaction, Integer> committed = new HashMap<>();

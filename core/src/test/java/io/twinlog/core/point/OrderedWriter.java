@@ -96,6 +96,8 @@ final class OrderedWriter {
     private final int[] receipts = new int[LOGS];
     private final boolean[] stopped = new boolean[LOGS];
     private final Transaction[] running = new Transaction[2];
+    private int leftOut = -1;
+    private Transaction unmarked;
 
     OrderedWriter(SplittableRandom random, Weakened weakened) {
         this.random = random;
@@ -108,6 +110,37 @@ final class OrderedWriter {
 
     boolean vouches(int log) {
         return !stopped[log];
+    }
+
+    boolean hasStopped() {
+        return IntStream.range(0, LOGS).allMatch(log -> stopped[log]);
+    }
+
+    /** Nothing waits for this log's receipts. */
+    void leaveOut(int log) {
+        leftOut = log;
+    }
+
+    /** A third producer's, from a degraded period. Its coordinator has it complete. */
+    void commitAndLoseAMarker() {
+        unmarked = new Transaction(running.length, 0, true, null, List.of(0, 1));
+        unmarked.records.forEach(log -> append(Kind.RECORD, unmarked, log));
+        append(Kind.DECISION, unmarked, STATE);
+        append(Kind.MARKER, unmarked, 0);
+        append(Kind.COMPLETION, unmarked, STATE);
+    }
+
+    void writeLostMarker() {
+        if (unmarked != null) {
+            append(Kind.MARKER, unmarked, 1);
+            unmarked = null;
+        }
+    }
+
+    private void append(Kind kind, Transaction transaction, int log) {
+        Batch batch = new Batch(kind, transaction, log, log(log).size());
+        log(log).add(batch);
+        transaction.appended.add(batch);
     }
 
     void receipt(int log, int end) {
@@ -132,6 +165,9 @@ final class OrderedWriter {
         if (degraded && random.nextInt(6) == 0) {
             stopped[random.nextInt(LOGS)] = true;
         }
+        if (random.nextInt(20) == 0) {
+            writeLostMarker();
+        }
         int producer = random.nextInt(running.length);
         if (running[producer] == null || running[producer].steps.isEmpty()) {
             running[producer] = begin(producer, running[producer]);
@@ -140,10 +176,10 @@ final class OrderedWriter {
         Step step = transaction.steps.getFirst();
         if (!step.waits()
                 || transaction.appended.stream().allMatch(batch -> batch.kind() == step.kind() || isAnswered(batch))) {
-            int log = step.logs().remove(random.nextInt(step.logs().size()));
-            Batch batch = new Batch(step.kind(), transaction, log, log(log).size());
-            log(log).add(batch);
-            transaction.appended.add(batch);
+            append(
+                    step.kind(),
+                    transaction,
+                    step.logs().remove(random.nextInt(step.logs().size())));
             transaction.steps.removeIf(each -> each.logs().isEmpty());
         }
     }
@@ -174,8 +210,7 @@ final class OrderedWriter {
 
     private boolean isAnswered(Batch batch) {
         return receipts[batch.log()] > batch.offset()
-                || (weakened == Weakened.PASSES_BEFORE_ALL_HAVE_STOPPED
-                        ? stopped[batch.log()]
-                        : IntStream.range(0, LOGS).allMatch(log -> stopped[log]));
+                || batch.log() == leftOut
+                || (weakened == Weakened.PASSES_BEFORE_ALL_HAVE_STOPPED ? stopped[batch.log()] : hasStopped());
     }
 }

@@ -67,7 +67,7 @@ final class Promises {
         /** A standby is in order only once each of its leaders refuses what is not vouched for. */
         ORDER_BEGINS_ON_EVERY_BROKER,
 
-        /** No copy has a base, and so goes on, while another's leader takes the standby to be in order. */
+        /** No copy has a base, and so goes on, while another's leader may take more in order. */
         BASES_FOLLOW_A_STANDSTILL,
 
         /** The cluster that has the only whole copy of a topic never becomes its standby. */

@@ -28,6 +28,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -361,7 +362,7 @@ final class SimBroker implements LocalCluster, Loop, Driver.Archive, Driver.Logs
 
     @Override
     public List<String> leaderless() {
-        return cluster.leaderless;
+        return world.order.lacksCoordinator(this) ? List.of(SimOrder.TRANSACTION_LOG) : cluster.leaderless;
     }
 
     @Override
@@ -390,8 +391,8 @@ final class SimBroker implements LocalCluster, Loop, Driver.Archive, Driver.Logs
     }
 
     @Override
-    public boolean ordersLevelLinks() {
-        return world.order.wanted;
+    public OptionalInt ordersAfter() {
+        return world.order.wanted ? OptionalInt.of(1) : OptionalInt.empty();
     }
 
     @Override

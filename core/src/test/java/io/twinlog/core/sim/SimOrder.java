@@ -4,13 +4,16 @@ import io.twinlog.core.link.Link;
 import io.twinlog.core.link.Mark;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Protection;
+import io.twinlog.core.link.Shadow;
 import io.twinlog.core.link.Ticket;
 import io.twinlog.core.point.Bases;
 import io.twinlog.core.sim.Promises.Invariant;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -27,8 +30,17 @@ final class SimOrder {
             .mapToObj(index -> new PartitionId(SimBroker.TOPIC.id(), index))
             .toList();
 
+    /** Its only replica is on the last broker. */
+    static final String TRANSACTION_LOG = Shadow.TRANSACTIONS.sourceTopic() + "-0";
+
     /** Whether the nodes are set to do without the point. */
     boolean wanted;
+
+    /** What each coordinator has ended. */
+    long transactions = 1;
+
+    /** Whether the last copy has no leader. */
+    boolean lacksBase;
 
     int stops;
     int basings;
@@ -37,6 +49,9 @@ final class SimOrder {
 
     /** By each period in which every broker came to hold, whether one has passed a receipt since. */
     private final Map<Period, Boolean> passed = new HashMap<>();
+
+    /** The periods whose stop an operator has cut short. */
+    private final Set<Period> givenUp = new HashSet<>();
 
     /** Where in its metadata log each broker was last fenced. With an older view it leads nothing that others follow. */
     private final Map<SimBroker, Long> fencedAt = new HashMap<>();
@@ -61,12 +76,35 @@ final class SimOrder {
                 .filter(seen -> seen.spec().id().equals(link.spec().id()));
     }
 
+    private static SimBroker coordinator(SimCluster cluster) {
+        return cluster.brokers.get(cluster.brokers.size() - 1);
+    }
+
+    /** Only the stop is told, so that the other stories of a writer stay as they are. */
+    boolean lacksCoordinator(SimBroker broker) {
+        Link link = broker.view.link();
+        return link != null
+                && link.state().stopping()
+                && !broker.view.live().contains(coordinator(broker.cluster).id)
+                && !world.weakened(Weakening.STOPS_BESIDE_A_FENCED_COORDINATOR);
+    }
+
+    /** What a coordinator sees whose decisions would count in the standby's bases, although it may be fenced. */
+    private Stream<Link> viewOfBelievedCoordinator(SimCluster writer) {
+        SimBroker coordinator = coordinator(writer);
+        return Stream.ofNullable(coordinator.killed ? null : coordinator.view.link())
+                .filter(seen -> !givenUp.contains(Period.of(seen))
+                        && viewsOfLeaders(writer.peer(), seen)
+                                .anyMatch(standby -> standby.state().inOrder()
+                                        && Period.of(standby).equals(Period.of(seen))));
+    }
+
     /** For a broker that takes writes and need not wait for their receipts. */
     void passes(SimBroker broker) {
         Link link = broker.view.link();
         passed.replaceAll((period, before) -> before
                 || (period.link().equals(link.spec().id()) && period.since().generation() == link.generation()));
-        viewsOfLeaders(broker.cluster, link)
+        Stream.concat(viewsOfLeaders(broker.cluster, link), viewOfBelievedCoordinator(broker.cluster))
                 .filter(seen -> seen.state().vouches() && passed.getOrDefault(Period.of(seen), false))
                 .forEach(seen -> fail(
                         Invariant.NOBODY_VOUCHES_FALSELY, broker + " passes beside one that sees " + seen.state()));
@@ -79,6 +117,12 @@ final class SimOrder {
             passed.putIfAbsent(Period.of(now), false);
         }
         stops += was.state().stopping() && !now.state().stopping() ? 1 : 0;
+        if (was.state().stopping()
+                && !(was.spec().synchronous() && was.state().arming().bindsWriter())) {
+            passed.keySet().stream()
+                    .filter(period -> was.state().levelSince().atLeast(period.since()))
+                    .forEach(givenUp::add);
+        }
         if (now.state().inOrder() && !was.state().inOrder() && was.phase().mirrors()) {
             viewsOfLeaders(cluster, now)
                     .filter(seen -> seen.state().version() < was.state().version()
@@ -97,6 +141,12 @@ final class SimOrder {
             viewsOfLeaders(cluster, now)
                     .filter(seen -> seen.state().inOrder())
                     .forEach(seen -> fail(Invariant.BASES_FOLLOW_A_STANDSTILL, "a broker sees " + seen.state()));
+            viewsOfLeaders(cluster.peer(), now)
+                    .filter(seen -> !bases.get().complete()
+                            && !now.state().releasing()
+                            && seen.state().vouches()
+                            && Period.of(seen).equals(Period.of(now)))
+                    .forEach(seen -> fail(Invariant.BASES_FOLLOW_A_STANDSTILL, "some go on beside " + seen.state()));
         }
     }
 
@@ -108,6 +158,7 @@ final class SimOrder {
     Bases take(SimBroker driver) {
         Map<PartitionId, Mark> taken = new HashMap<>();
         COPIES.stream()
+                .limit(COPIES.size() - (lacksBase ? 1 : 0))
                 .filter(copy -> world.calm || world.random.nextInt(4) > 0)
                 .forEach(copy -> taken.put(copy, Mark.START));
         return bases(driver.view).orElseThrow(() -> SimNetwork.SILENCE).and(taken, List.of(), COPIES);
@@ -115,10 +166,11 @@ final class SimOrder {
 
     /** Whether a standby has a whole point, or needs none. */
     boolean isSettled(SimCluster standby) {
-        return standby.link().state().inOrder()
-                || bases(standby.image)
-                        .filter(some -> some.areFor(standby.link()))
-                        .isEmpty();
+        return standby.link().state().inOrder() || basesOf(standby).isEmpty();
+    }
+
+    Optional<Bases> basesOf(SimCluster standby) {
+        return bases(standby.image).filter(some -> some.areFor(standby.link()));
     }
 
     /** A cluster that forgets takes its old promises up again. */

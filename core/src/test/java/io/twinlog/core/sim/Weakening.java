@@ -123,7 +123,10 @@ enum Weakening {
     ANY_VIEW_BEGINS_THE_ORDER,
 
     /** It confirms that its copies stand still, whatever it has seen. */
-    ANY_VIEW_STANDS_STILL;
+    ANY_VIEW_STANDS_STILL,
+
+    /** A writer ends its stop although a transaction log has no leader, and the standby has not heard. */
+    STOPS_BESIDE_A_FENCED_COORDINATOR;
 
     boolean ordered() {
         return compareTo(PASSES_WHILE_STOPPING) >= 0;
@@ -135,7 +138,7 @@ enum Weakening {
 
     /** Whether a story shows it, since chance seldom does. */
     boolean hasStory() {
-        return this == LEVEL_GRANTS_DEGRADED || this == TAKE_BACK_TRUSTS_AN_EARLY_RAISE;
+        return ordered() || this == LEVEL_GRANTS_DEGRADED || this == TAKE_BACK_TRUSTS_AN_EARLY_RAISE;
     }
 
     /** Where the rule matters, so that the search is short. */
@@ -181,7 +184,8 @@ enum Weakening {
             case SILENCE_IS_SLOWNESS -> Promises.Invariant.NO_LONG_PAUSE_FOR_THE_SILENT;
             case DOUBT_STAYS_LOCAL, CHANGE_IGNORES_NEVER -> Promises.Invariant.ONLY_A_NAMED_CAUSE_DEGRADES;
             case TAKE_BACK_TRUSTS_AN_EARLY_RAISE -> Promises.Invariant.RAISED_BEFORE_LEADING;
-            case PASSES_WHILE_STOPPING, ANY_VIEW_STOPS -> Promises.Invariant.NOBODY_VOUCHES_FALSELY;
+            case PASSES_WHILE_STOPPING, ANY_VIEW_STOPS, STOPS_BESIDE_A_FENCED_COORDINATOR ->
+                Promises.Invariant.NOBODY_VOUCHES_FALSELY;
             case ANY_VIEW_BEGINS_THE_ORDER -> Promises.Invariant.ORDER_BEGINS_ON_EVERY_BROKER;
             case ANY_VIEW_STANDS_STILL -> Promises.Invariant.BASES_FOLLOW_A_STANDSTILL;
             case DROPS_WHILE_LEVEL -> Promises.Invariant.NOT_LEVEL_BEFORE_A_DROP;

@@ -113,12 +113,23 @@ final class World {
     }
 
     static World atRest(boolean synchronous, Weakening weakening) {
+        return new World(0, weakening, null).rest(synchronous);
+    }
+
+    /** The same, with nodes that do without the recovery point once a link has transactions. It has had none. */
+    static World beforeTransactions(Weakening weakening) {
         World world = new World(0, weakening, null);
-        world.calm = true;
-        world.synchronous = synchronous;
-        world.begin();
-        world.clock.runFor(10_000);
-        return world;
+        world.order.wanted = true;
+        world.order.transactions = 0;
+        return world.rest(true);
+    }
+
+    private World rest(boolean holds) {
+        calm = true;
+        synchronous = holds;
+        begin();
+        clock.runFor(10_000);
+        return this;
     }
 
     private void begin() {

@@ -157,12 +157,11 @@ public final class Copy {
         return owner.mirrors(this);
     }
 
-    /** Whether it stands still until its base is stored. An added topic was never in order. */
+    /** Whether it stands still until its base is stored. An added topic gets none, and waits for all the others'. */
     public boolean awaitsBase() {
         LinkView view = leader.broker().view();
-        String topic = leader.name().topic();
-        Link link = Logs.linkOf(view, topic);
-        return link != null && view.awaitsBase(link, sharedId()) && !link.spec().isJoining(topic);
+        Link link = Logs.linkOf(view, leader.name().topic());
+        return link != null && view.awaitsBase(link, sharedId());
     }
 
     /** Whether no alignment or tap of it has ended yet. */

@@ -128,7 +128,7 @@ public final class Cutter {
                 .toList();
         if (call.dryRun()) {
             Map<String, String> unfit = call.rehearsal() ? rehearsal.unfit(link) : Map.of();
-            Steps.Cut foreseen = foresee(link, leaders, call.lossless());
+            Steps.Cut foreseen = foresee(link, leaders, call.lossless(), !call.lossless() && !call.rehearsal());
             return new Steps.Cut(foreseen.positions(), foreseen.aborted(), foreseen.suffixes(), unfit, Positions.NONE);
         }
         if (link.phase().mirrors() && !link.state().releasing()) {
@@ -291,7 +291,9 @@ public final class Cutter {
         if (broker.service(IntactCopies.class).beliesVerdict(link, leader.name())) {
             return Optional.of("its replica may have lost acknowledged records since the failover was judged lossless");
         }
-        Optional<String> ofBases = shortfallOfBases(link, leader);
+        // A switchover's rehearsal asks too, whose final point makes the bases needless.
+        Optional<String> ofBases =
+                link.phase().mirrors() && !link.state().releasing() ? Optional.empty() : shortfallOfBases(link, leader);
         if (ofBases.isPresent()) {
             return ofBases;
         }
@@ -302,11 +304,17 @@ public final class Cutter {
                                 + other + " had not ended");
     }
 
-    /** A switchover's rehearsal asks too, whose final point makes the bases needless. */
+    /** A failover would first take the bases that are missing. */
+    private boolean wouldDoubtBases(Link link, Leader leader) {
+        LinkView view = broker.view();
+        return view.basesInForce(link).filter(Bases::judged).isPresent()
+                ? shortfallOfBases(link, leader).isPresent()
+                : view.mayLackOrdered(link, leader.name().topic(), leader.id().index());
+    }
+
     private Optional<String> shortfallOfBases(Link link, Leader leader) {
         LinkView view = broker.view();
-        if (view.basesInForce(link).isEmpty()
-                || (link.phase().mirrors() && !link.state().releasing())) {
+        if (view.basesInForce(link).isEmpty()) {
             return Optional.empty();
         }
         if (view.mayLackOrdered(link, leader.name().topic(), leader.id().index())) {
@@ -416,7 +424,8 @@ public final class Cutter {
         return new Steps.Cut(new Positions(positions), aborted, suffixes, Map.of(), new Positions(starts));
     }
 
-    private Steps.Cut foresee(Link link, List<Leader> leaders, boolean lossless) {
+    /** @param byBases false if the flip would need none */
+    private Steps.Cut foresee(Link link, List<Leader> leaders, boolean lossless, boolean byBases) {
         Map<PartitionId, Position> positions = new HashMap<>();
         List<AbortedTransaction> aborted = new ArrayList<>();
         List<Suffix> suffixes = new ArrayList<>();
@@ -429,7 +438,8 @@ public final class Cutter {
                 }
                 continue;
             }
-            if (!acceptsLoss(link, leader) && shortfall(link, leader, lineage).isPresent()) {
+            if (!acceptsLoss(link, leader)
+                    && (shortfall(link, leader, lineage).isPresent() || (byBases && wouldDoubtBases(link, leader)))) {
                 continue;
             }
             long cut = lossless ? lineage.end() : keepBelow(link, leader, lineage);
