@@ -1,88 +1,247 @@
-"""A level link keeps no recovery point (-Dtwinlog.ordered), and a producer commits to two topics all the time.
-EXIT=power: the standby loses power after its writer has died. Its copies must stay closed, until the operator opens them.
-Otherwise it is rehearsed, gets another topic, and is deleted. The clone and the copies must have only whole commits."""
+"""A level link keeps no recovery point, and a pipeline commits to two topics all the time. EXIT chooses the way out of that order.
+Whatever opens must have only whole commits, with their offsets, and all that the standby's readers saw."""
 
 import json
 import os
+import shutil
 import threading
 from contextlib import suppress
+from pathlib import Path
 
-from confluent_kafka import KafkaException, Producer
+from confluent_kafka import Consumer, KafkaException, Producer, TopicPartition
 
-from lib import QUIET, main, need, pair, read, say, twinlog, until, write
-from logs import configure
+import restores
+from coordinators import ONE_LOG
+from lib import QUIET, attempt, committed, main, need, pair, read, say, twinlog, until, write
+from logs import configure, state
+from markers import place
+from misspelling import before_west
+from nodes import SPARE, checked, nodes, restart
+from nodes import configure as configure_node
+from ordered import await_order, figures, is_in_order, order_without_transactions
 from restores import await_problem
-from synchronous import await_zero_loss
+from settling import links
+from synchronous import Write, await_zero_loss, make_synchronous, protection
 
-os.environ["TWINLOG_SANDBOX_JVM_OPTION"] = "-Dtwinlog.ordered=true"
+order_without_transactions()
 TOPICS = ("debit", "credit")
 
 
-def pay(p, done):
-    producer = Producer({"bootstrap.servers": p.east, "transactional.id": "teller", "linger.ms": 0, **QUIET})
-    with suppress(KafkaException):
-        producer.init_transactions(60)
-        for number in range(1_000_000):
-            producer.begin_transaction()
-            for topic in TOPICS:
-                producer.produce(topic, str(number), partition=0)
-            producer.commit_transaction(60)
-            if done.is_set():
-                return
+class Teller(threading.Thread):
+    """Its group's offset in the first topic counts its commits. It ends at its first error."""
+
+    def __init__(self, p, topics=TOPICS, name="teller"):
+        super().__init__(daemon=True, name=name)
+        self.servers, self.topics, self.done = p.clients, topics, False
+        self.start()
+
+    def run(self):
+        settings = {"bootstrap.servers": self.servers, **QUIET}
+        producer = Producer({**settings, "transactional.id": self.name, "linger.ms": 0})
+        group = Consumer({**settings, "group.id": self.name}).consumer_group_metadata()
+        with suppress(KafkaException):
+            producer.init_transactions(60)
+            for number in range(1, 1_000_000):
+                producer.begin_transaction()
+                for topic in self.topics:
+                    producer.produce(topic, str(number), partition=0)
+                producer.send_offsets_to_transaction([TopicPartition(self.topics[0], 0, number)], group, 60)
+                producer.commit_transaction(60)
+                if self.done:
+                    return
+
+    def end(self):
+        self.done = True
 
 
-def need_whole(servers, where, least):
-    debits, credits = (read(servers, topic) for topic in TOPICS)
+def begin(p):
+    p.topics(**dict.fromkeys((*TOPICS, "extra"), 1))
+    await_order(p, p.west)
+    teller = Teller(p)
+    await_commits(p.west)
+    return teller
+
+
+def await_commits(servers, topic="debit"):
+    before = len(read(servers, topic))
+    until(lambda: len(read(servers, topic)) > before + 3, f"more commits in {topic}")
+
+
+def need_whole(servers, where, least, topics=TOPICS, group="teller"):
+    debits, credits = (read(servers, topic) for topic in topics)
     need(debits == credits, f"{where} has {len(debits)} debits and {len(credits)} credits")
     need(len(debits) >= least, f"{where} has {len(debits)} commits, and a reader of the standby saw {least}")
+    offset = max(0, committed(servers, group, topics[0]))
+    need(offset == len(debits), f"{where} has {len(debits)} commits, and the offset of {offset}")
     say(where, "has", len(debits), "whole commits")
 
 
-def is_in_order(p):
-    status = p.command("status", p.west)
-    return status["protection"] == "zero-loss" and "recovery_point_age_ms" not in status["figures"]
-
-
-def lose_power(p):
-    p.act("kill", "east")
-    p.act("power-loss", "west")
-    p.act("start", "west")
-    report = p.command("failover", p.west, "--accept-loss")
-    need({"debit-0", "credit-0"} <= set(report["pending"]), f"only {report['pending']} stay closed")
+def need_closed_until_opened(p):
+    for flags in (["--dry-run"], []):
+        done = attempt("failover", "--bootstrap-server", p.west, "--accept-loss", "--json", *flags)
+        pending = set(json.loads(done.stdout).get("pending", []))
+        need({"debit-0", "credit-0"} <= pending, f"with {flags}, only {pending} stay closed: {done.stdout[-300:]}")
     await_problem(p.west, "cut-stuck", "unclean.leader.election.enable")
+    say(checked(p.west)[1])
     for topic in TOPICS:
         configure(p.west, topic, {"unclean.leader.election.enable": "true"})
         write(p.west, topic, ["open"])
+    say(checked(p.west)[1])
 
 
-def rehearse_widen_and_delete(p):
-    seen = len(read(p.west, "debit"))
-    clone = json.loads(twinlog("sandbox", "rehearse", "--dir", p.folder))["bootstrap_servers"]
-    need_whole(clone, "the clone", seen)
-    p.command("rehearsal discard", p.west)
+def power():
+    """The standby loses power after its writer has died."""
+    with pair("--combined") as p:
+        begin(p).end()
+        p.act("kill", "east")
+        p.act("power-loss", "west")
+        p.act("start", "west")
+        need_closed_until_opened(p)
 
-    for names in (("--exclude-topics", "extra", "--drop-in-use"), ("--exclude-topics", "none")):
-        p.command("link alter", p.east, *names)
+
+def image():
+    """Its broker starts from an old image of its volume, taken after a clean stop."""
+    with pair() as p:
+        teller = begin(p)
+        [broker] = nodes(p, "west")
+        name, disk = f"west/{broker['id']}", Path(broker["log_dir"])
+        p.act("stop", name)
+        shutil.copytree(disk, f"{disk}.snapshot", ignore=shutil.ignore_patterns("meta.properties"))
+        p.act("start", name)
         await_zero_loss(p)
-    until(lambda: "topics-joined" in str(p.command("history", p.east)), "the added topic joins")
-    until(lambda: is_in_order(p), "the order begins again")
+        await_order(p, p.west)
+        await_commits(p.west)
+        teller.end()
+        p.act("kill", "east")
+        p.act("stop", name)
+        restores.disks = lambda *_: {disk}
+        restores.roll_back(p, "west")
+        p.act("start", name)
+        need_closed_until_opened(p)
 
-    seen = len(read(p.west, "debit"))
-    p.command("link delete", p.east)
-    until(lambda: not p.command("link list", p.west)["links"], "the standby's end of the link")
-    need_whole(p.west, "the former standby", seen)
+
+def changes():
+    """It is rehearsed, loses a topic and gets it again, and is deleted."""
+    with pair("--combined") as p:
+        teller = begin(p)
+        seen = len(read(p.west, "debit"))
+        clone = json.loads(twinlog("sandbox", "rehearse", "--dir", p.folder))["bootstrap_servers"]
+        need_whole(clone, "the clone", seen)
+        p.command("rehearsal discard", p.west)
+        need(is_in_order(p, p.west), "the rehearsal has ended the order")
+
+        for names in (("--exclude-topics", "extra", "--drop-in-use"), ("--exclude-topics", "none")):
+            p.command("link alter", p.east, *names)
+            await_zero_loss(p)
+            await_order(p, p.west)
+        need("topics-joined" in str(p.command("history", p.east)), "the order began before the added topic joined")
+        await_commits(p.west)
+
+        seen = len(read(p.west, "debit"))
+        p.command("link delete", p.east)
+        until(lambda: not p.command("link list", p.west)["links"], "the standby's end of the link")
+        need_whole(p.west, "the former standby", seen)
+        teller.end()
+
+
+def failback():
+    """The new writer degrades and dies before the old one has rejoined, and while that lacks some of its coordinators' logs."""
+    with pair() as p:
+        line = before_west(p)
+        p.command("link alter", p.east, "--peer", f"127.0.0.1:{SPARE}")
+        for number, hidden in enumerate(({b"__transaction_state"}, {b"__consumer_offsets"}, {b"TakeBeat"})):
+            topics, name = (f"debit{number}", f"credit{number}"), f"teller{number}"
+            p.topics(**dict.fromkeys(topics, 1))
+            make_synchronous(p, "1s")
+            await_order(p, p.west)
+            teller = Teller(p, topics, name)
+            await_commits(p.west, topics[0])
+            line.hidden = hidden
+            p.command("switchover", p.west)
+            await_commits(p.west, topics[0])
+            say("with", hidden, "hidden, the new writer is", protection(p, p.west))
+            p.act("cut", "west", "--to", "east")
+            await_commits(p.west, topics[0])
+            need(p.command("status", p.east)["phase"].lower() == "rejoining", "inconclusive: it has rejoined")
+            seen = len(read(p.east, topics[0]))
+            teller.end()
+            teller.join()
+            p.act("kill", "west")
+            line.hidden = frozenset()
+            p.act("heal", "west")
+            report = p.command("failover", p.east, "--accept-loss")
+            need(not report["lossless"], "inconclusive: it was lossless")
+            need_whole(p.east, "the old writer", seen, topics, name)
+            p.act("start", "west")
+            p.command("rejoin", p.west)
+
+
+def absences():
+    """A standby's follower is away as the order ends; so is a writer's coordinator; and the operator turns the order off."""
+    with pair(*ONE_LOG, brokers=2) as p:
+        teller = begin(p)
+        (_, second), (leader, follower) = ([node["id"] for node in nodes(p, name)] for name in ("east", "west"))
+        place(p.west, "debit", leader, follower)
+        p.act("stop", f"west/{follower}")
+        await_zero_loss(p)
+        await_order(p, p.west)
+        log = Path(nodes(p, "west")[0]["dir"], "node.log")
+        elections = log.read_text().count("Leader debit-0 ")
+        p.command("link alter", p.east, "--mode", "async")
+        until(lambda: figures(p, p.west).get("recovery_point_rest_age_ms") is not None, "a point")
+        need(log.read_text().count("Leader debit-0 ") > elections, "the copy went on under the epoch of its follower")
+        p.act("start", f"west/{follower}")
+        make_synchronous(p, "1s")
+        await_order(p, p.west)
+
+        for keeps in ("true", "false"):
+            for node in nodes(p, "west"):
+                configure_node(node, {"keep.recovery.point": keeps}, "twinlog.properties")
+            restart(p, "west")
+            await_zero_loss(p)
+            until(lambda keeps=keeps: is_in_order(p, p.west) == (keeps == "false"), f"keep.recovery.point={keeps}")
+            await_commits(p.west)
+
+        teller.end()
+        teller.join()
+        place(p.east, "__transaction_state", second)
+        p.act("stop", f"east/{second}")
+        need(state(p.east, "__transaction_state").leader < 0, "inconclusive: the coordinator has a leader")
+        write(p.east, "extra", ["heard"])
+        need(is_in_order(p, p.west), "inconclusive: the order has ended")
+        p.lag()
+        unheard = Write(p.east, "extra", "unheard")
+        await_problem(p.east, "writes-wait", "__transaction_state-0")
+        need(not unheard.is_acknowledged(3), "a write has passed beside a coordinator that may live")
+        p.act("heal", "east")
+        need(unheard.is_acknowledged(60), "the writes still wait, although the standby has heard")
+
+
+def neighbours():
+    """One link is in order and the other asynchronous. The first fails over behind a cut line, and then the second."""
+    with pair("--no-link") as p:
+        links(p, 2, "near", "far")
+        p.command("link alter", p.east, "--link", "far", "--mode", "async")
+        p.clients = p.east
+        await_order(p, p.west, "--link", "near")
+        tellers = [Teller(p, (name,), name) for name in ("near", "far")]
+        for name in ("near", "far"):
+            await_commits(p.west, name)
+        p.lag()
+        await_commits(p.east, "near")
+        seen = {name: len(read(p.west, name)) for name in ("near", "far")}
+        p.act("kill", "east")
+        for teller in tellers:
+            teller.end()
+            p.command("failover", p.west, "--link", teller.name, "--accept-loss")
+            need_whole(p.west, teller.name, seen[teller.name], (teller.name, teller.name), teller.name)
 
 
 def check():
-    with pair("--combined") as p:
-        p.topics(**dict.fromkeys((*TOPICS, "extra"), 1))
-        until(lambda: is_in_order(p), "the order")
-        done = threading.Event()
-        threading.Thread(target=pay, args=(p, done), daemon=True).start()
-        until(lambda: len(read(p.west, "debit")) > 5, "commits on the standby")
-        (lose_power if os.environ.get("EXIT") == "power" else rehearse_widen_and_delete)(p)
-        done.set()
-        return "each way out of the order has kept its promise"
+    exits = {each.__name__: each for each in (power, image, changes, failback, absences, neighbours)}
+    need(os.environ.get("EXIT") in exits, f"inconclusive: set EXIT to one of {', '.join(exits)}")
+    exits[os.environ["EXIT"]]()
+    return "this way out of the order has kept its promise"
 
 
 main(check)

@@ -1,7 +1,8 @@
-"""A level link keeps no recovery point (-Dtwinlog.ordered). Commits of both versions are stuck between their markers, and the
+"""A level link keeps no recovery point. Commits of both versions are stuck between their markers, and the
 standby's readers see the first half. Then the order ends, and a lossy failover must finish those commits with their offsets,
 confirm them to their producers, and keep nothing of a later one. EXIT=line ends it unseen, behind a cut line. Otherwise the
-link becomes asynchronous, and the copies go on from their bases."""
+link becomes asynchronous, and the copies go on from their bases. EXIT=shadow and EXIT=coordinator are as EXIT=line, with that log
+of the standby offline: what may be owed stays closed until it is back."""
 
 import os
 
@@ -13,17 +14,15 @@ from lib import admin, committed, create_topic, expect, main, need, pair, read, 
 from logs import configure, state
 from markers import place
 from nodes import nodes
+from ordered import await_order, figures, is_in_order, order_without_transactions
 from settling import Payer
 from synchronous import await_zero_loss, high_watermark, protection
 
-os.environ["TWINLOG_SANDBOX_JVM_OPTION"] = "-Dtwinlog.ordered=true"
-BEHIND_A_CUT_LINE = os.environ.get("EXIT") == "line"
+order_without_transactions()
+BEHIND_A_CUT_LINE = "EXIT" in os.environ
 DEBITS, CREDIT, LATER = ("debit1", "debit2"), "credit", "later"
 STATE, OFFSETS = "__transaction_state", "__consumer_offsets"
-
-
-def figures(p, cluster):
-    return p.command("status", cluster)["figures"]
+OFFLINE = {"shadow": ".transactions", "coordinator": STATE}.get(os.environ.get("EXIT"))
 
 
 def switch_over_and_back(p):
@@ -31,7 +30,7 @@ def switch_over_and_back(p):
         p.command("switchover", standby)
         until(lambda writer=writer: p.command("status", writer)["phase"].lower() == "following", "the rejoin")
         await_zero_loss(p)
-        need("recovery_point_age_ms" not in figures(p, writer), "the old writer keeps a recovery point")
+        need(is_in_order(p, writer), "the old writer keeps a recovery point")
 
 
 def begin(p, version):
@@ -62,17 +61,22 @@ def check():
         first, second = (node["id"] for node in nodes(p, "east"))
         for topic in (*DEBITS, CREDIT, LATER):
             create_topic(admin(p.east), NewTopic(topic, 1, replica_assignment=[[first, second]]))
-        await_zero_loss(p)
+        await_order(p, p.west)
         write(p.east, LATER, ["input"])
         switch_over_and_back(p)
 
         for topic in (STATE, OFFSETS):
             place(p.east, topic, first, second)
+        spare = nodes(p, "west")[1]["id"]
+        if OFFLINE:
+            [topic] = (name for name in admin(p.west).list_topics(timeout=30).topics if name.endswith(OFFLINE))
+            place(p.west, topic, spare)
         for topic in (CREDIT, OFFSETS):
             configure(p.east, topic, {"min.insync.replicas": "2"})
         payers = [begin(p, version) for version in (1, 2)]
         p.act("stop", f"east/{second}")
         await_zero_loss(p)
+        await_order(p, p.west)
         for payer in payers:
             payer.move(p.east)
             need(payer.finish(True) == 0, f"inconclusive: {payer.name} cannot commit")
@@ -81,13 +85,21 @@ def check():
 
         end_the_order(p)
         p.act("kill", "east")
+        if OFFLINE:
+            p.act("stop", f"west/{spare}")
+        foreseen = p.command("failover", p.west, "--accept-loss", "--dry-run")
         report = p.command("failover", p.west, "--accept-loss")
         need(not report["lossless"], "inconclusive: it was lossless")
+        if OFFLINE:
+            need(report["pending"] == [f"{CREDIT}-0"], f"{report['pending']} stay closed")
+            p.act("start", f"west/{spare}")
+            until(lambda: len(read(p.west, CREDIT)) == 2, "the commits in the partition that was closed", 90)
         kept = {topic: read(p.west, topic) for topic in (*DEBITS, CREDIT)}
         expect(list(kept.values()) == [["r0"], ["r0"], ["r0", "r0"]], f"the commits are torn: {kept}")
         expect("r0" not in read(p.west, LATER), "the later commit was kept")
-        aborted = {each["topic"] for each in report["aborted_transactions"]}
-        expect(aborted <= {LATER}, f"the report calls parts in {aborted} aborted")
+        for name, told in [("report", report)] + ([] if OFFLINE else [("dry run", foreseen)]):
+            aborted = {each["topic"] for each in told["aborted_transactions"]}
+            expect(aborted <= {LATER}, f"the {name} calls parts in {aborted} aborted")
         leader = state(p.west, STATE).leader
         coordinator = next(f"127.0.0.1:{node['ports']['DIRECT']}" for node in nodes(p, "west") if node["id"] == leader)
         for payer in payers:

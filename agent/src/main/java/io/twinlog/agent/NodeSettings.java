@@ -31,6 +31,7 @@ public final class NodeSettings {
     private static final String INTERVAL = "mirror.interval.ms";
     private static final String KEPT = "deleted.topics.retention.ms";
     private static final String BYPASS = "bypass.slow.brokers";
+    private static final String POINT = "keep.recovery.point";
     private static final String LINK = "link.id";
     private static final String SHARING = "internal.shared.listeners";
     private static final String NO_LINK = "none";
@@ -43,6 +44,7 @@ public final class NodeSettings {
 
     private final @Nullable Path file;
     private final Duration mirrorInterval;
+    private final boolean keepsRecoveryPoint;
     private volatile @Nullable UUID expectedLink;
 
     private NodeSettings(@Nullable Path file) {
@@ -53,6 +55,7 @@ public final class NodeSettings {
                     .formatted(file, interval, INTERVAL, LONGEST_INTERVAL_MS));
         }
         mirrorInterval = Duration.ofMillis(Integer.parseInt(interval));
+        keepsRecoveryPoint = readFlag(POINT, false);
         expectedLink = readLink();
     }
 
@@ -89,6 +92,7 @@ public final class NodeSettings {
                                         INTERVAL,
                                         KEPT,
                                         BYPASS,
+                                        POINT,
                                         LINK,
                                         SHARING,
                                         PushSettings.STANDBY,
@@ -112,6 +116,11 @@ public final class NodeSettings {
     /** The time between a feed's requests, as it was when the node started. */
     public Duration mirrorInterval() {
         return mirrorInterval;
+    }
+
+    /** Whether a level link keeps its recovery point however many transactions it has; as it was when the node started. */
+    public boolean keepsRecoveryPoint() {
+        return keepsRecoveryPoint;
     }
 
     /** A link that this cluster is known to have had, whatever its disks say; as it was when the node started. */
@@ -201,10 +210,13 @@ public final class NodeSettings {
     }
 
     private boolean readBypass() {
-        String value = under("").getOrDefault(BYPASS, "true");
+        return readFlag(BYPASS, true);
+    }
+
+    private boolean readFlag(String name, boolean absent) {
+        String value = under("").getOrDefault(name, String.valueOf(absent));
         if (!value.matches("true|false")) {
-            throw new Refusal(
-                    "The settings file %s has '%s' for %s; give true or false.".formatted(file, value, BYPASS));
+            throw new Refusal("The settings file %s has '%s' for %s; give true or false.".formatted(file, value, name));
         }
         return Boolean.parseBoolean(value);
     }

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.joining;
 
 import io.twinlog.core.link.LinkStatus;
+import io.twinlog.core.point.Bases;
 import io.twinlog.core.report.PartitionLag;
 import io.twinlog.core.report.Problem;
 import io.twinlog.core.report.SyncHealth;
@@ -96,7 +97,9 @@ final class StatusText {
                         Text.count(status.topics(), "topic")));
         text.append("  Recovery point age: %s.  Copied records that a failover would cut: %s.\n"
                 .formatted(
-                        Text.time(status.figures().get("recovery_point_age_ms")),
+                        status.figures().containsKey(Bases.FIGURE) && status.zeroLoss()
+                                ? "none is needed"
+                                : Text.time(status.figures().get("recovery_point_age_ms")),
                         Text.number(status.figures().get("records_at_risk"))));
         return text.toString();
     }

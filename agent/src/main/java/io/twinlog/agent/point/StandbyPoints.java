@@ -267,12 +267,12 @@ final class StandbyPoints {
         report.figures().put("records_at_risk", coverage.recordsAtRisk(link));
         if (broker.isDriver()) {
             onLoop(link, each -> {
-                if (each.ordered) {
-                    report.figures().put("commit_hold_ms", 0L);
-                } else {
+                KeptUntil kept = keptUntil(link);
+                if (each.seeking) {
                     reportAge(each.points, report);
                 }
-                BeatHealth.report(link, each.beats, each.points, keptUntil(link), report);
+                OrderHealth.report(broker.view(), link, Duration.ofNanos(loop.nanos() - each.startNanos), kept, report);
+                BeatHealth.report(link, each.beats, each.points, kept, report);
                 return Done.DONE;
             });
             reportUnprotected(link, report);
@@ -310,13 +310,13 @@ final class StandbyPoints {
     }
 
     private void reportUnprotected(Link link, Health.Report report) {
-        StoredPoint point = coverage.point(link);
-        if (point.generation() != link.generation() || broker.view().bases(link).isPresent()) {
+        if (coverage.point(link).generation() != link.generation()
+                && broker.view().bases(link).isEmpty()) {
             return;
         }
         List<String> topics = broker.view().topics(link).stream()
                 .filter(topic -> topic.partitions().keySet().stream()
-                        .anyMatch(index -> point.mark(new PartitionId(LinkView.id(topic.id()), index)) == null))
+                        .anyMatch(index -> !coverage.hasJoined(link, new PartitionId(LinkView.id(topic.id()), index))))
                 .map(TopicImage::name)
                 .toList();
         report.figures().put("unprotected_topics", (long) topics.size());
@@ -331,12 +331,13 @@ final class StandbyPoints {
         }
     }
 
-    /** One generation of one link, for as long as this broker drives it no restore of its writer is accepted, and no order begins or ends. */
+    /** One generation of one link, for as long as this broker drives it, no restore of its writer is accepted, and no order begins or ends. */
     private final class Following implements Standby, BeatFollower.Surroundings {
         private final PointFollower points;
         private final BeatFollower beats;
         private final Acceptance since;
         private final boolean ordered;
+        private final long startNanos = loop.nanos();
 
         /** See {@link Bases#since}; 0 if there were none. */
         private final long orderedSince;

@@ -32,6 +32,9 @@ public record Bases(int generation, long since, Marks marks, List<Decided> decid
     /** The name of the attachment, with which those of {@link #shortNote} begin too. */
     public static final String KEY = "bases";
 
+    /** The name of a status's figure, which is 1 while the standby is in order. */
+    public static final String FIGURE = "in_order";
+
     /** The mark of a copy that has taken nothing out of order. */
     public static final Mark EVERYTHING = new Mark(Long.MAX_VALUE, Integer.MAX_VALUE, Long.MAX_VALUE);
 
