@@ -24,8 +24,25 @@ class OrderSimulationTest {
         assertThat(owed).isGreaterThan(SEEDS);
     }
 
+    @Test
+    void soItDoesWithMarkersBesideTheirDecisionIfThePartitionsAreAsked() {
+        long asked = 0;
+        long closed = 0;
+        for (long seed = 0; seed < SEEDS; seed++) {
+            OrderedPair pair = new OrderedPair(seed, Weakened.EARLY_MARKERS);
+            assertThat(pair.run()).as("seed %d", seed).isEmpty();
+            asked += pair.asked;
+            closed += pair.closedToAsk;
+        }
+        System.out.printf("Parts committed for another's marker: %d. Logs closed for want of one: %d%n", asked, closed);
+        assertThat(asked).isGreaterThan(SEEDS / 10);
+    }
+
     @ParameterizedTest
-    @EnumSource(value = Weakened.class, mode = EnumSource.Mode.EXCLUDE, names = "NONE")
+    @EnumSource(
+            value = Weakened.class,
+            mode = EnumSource.Mode.EXCLUDE,
+            names = {"NONE", "EARLY_MARKERS"})
     void someFailoverDoesNotWhenOneRuleIsWeakened(Weakened rule) {
         OptionalLong seed = LongStream.range(0, 5000)
                 .filter(each -> new OrderedPair(each, rule).run().isPresent())

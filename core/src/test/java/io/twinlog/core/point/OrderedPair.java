@@ -38,7 +38,24 @@ final class OrderedPair {
         ENTERS_BESIDE_A_LOST_MARKER,
         GOES_ON_BESIDE_A_FENCED_LEADER,
         FENCED_FOLLOWER_KEEPS_FETCHING,
-        ADDED_COPY_GOES_ON_AT_ONCE
+        ADDED_COPY_GOES_ON_AT_ONCE,
+
+        /** No weakening, but a design that the product lacks. The rest weaken it. See journal/a-commit-in-two-round-trips.md. */
+        EARLY_MARKERS,
+        EARLY_MARKERS_UNASKED,
+        EARLY_MARKERS_OF_VERSION_1,
+        EARLY_MARKERS_COUNT_BEYOND_THE_BASE,
+        EARLY_MARKERS_UNASKED_OF_A_SHORT_COPY;
+
+        boolean marksEarly(long producer) {
+            return this == MARKER_BESIDE_ITS_DECISION
+                    || this == EARLY_MARKERS_OF_VERSION_1
+                    || (compareTo(EARLY_MARKERS) >= 0 && producer == OrderedWriter.OF_VERSION_2);
+        }
+
+        boolean asksPartitions(long producer) {
+            return marksEarly(producer) && this != MARKER_BESIDE_ITS_DECISION && this != EARLY_MARKERS_UNASKED;
+        }
     }
 
     private static final class Copy {
@@ -83,6 +100,11 @@ final class OrderedPair {
     private boolean ended;
     private int step;
     int owed;
+
+    /** How often a part was committed for another's marker alone, and a log stayed closed only for such a marker's sake. */
+    int asked;
+
+    int closedToAsk;
 
     OrderedPair(long seed, Weakened weakened) {
         this.weakened = weakened;
@@ -285,11 +307,39 @@ final class OrderedPair {
             if (isOwed(all, log, part.getKey(), first)) {
                 owed++;
                 committed.put(part.getKey(), part.getValue().size());
-            } else if (unjudged && all.mark(copy.id).covers(first, 0)) {
-                return Optional.empty();
+            } else if (all.mark(copy.id).covers(first, 0)) {
+                boolean asks = weakened.asksPartitions(part.getKey().producer());
+                if (asks && isMarkedSomewhere(all, part.getKey())) {
+                    asked++;
+                    committed.put(part.getKey(), part.getValue().size());
+                } else if (unjudged) {
+                    return Optional.empty();
+                } else if (asks && mayHaveLostItsMarker(part.getKey())) {
+                    closedToAsk++;
+                    return Optional.empty();
+                }
             }
         }
         return Optional.of(committed);
+    }
+
+    /** A leader knows only the producer and the epoch of a marker. */
+    private boolean isMarkedSomewhere(Bases all, OrderedWriter.Transaction open) {
+        return IntStream.range(0, OrderedWriter.STATE)
+                .boxed()
+                .flatMap(log -> writer.log(log).subList(0, copies.get(log).end).stream())
+                .anyMatch(batch -> batch.commits()
+                        && batch.of().producer() == open.producer()
+                        && batch.of().epoch() == open.epoch()
+                        && !copies.get(batch.log()).added
+                        && (weakened == Weakened.EARLY_MARKERS_COUNT_BEYOND_THE_BASE
+                                || all.mark(copies.get(batch.log()).id).covers(batch.offset(), 0)));
+    }
+
+    private boolean mayHaveLostItsMarker(OrderedWriter.Transaction open) {
+        return weakened != Weakened.EARLY_MARKERS_UNASKED_OF_A_SHORT_COPY
+                && IntStream.range(0, OrderedWriter.STATE)
+                        .anyMatch(log -> copies.get(log).mayBeShort && open.recordsIn(log) > 0);
     }
 
     private boolean isOwed(Bases all, int log, OrderedWriter.Transaction transaction, int firstOffset) {

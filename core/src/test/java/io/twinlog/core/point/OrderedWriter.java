@@ -20,6 +20,9 @@ final class OrderedWriter {
     /** The transaction log, which follows the others. */
     static final int STATE = 3;
 
+    /** The other producer is of version 1. */
+    static final int OF_VERSION_2 = 1;
+
     static final int LOGS = STATE + 1;
 
     enum Kind {
@@ -199,7 +202,7 @@ final class OrderedWriter {
         next.steps.add(step(Kind.ADDING, List.of(STATE), false));
         next.steps.add(step(Kind.RECORD, next.records, producer == 0));
         next.steps.add(step(Kind.DECISION, List.of(STATE), true));
-        next.steps.add(step(Kind.MARKER, next.logs(), weakened != Weakened.MARKER_BESIDE_ITS_DECISION));
+        next.steps.add(step(Kind.MARKER, next.logs(), !(next.commits && weakened.marksEarly(producer))));
         next.steps.add(step(Kind.COMPLETION, List.of(STATE), true));
         return next;
     }
