@@ -17,7 +17,10 @@ final class Grant {
         this.wanted = wanted;
         this.keeper = keeper;
         Grant same = before != null && before.wanted.attempt() == wanted.attempt() ? before : null;
-        mayDisturb = same != null && wanted.yours() ? same.mayDisturb : new AtomicBoolean(wanted.yours());
+        // Leave that was not used stays, since the client's next write to this broker may be several attempts away.
+        mayDisturb = before != null && (same != null || before.mayDisturb.get())
+                ? before.mayDisturb
+                : new AtomicBoolean(wanted.yours());
         mayLure = same != null ? same.mayLure : new AtomicBoolean(true);
     }
 
