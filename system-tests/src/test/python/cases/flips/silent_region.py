@@ -1,10 +1,11 @@
 """The writer's region falls silent under Java producers, and is failed over. All should write again within 60 s.
 
-Nearly all with the manual's settings do.
+The standby calls all default ones over. Nearly all with the manual's settings come by themselves.
 STOCK=1 freezes the same three leaders in one cluster without the agent, where a fourth takes over.
 WATCH is for how many seconds to look.
 """
 
+import json
 import os
 import time
 
@@ -50,6 +51,7 @@ def check():
         if not STOCK:
             # Some record is always on its way, so the lag need never be 0. The standby has all that was acknowledged.
             await_zero_loss(p)
+            until(lambda: f'"callable_clients": {COUNT}' in json.dumps(p.command("status", p.west)), "the sockets", 120)
         for target in [f"east/{leader}" for leader in ids[:3]] if STOCK else ["east"]:
             p.act("pause", target)
         began = time.monotonic()
@@ -63,6 +65,7 @@ def check():
             if seen != (now := (count(default, "crossed"), count(tuned, "crossed"))):
                 seen = now
                 say(f"after {time.monotonic() - began:.0f} s, {now[0]} default and {now[1]} tuned producers write")
+        need(STOCK or seen[0] == COUNT, f"only {seen[0]} of {COUNT} default producers were called within {WATCH} s")
         # Each tries its bootstrap servers at random, so a rare one meets only silent ones for a minute.
         need(
             seen[1] >= COUNT - 2,

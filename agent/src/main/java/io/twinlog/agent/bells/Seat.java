@@ -28,7 +28,8 @@ final class Seat {
     private static final long SETTLED_NANOS = TimeUnit.MINUTES.toNanos(5);
 
     private static final long BACK_DOOR_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
-    private static final long KNOCK_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
+    /** Longer than a client backs off, if it is only waiting to dial a broker that has just opened. */
+    private static final long KNOCK_WAIT_NANOS = TimeUnit.SECONDS.toNanos(3);
 
     final Who who;
     final long seatedNanos;

@@ -326,7 +326,7 @@ class SeatsTest {
         assertThat(stuck.events).isEmpty();
         assertThat(plain.events).containsExactly("rung");
         moved.moved = true;
-        pass(3);
+        pass(4);
 
         assertThat(stuck.events).containsExactly("rung");
         assertThat(moved.events).isEmpty();

@@ -31,7 +31,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /**
  * Prints what the held sockets cost default clients in each scene, and what they gain. It runs only by name, and takes -Dscenes,
- * -Dhold (0 for a control), -Dbrokers, -Dsecured, -DsameNodeIds, -DtransactionVersion and -DconnectionsPerIp.
+ * -Dhold (0 for a control), -Dbrokers, -Deach, -DlateS, -Dsecured, -DsameNodeIds, -DtransactionVersion and -DconnectionsPerIp.
  */
 class CalledClientsTimes {
     private static final int PARTITIONS = 12;
@@ -102,6 +102,7 @@ class CalledClientsTimes {
                 sandbox.awaitProtected(standby);
                 long began = System.nanoTime();
                 sandbox.blackOut(writer);
+                Thread.sleep(Duration.ofSeconds(Integer.getInteger("lateS", 0)).toMillis());
                 sandbox.twinlog(standby, "failover");
                 System.out.printf("The failover ended after %d ms%n", (System.nanoTime() - began) / 1_000_000);
                 Thread.sleep(WATCH.multipliedBy(2).toMillis());

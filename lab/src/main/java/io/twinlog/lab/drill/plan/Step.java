@@ -13,7 +13,10 @@ public enum Step {
     OUTAGE,
     /** Kills them, and each of their logs loses its own unsynced tail. */
     FAILOVER_POWER_LOSS,
-    /** Freezes every node of the writer, so that its sockets stay open and say nothing. */
+    /**
+     * Freezes every node of the writer, so that its sockets say nothing and new ones get no answer. Stock Java clients keep
+     * their defaults, and the others get the manual's settings.
+     */
     FAILOVER_SILENT,
     /** Cuts the writer off from the other sites, while clients still reach it. */
     FAILOVER_ISOLATED,
