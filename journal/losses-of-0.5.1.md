@@ -19,7 +19,7 @@ An independent check of 0.5.1 and a trial as a user named these. Each bug's file
 | [A restore revives deleted offsets](bugs/restore-revives-deleted-offsets.md) | Fixed for deleted groups; for single offsets only where the standby deletes first | `links/kept_copies_have_their_offsets` |
 | [An epoch issued twice](bugs/epoch-issued-twice.md) | Fixed for every new instance. Open if one that the lost records had fenced goes on | `producers/epoch_issued_twice`, `producers/adding_lost_with_the_power` |
 | [A version 1 marker is lost](bugs/marker-lost-with-the-power.md) | Fixed for a loss of power. Open for an unclean election and a restore, with no new attempt | `producers/version_1_marker_that_never_crossed` |
-| [The start of an unknown ID](bugs/start-of-an-unknown-id.md) | Open until a link can name its transactional IDs. The fix that was built made unlinked applications wait | `producers/start_of_an_unlinked_id` is the expected failure |
+| [The start of an unknown ID](bugs/start-of-an-unknown-id.md) | Fixed for the IDs that a link names. For the others, the fix that was built made unlinked applications wait | `producers/start_of_an_unlinked_id` is the expected failure |
 | [Records deleted ahead of the standby](bugs/records-deleted-ahead-of-the-standby.md) | Fixed, but for Kafka Streams' purges and a writer without its controller | `links/timed_out_deletion`, `links/writer_dies_in_a_deletion` |
 | [An unconfirmed revocation returns](bugs/unconfirmed-revocation-returns.md) | Fixed | `permissions/unconfirmed_revocation_returns` |
 | [A deleted share group is refused](bugs/deleted-share-group-is-refused.md) | Fixed | `groups/share_group_has_the_name` |

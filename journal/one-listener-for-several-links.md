@@ -1,4 +1,4 @@
-# One listener for several links, behind a setting
+# One listener for several links
 
 ## The problem
 
@@ -8,7 +8,7 @@ and its clients could not even read the first link's topics. A throwaway patch o
 ## What is built
 
 [The manual](../docs/links.md#one-listener-for-several-links) has the rules, and [the contributors' page](../docs/contributing/moving-clients.md#a-listener-of-several-links) the classes.
-It needs `internal.shared.listeners=true`, because [a lossy failover does not lead back another link's groups](bugs/groups-of-a-neighbouring-link.md), and nobody else has yet tried to break it.
+It waits only for protocol 7. It was behind a setting until [a lossy failover led back another link's groups](bugs/groups-of-a-neighbouring-link.md).
 
 `Duty` and `Followed` are made once for each metadata image. Only the fence and the listener read `Duty`. The other packages still ask the link's phase.
 
@@ -29,9 +29,6 @@ None of the rejected options was run, unless it says so.
 | Where is a transaction across links refused? | As its request arrives, on every listener | At its coordinator, as for links that share nothing: a write of version 2 reaches the wrong cluster's coordinator, which does not know the ID |
 
 ## What was run
-
-**The three scripts named here are not in the suite yet.** They are in [a patch](unfinished/shared-listener-tests.patch), which `git apply` takes. The suite has only `FollowedTest` and `ForeignNamesTest`, so no test in it routes a client on a shared listener.
-The first case passed three times, and twice more after its last edit; the second three times. Neither has finished under the runner, so their CPU time is unknown.
 
 `cases/clients/one_listener_for_two_links.py` runs Java, Streams and librdkafka through a switchover of one link, a cut line, and a region's death with the writers apart. It has passed with one broker a side, and once with three.
 `cases/groups/lossy_failover_beside_a_shared_link.py` left a group at offset 200 with the cut at 100, when commits were judged only by the group's link.

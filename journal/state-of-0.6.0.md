@@ -26,7 +26,7 @@ One run each, on separate machines. The later draw of machines was kinder, so no
 | Flips | [Endings](endings.md), [syncing ahead](syncing-ahead.md), [`lost` from the index](lost-from-the-index.md), [part of the rejoin](time-of-a-rejoin.md), [a drain, shorter waits and a later raise](prepared-switchover.md) |
 | Writes | [One write](one-write.md), [requests by bytes](requests-by-bytes.md) |
 | Losses | [Each of 0.5.1's, with its test](losses-of-0.5.1.md) |
-| Applications | [Kept transactions](kept-transactions.md), for the IDs that an operator names |
+| Applications | [One listener for several links](one-listener-for-several-links.md). [Kept transactions](kept-transactions.md), for the IDs that an operator names |
 | Operators | [Finding the slow machine](finding-the-slow-machine.md) |
 | The house | [Old peers](dropping-old-peers.md), [cheaper starts](cheaper-starts.md), [`--changed`](changed-tests.md), a count of the look-ups against the layers |
 
@@ -40,7 +40,6 @@ None has had an independent attack.
 | Subject | Where | Gain | Why it is off |
 |---|---|---|---|
 | [Calling clients out of a silent region](calling-clients-out-of-a-silent-region.md) | `silent.region.hold.ms` | Java's idempotent producers are back after 8.7 s, on 2 x 5 | `close()` takes 7 s. Exactly-once Streams and producers without idempotence miss their time |
-| [One listener for several links](one-listener-for-several-links.md) | `internal.shared.listeners`; its cases are a patch in `unfinished/` | A flip of one link stopped the other's writes for 0.1 s | A lossy failover does not lead another link's groups back |
 | [Pushing](push.md) | `push.standby`, `push.writer` | 15 ms of a write's 103, on one machine | No clear gain on separate machines, and none in CPU |
 | [A level link without a point](no-point-on-a-level-link.md) | `-Dtwinlog.ordered=true` | No marker is held, where the longest was 0.6 to 0.8 s | It has known holes, and its last form has run no system test |
 

@@ -1,7 +1,7 @@
 # A lossless failover brought back an instance that a start had fenced
 
 IDs: 0.5.0 K53
-State: fixed; open for an ID whose last transaction was unlinked
+State: fixed; open for an ID that no link names, and whose last transaction was unlinked
 Found by: a model reading the design of [stale shadows](../stale-shadows.md)
 
 ## How it showed
@@ -18,7 +18,8 @@ An ended transaction keeps [its owner](../one-owner.md), so a start waits for th
 The first form waited for every link. `id_changes_links_at_a_switchover.py` then hung, since one link's shadow held up a start for the other.
 A link that has degraded now lets it go only if all have, and a lossless failover takes a later epoch from the other links' shadows, unless the successor has a transaction under way there.
 A link that is alone after its failover lets it go too. At first it did not, and `promotion_beside_a_held_link.py` hung behind the other link.
-An ID whose last transaction was unlinked does not wait, even if its next one is a link's.
+An ID that a link names with `--transactional-ids` waits for that link on every listener, whatever it wrote last.
+Any other whose last transaction was unlinked does not wait, even if its next one is a link's.
 
 That remainder has no fix within the promises. The new writer has the same bytes with and without such a start, so only two rules can work. The first was built, and the second judged by reasoning.
 
@@ -32,7 +33,7 @@ The first rule costs only availability, and a fix is otherwise kept at that pric
 ## Test
 
 `cases/producers/lossless_on_a_link_of_some_topics.py` and `start_beside_two_links.py`. `start_beside_a_paused_link.py` has the degraded link, and `start_that_crossed_elsewhere.py` the other shadow.
-`start_of_an_unlinked_id.py` is the expected failure.
+`start_of_an_unlinked_id.py` first shows that a named ID waits, and is then the expected failure.
 
 ## Cost
 

@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from lib import main, need, pair, read, say, until
 from linking import await_ready
-from straddling import LINKS, Clients, allow_sharing, follow, make_topics
+from straddling import LINKS, Clients, follow, make_topics
 
 STEADY = ("written", "rd-written", "committed", "rd-committed", "main-classic", "cards-modern", "main-rd")
 
@@ -36,7 +36,6 @@ def level(p, cluster, *links):
 def check():
     with pair("--no-link", "--combined", brokers=3, rtt_ms=60) as p:
         make_topics(p, "java", "txn", "rd", "misc")
-        allow_sharing(p)
         follow(p, "main")
         follow(p, "cards", "--transactional-ids", "cards-.*")
         clients = Clients(p)

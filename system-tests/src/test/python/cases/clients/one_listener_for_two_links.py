@@ -7,7 +7,7 @@ from confluent_kafka import Producer
 
 from lib import Short, attempt, comes_true, expect, main, need, pair, read, until
 from linking import await_ready
-from straddling import LINKS, Clients, allow_sharing, follow, make_topics
+from straddling import LINKS, Clients, follow, make_topics
 
 
 def refuses(p, reason, *flags):
@@ -20,8 +20,6 @@ def refuses(p, reason, *flags):
 
 def share(p):
     follow(p, "main", "--name", "east", "--standby-name", "west")
-    refuses(p, "give each link a listener of its own", "--transactional-ids", "cards-.*")
-    allow_sharing(p)
     refuses(p, "both would have every transactional ID")
     producer = Producer({"bootstrap.servers": p.clients, "transactional.id": "old", "log_level": 0})
     producer.init_transactions()

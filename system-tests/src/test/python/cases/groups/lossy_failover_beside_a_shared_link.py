@@ -1,75 +1,115 @@
-"""Three asynchronous links share a listener. West writes "cards", whose groups read a topic of "main". That loses records with east,
-and may not fail over without "bulk". A commit from before the failover must not make its group skip the new records, and a
-running member must read them all."""
+"""Four links share a listener, and "main" loses records with east. The groups of the other three read its topic: west writes "cards"
+already, "bulk" fails over with loss too, and "wire" without. None may skip a new record, whether its position has no epoch or it has
+no offset, and no commit from before the failover may pass the cut. That also holds once "cards" is written in the east."""
 
-from confluent_kafka import Consumer, TopicPartition
+from contextlib import suppress
 
-from lib import QUIET, attempt, comes_true, main, missing, named, need, pair, read, until, write
-from linking import await_ready, create_topics
-from polling import stored
-from straddling import allow_sharing, follow
+from confluent_kafka import Consumer, KafkaException, TopicPartition
 
-TOPIC = "main.t"
+from lib import QUIET, attempt, comes_true, expect, main, missing, named, need, pair, read, until, write
+from linking import await_ready, commit, create_topics
+from polling import Polling, stored
+from straddling import follow
+
+TOPIC, OWN = "main.t", "cards.t"
 FIRST = TopicPartition(TOPIC, 0)
+NEIGHBOURS = ("cards", "bulk", "wire")
+CUT, OLD_END = 100, 200
 
 
-def member(p, group):
-    settings = {"group.id": group, "enable.auto.commit": False, "auto.offset.reset": "earliest"}
-    consumer = Consumer({"bootstrap.servers": p.clients, **settings, **QUIET})
-    consumer.subscribe([TOPIC])
+def member(p, group, *topics):
+    settings = {"enable.auto.commit": False, "enable.partition.eof": True, "auto.offset.reset": "latest"}
+    return Polling(p.clients, group, lambda consumer: consumer.subscribe([TOPIC, *topics]), **settings)
+
+
+def connect(p, group):
+    consumer = Consumer({"bootstrap.servers": p.clients, "group.id": group, **QUIET})
+    consumer.committed([FIRST], 60)
     return consumer
 
 
-def reads_up_to(consumer, last, seen):
-    records = []
+def stays_below_cut(p, consumer, group, position, where):
+    with suppress(KafkaException):
+        consumer.commit(offsets=[position], asynchronous=False)
+    offset = stored(where, group, TOPIC)
+    expect(offset <= CUT, f"with the cut at {CUT}, a commit from before the failover left {group} at {offset}")
 
-    def take():
-        records.extend(record for record in consumer.consume(1000, 0.2) if not record.error())
-        return records and records[-1].value().decode() == last
 
-    reached = comes_true(take, 90)
-    seen.extend(record.value().decode() for record in records)
-    return records if reached else None
+def reads_all(members, records):
+    comes_true(lambda: not any(missing(records, each.seen) for each in members.values()), 60)
+    for group, each in members.items():
+        expect(not missing(records, each.seen), f"of {group}'s records, {missing(records, each.seen)}")
+
+
+def last_position(p):
+    consumer = connect(p, "main-probe")
+    consumer.assign([TopicPartition(TOPIC, 0, OLD_END - 1)])
+    need(record := consumer.poll(60), "inconclusive: the last record cannot be read")
+    consumer.close()
+    return TopicPartition(TOPIC, 0, OLD_END, leader_epoch=record.leader_epoch())
+
+
+def set_up(p):
+    create_topics(p, TOPIC, "bulk.t")
+    follow(p, "main")
+    follow(p, "bulk", "--transactional-ids", "")
+    follow(p, "wire", "--transactional-ids", "", "--mode", "sync", "--degrade-after", "never")
+    # West is never promoted for this link, which so has no cuts of its own.
+    follow(p, "cards", "--transactional-ids", "", way=("west", "east"))
+    write(p.west, OWN, ["made"])
+    write(p.clients, TOPIC, named("kept", 0, CUT))
+    seekers = [f"{name}-seeker" for name in NEIGHBOURS]
+    for group in seekers:
+        commit(p.clients, group, TOPIC, CUT)
+    members = {group: member(p, group) for group in (*seekers, "bulk-latest", "wire-latest", "cards-gone")}
+    members["cards-latest"] = member(p, "cards-latest", OWN)
+    until(lambda: all(each.ended for each in members.values()), "the members' positions")
+    await_ready(p.west, "main", "bulk", "wire")
+    until(lambda: len(read(p.west, TOPIC)) == CUT, "the records on the standby")
+    return members
 
 
 def check():
     with pair("--combined", "--no-link") as p:
-        create_topics(p, TOPIC, "bulk.t")
-        allow_sharing(p)
-        follow(p, "main")
-        follow(p, "bulk", "--transactional-ids", "")
-        # West is never promoted for this link, which so has no cuts of its own.
-        follow(p, "cards", "--transactional-ids", "", way=("west", "east"))
-        write(p.clients, TOPIC, named("kept", 0, 100))
-        await_ready(p.west, "main", "bulk")
-        until(lambda: len(read(p.west, TOPIC)) == 100, "the records on the standby")
-
+        members = set_up(p)
+        informed = connect(p, "cards-informed")
         p.lag()
-        write(p.clients, TOPIC, named("lost", 0, 100))
-        running, seen = member(p, "cards-running"), []
-        need(
-            records := reads_up_to(running, "lost99", seen),
-            "a group of one cluster cannot read the other behind a cut line",
-        )
-        old_position = TopicPartition(TOPIC, 0, records[-1].offset() + 1, leader_epoch=records[-1].leader_epoch())
+        write(p.clients, TOPIC, named("lost", CUT, OLD_END))
+        until(lambda: all(f"lost{OLD_END - 1}" in each.seen for each in members.values()), "reads behind a cut line")
+        old_position = last_position(p)
+        for group, each in members.items():
+            each.hold()
+            if group.endswith("seeker"):
+                each.consumer.seek(TopicPartition(TOPIC, 0, OLD_END))
         p.act("kill", "east")
 
         alone = attempt("failover", "--bootstrap-server", p.west, "--link", "main")
         need(alone.returncode == 1 and "groups of bulk" in alone.stderr, f"main may fail over alone: {alone.stderr}")
         p.command("failover", p.west, "--all-links")
-        cut = len(read(p.west, TOPIC))
-        need(cut == 100, "inconclusive: nothing was lost")
-        new = named("new", 0, 300)
+        need(len(read(p.west, TOPIC)) == CUT, "inconclusive: nothing was lost")
+        new, own = named("new", 0, 300), named("own", 0, 10)
         write(p.clients, TOPIC, new)
+        write(p.clients, OWN, own)
 
-        late = Consumer({"bootstrap.servers": p.clients, "group.id": "cards-late", **QUIET})
-        late.committed([FIRST], 60)
-        late.commit(offsets=[old_position], asynchronous=False)
-        offset = stored(p.west, "cards-late", TOPIC)
-        need(offset == cut, f"with the cut at {cut}, a commit from before the failover left the group at {offset}")
-        reads_up_to(running, new[-1], seen)
-        need(not missing(new, seen), f"of the running member's new records, {missing(new, seen)}")
-        return "the stale commit was lowered to the cut, and the running member skipped nothing"
+        no_epoch = TopicPartition(TOPIC, 0, OLD_END)
+        stays_below_cut(p, connect(p, "cards-late"), "cards-late", old_position, p.west)
+        stays_below_cut(p, informed, "cards-informed", no_epoch, p.west)
+        for group in (f"{name}-seeker" for name in NEIGHBOURS):
+            stays_below_cut(p, members[group].consumer, group, no_epoch, p.west)
+        members.pop("cards-gone").consumer.close()
+        for each in members.values():
+            each.busy = False
+        reads_all(members, new)
+        reads_all({"cards-latest": members["cards-latest"]}, own)
+
+        p.act("heal", "east")
+        p.act("start", "east")
+        p.command("rejoin", p.east, "--link", "main")
+        await_ready(p.east, "cards")
+        p.command("switchover", p.east, "--link", "cards")
+        stays_below_cut(p, connect(p, "cards-later"), "cards-later", old_position, p.east)
+        reads_all({"cards-gone": member(p, "cards-gone")}, new)
+        return "no group of another link skipped a record, and stale commits stayed at the cut"
 
 
 main(check, mode="async")

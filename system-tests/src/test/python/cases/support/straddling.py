@@ -1,6 +1,5 @@
 """The links "main" and "cards" on one listener, and running clients of both libraries that use both."""
 
-import glob
 import re
 import threading
 import time
@@ -15,12 +14,6 @@ from linking import link
 
 LINKS = ("main", "cards")
 PARTITIONS = 3
-
-
-def allow_sharing(p):
-    for file in glob.glob(f"{p.folder}/*/*/twinlog.properties"):
-        with open(file, "a") as out:
-            out.write("internal.shared.listeners=true\n")
 
 
 def make_topics(p, *kinds):

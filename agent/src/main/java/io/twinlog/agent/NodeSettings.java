@@ -33,7 +33,6 @@ public final class NodeSettings {
     private static final String BYPASS = "bypass.slow.brokers";
     private static final String POINT = "keep.recovery.point";
     private static final String LINK = "link.id";
-    private static final String SHARING = "internal.shared.listeners";
     private static final String NO_LINK = "none";
     private static final Duration DEFAULT_KEPT = Duration.ofDays(7);
     private static final int DEFAULT_INTERVAL_MS = 20;
@@ -94,7 +93,6 @@ public final class NodeSettings {
                                         BYPASS,
                                         POINT,
                                         LINK,
-                                        SHARING,
                                         PushSettings.STANDBY,
                                         PushSettings.WRITER,
                                         PushSettings.WINDOW,
@@ -152,15 +150,6 @@ public final class NodeSettings {
         } catch (Refusal unreadable) {
             return false;
         }
-    }
-
-    /**
-     * Whether a listener may be given a second link, so that one client reads and writes both and they flip apart. It is off because a
-     * lossy failover does not yet lead back the groups of the other link. Turn it on for trials, on every node of both clusters.
-     * See journal/one-listener-for-several-links.md.
-     */
-    public boolean sharesListeners() {
-        return Boolean.parseBoolean(under("").get(SHARING));
     }
 
     /** For how long the standby keeps the sockets of a client that sends nothing. Zero, also in doubt, if it keeps none. */

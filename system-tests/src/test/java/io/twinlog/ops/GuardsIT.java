@@ -74,7 +74,7 @@ class GuardsIT {
         sandbox.link("--topics=main.*", "--groups=main.*", "--name=london", "--standby-name=dublin");
         assertThatThrownBy(() -> sandbox.createLink(
                         "back", WEST, "--topics=back.*", "--groups=back.*", "--follow-listener=clients"))
-                .hasMessageContaining("it follows link 'main'");
+                .hasMessageContaining("both would have every transactional ID");
         sandbox.createLink("back", WEST, "--topics=back.*", "--groups=back.*", "--principals=");
         assertRefused(alter(WEST, "--follow-listener", Node.INTERNAL), "replicate over it");
         assertRefused(alter(WEST, "--peer", sandbox.east().clients()), "reaches it there");

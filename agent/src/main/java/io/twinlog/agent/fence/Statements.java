@@ -301,16 +301,20 @@ final class Statements {
         return new Statement(Shadow.OFFSETS, partition, links, List.of(), withdraw);
     }
 
-    /** An ID belongs to no link, and the instance that starts may go on in any. */
+    /** Unless a link names an ID, the instance that starts may go on in any. */
     private Statement ofProducer(Request request, TransactionRequest asked) {
         Optional<List<Link>> owners = owners(
                 request,
                 asked.id(),
                 () -> Stream.concat(asked.topics().stream(), topicsOfTransaction.apply(asked.id()).stream()));
         if (request.header().apiKey() == ApiKeys.INIT_PRODUCER_ID) {
-            Statement start = ofId(asked.id(), owners.orElse(List.of()), inOffice(), null);
+            List<Link> naming = inOffice().stream()
+                    .filter(link -> link.spec().namesId(asked.id()))
+                    .toList();
+            List<Link> awaited = written(Stream.concat(owners.stream().flatMap(List::stream), naming.stream()));
+            Statement start = ofId(asked.id(), awaited, inOffice(), null);
             // Of several links, none may hold up another's producers.
-            return owners.isEmpty() && hasFenced(asked.id())
+            return owners.isEmpty() && naming.isEmpty() && hasFenced(asked.id())
                     ? start.awaitingOneOf(inOffice().stream()
                             .filter(link -> link.spec().synchronous())
                             .toList())

@@ -222,7 +222,7 @@ final class GroupGate {
         boolean dismissed = shard != null
                 && asked.memberId() != null
                 && !Memberships.knows(shard.group(asked.groupId()), asked.memberId())
-                && shard.failover() != null;
+                && shard.dismissal() != null;
         return dismissed ? asked.duplicate().setMemberId(null).setMemberEpoch(-1) : asked;
     }
 
@@ -326,7 +326,7 @@ final class GroupGate {
 
     /** A group that lost its members in a failover gets the whole retention from then, as one does that empties. */
     private boolean failedOverLately(Shard shard) {
-        GroupMark.Failover failover = shard.failover();
+        GroupMark.Failover failover = shard.dismissal();
         return failover != null
                 && System.currentTimeMillis() - failover.wallMillis()
                         < broker.server().config().groupCoordinatorConfig().offsetsRetentionMs();
@@ -363,7 +363,13 @@ final class GroupGate {
     /** Null also for a request that names only unlinked topics, while the link's offsets are not served. */
     private @Nullable Shard served(GroupCoordinatorShard coordinator, String group, Stream<String> topics) {
         Shard shard = shard(coordinator, group);
-        if (shard == null || shard.access().servesOffsets()) {
+        if (shard == null) {
+            return null;
+        }
+        if (shard.access().servesOffsets()) {
+            if (shard.link().phase().writerSide() && topics.anyMatch(shard::awaitsNeighbour)) {
+                throw new CoordinatorLoadInProgressException("A topic's link is failing over.");
+            }
             return shard;
         }
         List<String> named = topics.toList();

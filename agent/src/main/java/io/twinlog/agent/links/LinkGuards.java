@@ -1,6 +1,5 @@
 package io.twinlog.agent.links;
 
-import io.twinlog.agent.Agent;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Component;
 import io.twinlog.agent.call.Access;
@@ -213,15 +212,6 @@ public final class LinkGuards implements Component {
                 throw new Refusal(
                         refused
                                 + "the other cluster reaches it there; use separate listeners for applications and for the link.");
-            }
-            for (Link other : broker.links()) {
-                if (!other.spec().id().equals(spec.id())
-                        && sharing.gains(spec, listener)
-                        && !Agent.settings().sharesListeners()
-                        && other.spec().followingListeners().stream().anyMatch(listener::equalsIgnoreCase)) {
-                    throw new Refusal(
-                            refused + "it follows link '" + other.name() + "'; give each link a listener of its own.");
-                }
             }
         }
     }

@@ -1,6 +1,5 @@
 package io.twinlog.agent.links;
 
-import io.twinlog.agent.Agent;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.TransactionOwners;
 import io.twinlog.agent.call.Access;
@@ -56,17 +55,17 @@ final class Sharing {
 
     /** Blocks. */
     void check(LinkSpec spec) {
-        boolean needed = changesIds(spec);
+        boolean shares = false;
         for (String listener : ClosedListeners.following(spec)) {
             for (Link other : others(spec, listener)) {
                 if (gains(spec, listener) || changesIds(spec)) {
                     LinkRules.checkSharing(spec, other.spec(), listener);
-                    needed = true;
+                    shares = true;
                 }
             }
         }
-        if (needed) {
-            checkClusters(spec);
+        if (shares || changesIds(spec)) {
+            checkClusters(spec, shares);
         }
     }
 
@@ -78,20 +77,17 @@ final class Sharing {
     }
 
     /** An earlier release would drop the patterns, and serve only the first link. It also lacks the call. */
-    private void checkClusters(LinkSpec spec) {
-        if (!Agent.settings().sharesListeners()) {
+    private void checkClusters(LinkSpec spec, boolean shares) {
+        if (broker.links().stream().anyMatch(link -> broker.protocolWith(link) < ProtocolVersion.SEVENTH)) {
             throw new Refusal(
-                    "A listener follows only one link in this release; give each link a listener of its own, and leave out --transactional-ids.");
-        }
-        if (!broker.links().isEmpty() && broker.view().protocol() < ProtocolVersion.SEVENTH) {
-            throw new Refusal("Links share a listener only from release 0.6.0; upgrade every node of both clusters.");
+                    "Links share a listener, or name their transactional IDs, only from release 0.6.0; upgrade every node of both clusters.");
         }
         List<String> equal = broker.network().await(Address.peer(spec), new ListBrokerIds(), TIMEOUT).ids().stream()
                 .filter(broker.registeredBrokers()::contains)
                 .sorted()
                 .map(String::valueOf)
                 .toList();
-        if (!equal.isEmpty()) {
+        if (shares && !equal.isEmpty()) {
             throw new Refusal(
                     "Links cannot share a listener, since both clusters have the node IDs " + Names.some(equal)
                             + ", and a client must tell them apart; give one cluster's brokers other IDs, or each link a listener of its own.");

@@ -51,7 +51,9 @@ public record Note(Kind kind, String group, Slot subject) {
         /** That member of a share group was running at a lossless flip, and has yet to join here. */
         EXPECTED,
         /** The start that was noted at the time in its offset stands in for an earlier one, which nobody knows. */
-        PREDATES;
+        PREDATES,
+        /** Of no group: they have answered that other link's failovers, up to the generation in its offset. */
+        NEIGHBOUR;
 
         private final String prefix = name().toLowerCase(Locale.ROOT) + ":";
     }
@@ -63,6 +65,10 @@ public record Note(Kind kind, String group, Slot subject) {
     /** For the kinds that are about a whole group. */
     public static Note on(Kind kind, String group) {
         return new Note(kind, group, new Slot("", 0));
+    }
+
+    public static Note neighbour(UUID link) {
+        return new Note(Kind.NEIGHBOUR, "", new Slot(link.toString(), 0));
     }
 
     public static Note dismissed(String group, String memberId) {

@@ -31,6 +31,11 @@ public record Start(long offset, int generation, State state, int holder, UUID t
         this(offset, generation, state, holder, topicId, nowMs, nowMs);
     }
 
+    /** For a member that may have stood anywhere in its log. */
+    public static Start anywhere(UUID topicId, long nowMs) {
+        return new Start(0, 0, State.OWED, 0, topicId, nowMs, 0);
+    }
+
     /** For a member that began where the new writer did not hear of it. */
     public static Start unknown(int failoverGeneration, UUID topicId, long nowMs) {
         return new Start(UNKNOWN, failoverGeneration - 1, State.OWED, 0, topicId, nowMs, 0);

@@ -51,7 +51,7 @@ public record Followed(List<Link> links, Link home) {
     /** Of several links that name it, the first has it. */
     public Link ofId(String transactionalId) {
         for (Link link : links) {
-            if (!link.spec().takesOtherIds() && link.spec().ids().matches(transactionalId)) {
+            if (link.spec().namesId(transactionalId)) {
                 return link;
             }
         }

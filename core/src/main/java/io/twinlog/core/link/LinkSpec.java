@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param throttleBytesPerSecond the limit of catching up, for each broker; 0 for none
  * @param earlier the selections of topics before each addition that has yet to join; empty if there is none
  * @param earlierGroups the selection of groups before the first of those; null if one did more than add names that were new to the standby
- * @param transactionalIds its IDs, where a listener follows several links; null for all that no other link names
+ * @param transactionalIds the IDs that it names as its own; null for all that no other link names
  */
 public record LinkSpec(
         String name,
@@ -113,6 +113,10 @@ public record LinkSpec(
 
     public boolean takesOtherIds() {
         return transactionalIds == null;
+    }
+
+    public boolean namesId(String transactionalId) {
+        return transactionalIds != null && transactionalIds.matches(transactionalId);
     }
 
     public boolean synchronous() {

@@ -14,7 +14,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
-import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -28,11 +27,7 @@ public final class LinkRules {
      * still end the change, and again when they become the link's, since topics are created meanwhile.
      */
     public static void checkNames(
-            @Nullable Link current,
-            Link next,
-            Collection<Link> links,
-            Collection<String> topics,
-            BooleanSupplier mayShare) {
+            @Nullable Link current, Link next, Collection<Link> links, Collection<String> topics) {
         for (LinkSpec wanted : newClaims(current, next)) {
             checkOverlap(wanted, next.spec().peerClusterId(), links, topics);
             checkUnclaimed(wanted, links, topics);
@@ -40,12 +35,11 @@ public final class LinkRules {
         if (current != null && !current.spec().topics().equals(next.spec().topics())) {
             checkOverlap(next.spec(), links, topics);
         }
-        checkListeners(current, next, links, mayShare);
+        checkListeners(current, next, links);
     }
 
     /** A standby has agreed by its claim, and must be able to copy whatever its writer has stored. */
-    private static void checkListeners(
-            @Nullable Link current, Link next, Collection<Link> links, BooleanSupplier mayShare) {
+    private static void checkListeners(@Nullable Link current, Link next, Collection<Link> links) {
         Set<String> gained = listeners(next);
         if (current != null) {
             gained.removeAll(listeners(current));
@@ -56,14 +50,19 @@ public final class LinkRules {
         for (Link other : links) {
             for (String listener : listeners(other)) {
                 if (gained.contains(listener)
-                        && !other.spec().id().equals(next.spec().id())
-                        && !mayShare.getAsBoolean()) {
-                    throw new Refusal("Listener " + listener + " follows link '" + other.name()
-                            + "', or is being given to it; give each link a listener of its own."
-                            + " If that command was cut short, the link's next change or flip frees the listener.");
+                        && !other.spec().id().equals(next.spec().id())) {
+                    checkSharing(following(next, listener), following(other, listener), listener);
                 }
             }
         }
+    }
+
+    /** The link's settings once the listener follows it. */
+    private static LinkSpec following(Link link, String listener) {
+        return Stream.concat(Stream.of(link.spec()), link.claims().stream())
+                .filter(spec -> ClosedListeners.following(spec).contains(listener))
+                .findFirst()
+                .orElseThrow();
     }
 
     /** For two links that one listener is to follow. */

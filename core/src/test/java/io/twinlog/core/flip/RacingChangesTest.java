@@ -325,7 +325,7 @@ class RacingChangesTest {
                         weakening == Weakening.CLAIMS_NOT_COUNTED ? Fixtures.link(link.spec(), link.phase()) : link)
                 .toList();
         try {
-            LinkRules.checkNames(world.links.get(side), next, links, List.of(), () -> false);
+            LinkRules.checkNames(world.links.get(side), next, links, List.of());
             return true;
         } catch (Refusal refused) {
             return false;

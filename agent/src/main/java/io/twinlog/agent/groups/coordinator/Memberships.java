@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
 import org.apache.kafka.common.protocol.ApiMessage;
@@ -125,6 +126,18 @@ public final class Memberships {
                 .filter(member -> clientId.equals(member.clientId()))
                 .map(Member::id)
                 .toList();
+    }
+
+    /** The members' sessions, by client ID. Only a classic member has one of its own. */
+    public static Map<String, List<Integer>> sessionsMs(@Nullable Group group, int modernMs) {
+        return members(group)
+                .collect(Collectors.groupingBy(
+                        Member::clientId,
+                        Collectors.mapping(
+                                member -> group instanceof ClassicGroup classic
+                                        ? classic.member(member.id()).sessionTimeoutMs()
+                                        : modernMs,
+                                Collectors.toList())));
     }
 
     /** Whether a member's ID has that hash. */

@@ -9,6 +9,7 @@ import io.twinlog.core.groups.Start;
 import io.twinlog.core.groups.WriterGroup;
 import io.twinlog.core.link.Arming;
 import io.twinlog.core.link.Cuts;
+import io.twinlog.core.link.Link;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Position;
 import java.util.HashMap;
@@ -31,6 +32,9 @@ public final class Notes {
     /** What consumers have made of their records may be lost, and dismissed groups count their generations anew. */
     private static final Set<Note.Kind> VOID_AFTER_A_LOSS =
             Set.of(Note.Kind.DELIVERED, Note.Kind.RESUMED, Note.Kind.QUICK);
+
+    /** In place of a time, in the note of a neighbour that has had no failover since. */
+    private static final long MET = 0;
 
     private final Shard shard;
     private final String holder;
@@ -68,6 +72,56 @@ public final class Notes {
                         start.become(Start.State.OWED, System.currentTimeMillis())
                                 .toCommit(),
                         records);
+            }
+        }
+    }
+
+    /** The neighbour's latest failover that the groups have answered. */
+    GroupMark.@Nullable Failover answered(Link neighbour) {
+        Commit noted = get(Note.neighbour(neighbour.spec().id()));
+        return noted == null || noted.timestampMs() == MET
+                ? null
+                : new GroupMark.Failover((int) noted.offset(), noted.timestampMs());
+    }
+
+    public boolean hasAnswered(Link neighbour, int generation) {
+        Commit noted = get(Note.neighbour(neighbour.spec().id()));
+        return noted != null && noted.offset() >= generation;
+    }
+
+    /** Unless the neighbour is known, passes over its failovers so far. */
+    public void meet(Link neighbour, List<CoordinatorRecord> records) {
+        Note note = Note.neighbour(neighbour.spec().id());
+        if (get(note) == null) {
+            put(note, new Commit(new Position(neighbour.generation(), -1), "", MET, -1, Commit.NO_TOPIC_ID), records);
+        }
+    }
+
+    /** For running groups whose members a neighbour's failover dismisses. They are owed their starts in every link. */
+    public void dismiss(Set<String> groups, Link failed, List<CoordinatorRecord> records) {
+        long now = System.currentTimeMillis();
+        for (String group : groups) {
+            for (Slot slot : shard.holders(group).keySet()) {
+                PartitionId partition = shard.reaches(slot) ? shard.partition(slot, Commit.NO_TOPIC_ID) : null;
+                if (partition != null && shard.offset(group, slot) == null && start(group, slot) == null) {
+                    put(
+                            Note.start(group, slot),
+                            Start.anywhere(partition.topic(), now).toCommit(),
+                            records);
+                }
+            }
+        }
+        for (Note note : all()) {
+            boolean dismissed = groups.contains(note.group());
+            Start start = dismissed && note.kind() == Note.Kind.START ? start(note.group(), note.subject()) : null;
+            if (start != null) {
+                Start earliest = earliest(start, get(note.as(Note.Kind.PREDATES)));
+                put(note, earliest.become(Start.State.OWED, now).toCommit(), records);
+            } else if (VOID_AFTER_A_LOSS.contains(note.kind())
+                    && (dismissed
+                            || (note.kind() == Note.Kind.RESUMED
+                                    && failed.spec().coversTopic(note.subject().topic())))) {
+                delete(note, records);
             }
         }
     }
@@ -148,7 +202,14 @@ public final class Notes {
             notes.keySet().removeIf(note -> VOID_AFTER_A_LOSS.contains(note.kind()));
             groups.forEach((name, group) -> addMissingStarts(cuts, name, group.kept(), notes));
             notes.replaceAll((note, value) -> note.kind() == Note.Kind.START
-                    ? failedOver(cuts, earliest(note, Start.of(value), crossed), groups.get(note.group()))
+                    ? failedOver(
+                                    cuts,
+                                    note,
+                                    earliest(
+                                            Start.of(value),
+                                            crossed.get(
+                                                    note.as(Note.Kind.PREDATES).stored())),
+                                    groups.get(note.group()))
                             .toCommit()
                     : value);
         }
@@ -162,24 +223,28 @@ public final class Notes {
             Cuts cuts, String name, WriterGroup<CoordinatorRecord> group, Map<Note, Commit> notes) {
         for (Slot slot : shard.members(group).assigned()) {
             PartitionId partition = shard.partition(slot, Commit.NO_TOPIC_ID);
-            if (partition != null && shard.covers(slot) && !group.offsets().containsKey(slot)) {
-                Start start = Start.unknown(cuts.generation(), partition.topic(), System.currentTimeMillis());
+            if (partition != null && shard.reaches(slot) && !group.offsets().containsKey(slot)) {
+                long now = System.currentTimeMillis();
+                // A neighbour's leaders have no sample from before this link's loss.
+                Start start = shard.covers(slot)
+                        ? Start.unknown(cuts.generation(), partition.topic(), now)
+                        : Start.anywhere(partition.topic(), now);
                 notes.putIfAbsent(Note.start(name, slot), start.toCommit());
             }
         }
     }
 
     /** A member that ran before its start was noted may have been anywhere in the log by then. */
-    private static Start earliest(Note note, Start start, Map<Slot, Commit> crossed) {
-        Commit predates = crossed.get(note.as(Note.Kind.PREDATES).stored());
+    private static Start earliest(Start start, @Nullable Commit predates) {
         return predates != null && predates.offset() == start.notedMs() ? start.at(0) : start;
     }
 
-    private static Start failedOver(Cuts cuts, Start start, WriterGroup.@Nullable Cut<CoordinatorRecord> group) {
+    private Start failedOver(Cuts cuts, Note note, Start start, WriterGroup.@Nullable Cut<CoordinatorRecord> group) {
         long now = System.currentTimeMillis();
         boolean running = group != null && Memberships.hasMembers(group.kept().membership());
         boolean kept = group != null && running && group.keepsMembers();
         boolean held = running
+                && shard.covers(note.subject())
                 && start.offset() != Start.UNKNOWN
                 && start.state() != Start.State.OWED
                 && (start.state() == Start.State.HELD || now - start.sinceMs() > WINDOW_MS);
@@ -207,6 +272,10 @@ public final class Notes {
             case QUICK -> group != null && !group.isEmpty();
             case PREDATES -> start(note.group(), note.subject()) != null;
             case GUEST, OUTLIVED -> group != null;
+            case NEIGHBOUR ->
+                shard.neighbours().stream()
+                        .anyMatch(other ->
+                                note.equals(Note.neighbour(other.link().spec().id())));
         };
     }
 

@@ -8,15 +8,19 @@ import io.twinlog.core.groups.ShareOffsets;
 import io.twinlog.core.groups.Slot;
 import io.twinlog.core.groups.WriterGroup;
 import io.twinlog.core.link.Cuts;
+import io.twinlog.core.link.Ending;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.NameFilter;
 import io.twinlog.core.link.PartitionId;
+import io.twinlog.core.link.Phase;
 import io.twinlog.core.link.Position;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Supplier;
@@ -82,11 +86,48 @@ public final class Shard {
 
     /** Whether a flip may have cut what the link's groups read: its own topics, or those of a link on the same listener. */
     public static boolean readsCutLogs(LinkView view, Link link) {
-        return cuts(view, link) != null
+        return cuts(view, link) != null || view.shared().stream().anyMatch(followed -> followed.includes(link));
+    }
+
+    /** This coordinator as each other link of this one's listeners sees it. */
+    public List<Shard> neighbours() {
+        return view.shared().stream()
+                .filter(followed -> followed.includes(link))
+                .flatMap(followed -> followed.links().stream())
+                .filter(other -> !other.name().equals(link.name()))
+                .distinct()
+                .map(other -> new Shard(shard, view, other))
+                .toList();
+    }
+
+    /** Whether the topic is in the link, or in one that shares a listener with it. */
+    public static boolean reaches(LinkView view, Link link, String topic) {
+        return link.spec().coversTopic(topic)
                 || view.shared().stream()
-                        .filter(followed -> followed.includes(link))
-                        .flatMap(followed -> followed.links().stream())
-                        .anyMatch(other -> cuts(view, other) != null);
+                        .anyMatch(followed -> followed.includes(link) && followed.includes(view.linkOfTopic(topic)));
+    }
+
+    public boolean reaches(Slot slot) {
+        return reaches(view, link, slot.topic());
+    }
+
+    /** Whether a neighbour's lossy failover is cutting the topic, or has yet to lower this coordinator's offsets there. */
+    public boolean awaitsNeighbour(String topic) {
+        Shard its = view.shared().isEmpty() || !reaches(view, link, topic) ? null : ofTopic(topic);
+        return its != null && its != this && view.ends(its.link, Ending::lossy) && its.access() == GroupAccess.CLOSED;
+    }
+
+    /** Whether a consumer group's members ask for a topic of that link, or it has a partition or an offset in one. */
+    public boolean reads(String group, Link of) {
+        Stream<Slot> slots = Stream.concat(holders(group).keySet().stream(), slots(group).stream());
+        return Stream.concat(Subscriptions.of(group(group)), slots.map(Slot::topic))
+                .anyMatch(topic -> !topic.equals(Subscriptions.ANY) && of.spec().coversTopic(topic));
+    }
+
+    /** The latest generation whose records this cluster's log of the topic holds, with none behind them that it has cut off. */
+    public int generationOf(Slot slot) {
+        Link its = Objects.requireNonNullElse(view.linkOfTopic(slot.topic()), link);
+        return its.phase() == Phase.REJOINING ? Math.max(0, its.generation() - 1) : its.generation();
     }
 
     public boolean readsCutLogs() {
@@ -110,6 +151,27 @@ public final class Shard {
     /** The same, while its members may still be on their way back. */
     public GroupMark.@Nullable Failover recentFailover() {
         GroupMark.Failover failover = failover();
+        return failover != null && failover.isRecent(System.currentTimeMillis()) ? failover : null;
+    }
+
+    /** The latest failover of the topic's link. Where that is the standby, only this link's note tells. */
+    public GroupMark.@Nullable Failover failoverOf(String topic) {
+        Shard its = ofTopic(topic);
+        GroupMark.Failover marked = its == null ? null : its.failover();
+        return its == null || its == this || marked != null ? marked : notes().answered(its.link);
+    }
+
+    /** The latest failover that has dismissed members of the link's groups: its own, or a neighbour's. */
+    public GroupMark.@Nullable Failover dismissal() {
+        return Stream.concat(Stream.of(failover()), neighbours().stream().map(other -> notes().answered(other.link)))
+                .filter(Objects::nonNull)
+                .max(Comparator.comparingLong(GroupMark.Failover::wallMillis))
+                .orElse(null);
+    }
+
+    /** The same, while its members may still be on their way back. */
+    public GroupMark.@Nullable Failover recentDismissal() {
+        GroupMark.Failover failover = dismissal();
         return failover != null && failover.isRecent(System.currentTimeMillis()) ? failover : null;
     }
 

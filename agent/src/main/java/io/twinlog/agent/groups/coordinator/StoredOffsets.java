@@ -104,8 +104,7 @@ public final class StoredOffsets {
     /** A late cut opens its partition before {@link #clampAll} has run, so answers are clamped too. */
     public static void clampAnswer(Shard shard, OffsetFetchResponseGroup answer) {
         for (var topic : answer.topics()) {
-            Shard its = shard.ofTopic(topic.name());
-            GroupMark.Failover failover = its == null ? null : its.failover();
+            GroupMark.Failover failover = shard.failoverOf(topic.name());
             for (var partition : topic.partitions()) {
                 Slot slot = new Slot(topic.name(), partition.partitionIndex());
                 Commit commit = shard.offset(answer.groupId(), slot);

@@ -106,7 +106,14 @@ public final class BandEnds {
             }
             Position end = of(partition.get(), question.band());
             if (end != null) {
-                answers.add(new Answer(question, end));
+                // A copy has no later epoch until the new writer's first record arrives.
+                boolean open = link.phase().mirrors() && end.offset() == Long.MAX_VALUE;
+                answers.add(new Answer(
+                        question,
+                        open
+                                ? new Position(
+                                        partition.get().localLogOrException().logEndOffset(), -1)
+                                : end));
             }
         }
         return new Found(answers);

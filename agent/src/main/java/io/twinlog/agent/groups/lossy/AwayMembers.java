@@ -8,6 +8,7 @@ import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.call.Access;
 import io.twinlog.agent.groups.coordinator.Memberships;
 import io.twinlog.agent.groups.coordinator.Notes;
+import io.twinlog.agent.groups.coordinator.Shard;
 import io.twinlog.core.Call;
 import io.twinlog.core.groups.Slot;
 import io.twinlog.core.link.Phase;
@@ -111,7 +112,7 @@ public final class AwayMembers implements Component {
             } else if (value instanceof ConsumerGroupMemberMetadataValue member) {
                 sessionsMs
                         .computeIfAbsent(member.clientId(), same -> new ArrayList<>())
-                        .add(broker.server().config().getInt("group.consumer.session.timeout.ms"));
+                        .add(modernSessionMs());
             }
         }
         sessionsMs.remove(COMMON_ID);
@@ -119,9 +120,29 @@ public final class AwayMembers implements Component {
             present.addAll(sessionsMs.keySet());
             return;
         }
-        Set<String> topics = Memberships.read(membership, broker.view().image().topics()).assigned().stream()
-                .map(Slot::topic)
-                .collect(Collectors.toSet());
+        await(
+                group,
+                Memberships.read(membership, broker.view().image().topics()).assigned(),
+                sessionsMs);
+    }
+
+    /** For a group that is running here. */
+    void dismiss(Shard shard, String group) {
+        formerSizes.put(group, Memberships.ids(shard.group(group)).size());
+        Map<String, List<Integer>> sessionsMs =
+                new HashMap<>(Memberships.sessionsMs(shard.group(group), modernSessionMs()));
+        sessionsMs.remove(COMMON_ID);
+        // They may have joined since the first of two links was promoted.
+        present.removeAll(sessionsMs.keySet());
+        await(group, shard.holders(group).keySet(), sessionsMs);
+    }
+
+    private int modernSessionMs() {
+        return broker.server().config().getInt("group.consumer.session.timeout.ms");
+    }
+
+    private void await(String group, Set<Slot> assigned, Map<String, List<Integer>> sessionsMs) {
+        Set<String> topics = assigned.stream().map(Slot::topic).collect(Collectors.toSet());
         sessionsMs.forEach((clientId, each) -> {
             long longestMs = Math.min(each.stream().reduce(0, Math::max), Notes.WINDOW_MS);
             away.put(

@@ -70,12 +70,15 @@ public final class CarriedMembers {
     /** Null where there is nothing to lose, or it is owed already. */
     private static @Nullable Start startOf(Shard shard, String group, Slot slot, int generation, long now) {
         PartitionId partition = shard.partition(slot, Commit.NO_TOPIC_ID);
-        if (partition == null || !shard.covers(slot) || shard.offset(group, slot) != null) {
+        if (partition == null || !shard.reaches(slot) || shard.offset(group, slot) != null) {
             return null;
         }
         Start known = shard.notes().start(group, slot);
         if (known == null) {
-            return Start.unknown(generation, partition.topic(), now).become(Start.State.HELD, now);
+            Start unknown = shard.covers(slot)
+                    ? Start.unknown(generation, partition.topic(), now)
+                    : Start.anywhere(partition.topic(), now);
+            return unknown.become(Start.State.HELD, now);
         }
         return known.state() == Start.State.OWED ? null : known;
     }

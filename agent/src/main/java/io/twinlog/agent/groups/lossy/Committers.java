@@ -4,6 +4,7 @@ import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.groups.coordinator.CommitRequest;
 import io.twinlog.agent.groups.coordinator.Shard;
+import io.twinlog.core.groups.GroupMark;
 import io.twinlog.core.groups.Slot;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.producers.Recent;
@@ -38,7 +39,10 @@ final class Committers {
     private record Attempt(Committer committer, Slot slot) {}
 
     private final Broker broker;
-    private final Recent<Committer, Boolean> informed = new Recent<>(MAX_REMEMBERED);
+
+    /** With the links as they were then, since a neighbour's failover leaves the connection open. */
+    private final Recent<Committer, List<Link>> informed = new Recent<>(MAX_REMEMBERED);
+
     private final Recent<Attempt, Long> doubted = new Recent<>(MAX_REMEMBERED);
 
     Committers(Broker broker) {
@@ -53,16 +57,28 @@ final class Committers {
         }
     }
 
-    boolean hasRead(Link link, String connection, CommitRequest request) {
+    boolean hasRead(Shard shard, String connection, CommitRequest request) {
         String reader = request.transactional() ? ANY_CONNECTION : connection;
-        return informed.get(Committer.of(link, request.group(), reader)) != null;
+        List<Link> then = informed.get(Committer.of(shard.link(), request.group(), reader));
+        return then != null
+                && request.entries().stream()
+                        .map(entry -> entry.slot().topic())
+                        .noneMatch(topic -> hasFailedOverSince(shard, topic, then));
     }
 
-    boolean isUpToDate(Link link, String connection, CommitRequest request, CommitRequest.Entry entry) {
-        if (hasRead(link, connection, request)) {
-            return true;
-        }
-        // A consumer that finds the truncation goes back to the cut.
+    private static boolean hasFailedOverSince(Shard shard, String topic, List<Link> then) {
+        GroupMark.Failover failover = shard.failoverOf(topic);
+        return failover != null
+                && then.stream()
+                        .anyMatch(link -> link.spec().coversTopic(topic) && link.generation() < failover.generation());
+    }
+
+    /**
+     * A consumer that finds the truncation goes back to the cut.
+     *
+     * @param link the topic's, here and below
+     */
+    boolean wentBack(Link link, String connection, CommitRequest request, CommitRequest.Entry entry) {
         Attempt attempt = new Attempt(Committer.of(link, request.group(), connection), entry.slot());
         Long earlier = doubted.get(attempt);
         boolean wentBack = earlier != null && entry.position().offset() < earlier;
@@ -87,8 +103,8 @@ final class Committers {
         for (String group : groupsRead(request.body(), response)) {
             Link link = view.linkOfGroup(group);
             if (link != null && link.phase().writerSide() && Shard.readsCutLogs(view, link)) {
-                informed.put(Committer.of(link, group, request.context().connectionId), true);
-                informed.put(Committer.of(link, group, ANY_CONNECTION), true);
+                informed.put(Committer.of(link, group, request.context().connectionId), view.links());
+                informed.put(Committer.of(link, group, ANY_CONNECTION), view.links());
             }
         }
         return response;

@@ -18,7 +18,7 @@ public final class DismissedThreads {
 
     private static final int MAX_REMEMBERED = 100_000;
 
-    private record Member(int generation, String group, String id) {}
+    private record Member(long failoverMs, String group, String id) {}
 
     private final Recent<Member, Long> deadlines = new Recent<>(MAX_REMEMBERED);
 
@@ -52,7 +52,7 @@ public final class DismissedThreads {
         if (group instanceof StreamsGroup streams ? streams.hasMember(id) : group != null && !group.isEmpty()) {
             return null;
         }
-        GroupMark.Failover failover = shard.recentFailover();
-        return failover == null ? null : new Member(failover.generation(), name, id);
+        GroupMark.Failover failover = shard.recentDismissal();
+        return failover == null ? null : new Member(failover.wallMillis(), name, id);
     }
 }

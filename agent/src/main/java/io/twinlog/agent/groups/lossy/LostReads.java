@@ -134,6 +134,7 @@ public final class LostReads {
                     .noteReads(String.valueOf(index), new Quarantined.Reads(link.name(), link.generation(), byGroup));
             coordinator.run((shard, records) -> {
                 lowerOthers(shard, cuts, records);
+                new Neighbours(broker.service(AwayMembers.class)).failedOver(shard, cuts.generation(), records);
                 return Done.DONE;
             });
             broker.service(ShareGroups.class).lowerOwn(coordinator, cuts.positions());

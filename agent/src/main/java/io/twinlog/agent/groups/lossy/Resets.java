@@ -46,7 +46,11 @@ public final class Resets {
     record Ends(List<End> ends) {}
 
     /** To each replica, since any may lead by the time that the member asks.  */
-    record ExpectResets(String principal, String clientId, String assignment, List<Debt> debts) implements Call<Done> {}
+    record ExpectResets(String principal, String clientId, String assignment, List<Debt> debts) implements Call<Done> {
+        ExpectResets of(List<Debt> some) {
+            return new ExpectResets(principal, clientId, assignment, some);
+        }
+    }
 
     record Debt(PartitionId partition, OwedResets.Place place) {}
 

@@ -50,12 +50,12 @@ public final class Returns {
         Group group = shard.group(name);
         if (memberId.isEmpty()
                 || Memberships.knows(group, memberId)
-                || shard.failover() == null
+                || shard.dismissal() == null
                 || !shard.takesNotes()) {
             return;
         }
         List<Note> wanted = new ArrayList<>();
-        boolean recent = shard.recentFailover() != null;
+        boolean recent = shard.recentDismissal() != null;
         if (recent) {
             wanted.add(Note.on(Note.Kind.RETURNED, name));
         }
@@ -86,7 +86,7 @@ public final class Returns {
      * member can read on before it hears of its dismissal.
      */
     static boolean mayBeOldWork(Shard shard, CommitRequest request) {
-        return shard.failover() != null
+        return shard.dismissal() != null
                 && !request.memberId().isEmpty()
                 && shard.notes().get(Note.dismissed(request.group(), request.memberId())) != null;
     }
@@ -98,7 +98,7 @@ public final class Returns {
     public static boolean awaitsHeartbeat(Shard shard, RequestContext client, CommitRequest request) {
         return request.byMember()
                 && !request.transactional()
-                && shard.recentFailover() != null
+                && shard.recentDismissal() != null
                 && shard.takesNotes()
                 && !Memberships.knows(shard.group(request.group()), request.memberId())
                 && MODERN_ID.matcher(request.memberId()).matches()
@@ -111,18 +111,24 @@ public final class Returns {
 
     /** A Java member whose poll is overdue leaves by itself, so it is never heard here. It still commits, under its ID. */
     static boolean leftUnheard(Shard shard, RequestContext client, CommitRequest request) {
-        GroupMark.Failover failover = shard.failover();
-        return failover != null
-                && Clients.isJava(client)
+        return Clients.isJava(client)
                 && !request.byMember()
                 && !request.memberId().isEmpty()
                 && !Memberships.knows(shard.group(request.group()), request.memberId())
-                && !hasNewEpoch(request, failover);
+                && lacksNewEpoch(shard, request);
     }
 
-    private static boolean hasNewEpoch(CommitRequest request, GroupMark.Failover failover) {
-        return request.entries().stream()
-                .anyMatch(entry -> EpochBands.bandOf(entry.position().leaderEpoch()) >= failover.generation());
+    /** Whether a failover has cut one of its topics, and no epoch is from after that. */
+    private static boolean lacksNewEpoch(Shard shard, CommitRequest request) {
+        boolean cut = false;
+        for (CommitRequest.Entry entry : request.entries()) {
+            GroupMark.Failover failover = shard.failoverOf(entry.slot().topic());
+            if (failover != null && EpochBands.bandOf(entry.position().leaderEpoch()) >= failover.generation()) {
+                return false;
+            }
+            cut |= failover != null;
+        }
+        return cut;
     }
 
     /** @param memberId null from a client that does not give it, which is then known by its client ID */

@@ -36,7 +36,10 @@ import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 public final class RunningMembers {
     private static final Duration TIMEOUT = Duration.ofSeconds(1);
 
-    private record Unnoted(Note note, PartitionId partition, int holder) {}
+    private record Unnoted(Note note, PartitionId partition, int generation, int holder) {}
+
+    /** @param generation its topic's, from before the end was asked for */
+    private record Reached(long end, int generation) {}
 
     private final Broker broker;
 
@@ -94,18 +97,19 @@ public final class RunningMembers {
             }
             Memberships.holders(shard.group(group), broker.view().image().topics())
                     .forEach((slot, member) -> {
-                        PartitionId partition = shard.covers(slot) ? shard.partition(slot, Commit.NO_TOPIC_ID) : null;
+                        PartitionId partition = shard.reaches(slot) ? shard.partition(slot, Commit.NO_TOPIC_ID) : null;
                         if (partition != null
                                 && shard.offset(group, slot) == null
                                 && notes.start(group, slot) == null) {
-                            found.add(new Unnoted(Note.start(group, slot), partition, member.hashCode()));
+                            found.add(new Unnoted(
+                                    Note.start(group, slot), partition, shard.generationOf(slot), member.hashCode()));
                         }
                     });
         }
         return found;
     }
 
-    private CompletableFuture<Map<PartitionId, Long>> ends(List<Unnoted> unnoted) {
+    private CompletableFuture<Map<PartitionId, Reached>> ends(List<Unnoted> unnoted) {
         var topics = broker.view().image().topics();
         Map<Integer, List<PartitionId>> byLeader = new HashMap<>();
         unnoted.stream().map(Unnoted::partition).distinct().forEach(id -> {
@@ -120,23 +124,27 @@ public final class RunningMembers {
                 .call(new Address.Broker(leader), new Resets.FindStableEnds(its), TIMEOUT)
                 .handle((found, silent) -> silent == null ? found.ends() : List.<End>of())));
         return Futures.all(answers).thenApply(all -> {
-            Map<PartitionId, Long> ends = new HashMap<>();
-            all.forEach(some -> some.forEach(end -> ends.put(end.partition(), end.offset())));
+            Map<PartitionId, Integer> generations = new HashMap<>();
+            unnoted.forEach(each -> generations.put(each.partition(), each.generation()));
+            Map<PartitionId, Reached> ends = new HashMap<>();
+            all.forEach(some -> some.forEach(end -> ends.put(
+                    end.partition(), new Reached(end.offset(), generations.getOrDefault(end.partition(), 0)))));
             return ends;
         });
     }
 
     /** Returns whether none is left. */
-    private boolean store(Shard shard, int generation, Map<PartitionId, Long> ends, List<CoordinatorRecord> records) {
+    private boolean store(
+            Shard shard, int generation, Map<PartitionId, Reached> ends, List<CoordinatorRecord> records) {
         boolean complete = true;
         for (Unnoted each : unnoted(shard)) {
-            Long end = shard.link().generation() == generation ? ends.get(each.partition()) : null;
+            Reached end = shard.link().generation() == generation ? ends.get(each.partition()) : null;
             if (end == null) {
                 complete = false;
             } else {
                 Start start = new Start(
-                        end,
-                        generation,
+                        end.end(),
+                        end.generation(),
                         Start.State.HELD,
                         each.holder(),
                         each.partition().topic(),
@@ -145,6 +153,7 @@ public final class RunningMembers {
                 shard.notes().put(each.note().as(Note.Kind.PREDATES), start.notedMs(), records);
             }
         }
+        Neighbours.meet(shard, records);
         return complete;
     }
 }

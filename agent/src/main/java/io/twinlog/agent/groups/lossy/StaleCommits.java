@@ -16,7 +16,9 @@ import io.twinlog.core.groups.Verdict;
 import io.twinlog.core.groups.Verdict.Sender;
 import io.twinlog.core.link.Cuts;
 import io.twinlog.core.link.EpochBands;
+import io.twinlog.core.link.Link;
 import io.twinlog.core.link.PartitionId;
+import io.twinlog.core.link.Phase;
 import io.twinlog.core.link.Position;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,14 +33,23 @@ import org.slf4j.LoggerFactory;
 public final class StaleCommits {
     private static final Logger LOG = LoggerFactory.getLogger(StaleCommits.class);
 
-    /** A partition that a failover has cut, by the link of its topic, which need not be the group's. */
-    private record Log(PartitionId partition, Cuts cuts, GroupMark.Failover failover) {
+    /**
+     * A partition that a failover has cut, by the link of its topic, which need not be the group's.
+     *
+     * @param cuts null if the other cluster writes it
+     */
+    private record Log(
+            PartitionId partition, Link link, @Nullable Cuts cuts, GroupMark.Failover failover) {
         static @Nullable Log of(Shard shard, Slot slot) {
             Shard its = shard.ofTopic(slot.topic());
             PartitionId partition = shard.partition(slot, Commit.NO_TOPIC_ID);
-            Cuts cuts = its == null ? null : its.cuts();
-            GroupMark.Failover failover = its == null ? null : its.failover();
-            return partition == null || cuts == null || failover == null ? null : new Log(partition, cuts, failover);
+            GroupMark.Failover failover = shard.failoverOf(slot.topic());
+            if (its == null || partition == null || failover == null) {
+                return null;
+            }
+            // Its log knows where a generation ends only once it has rejoined.
+            boolean known = its.cuts() != null || its.link().phase() == Phase.FOLLOWING;
+            return known ? new Log(partition, its.link(), its.cuts(), failover) : null;
         }
     }
 
@@ -56,8 +67,7 @@ public final class StaleCommits {
     public void judge(Shard shard, RequestContext client, CommitRequest request) {
         String connection = client.connectionId;
         if (Returns.mayBeOldWork(shard, request)
-                || (Returns.leftUnheard(shard, client, request)
-                        && !committers.hasRead(shard.link(), connection, request))) {
+                || (Returns.leftUnheard(shard, client, request) && !committers.hasRead(shard, connection, request))) {
             LOG.info(
                     "Refused group {} a commit of member {}, which has not polled since a failover dismissed it",
                     request.group(),
@@ -68,7 +78,7 @@ public final class StaleCommits {
         if (!request.byMember()
                 && !request.transactional()
                 && shard.follows(client)
-                && !committers.hasRead(shard.link(), connection, request)
+                && !committers.hasRead(shard, connection, request)
                 && OwnPositions.refuses(shard, client, request, returns, bandEnds)) {
             LOG.info(
                     "Refused group {} a commit that may pass records whose results a failover lost; connection {} must first read the group's offsets",
@@ -119,7 +129,7 @@ public final class StaleCommits {
             entry.lower()
                     .accept(new Position(
                             entry.position().offset(),
-                            StoredOffsets.uncheckedEpoch(log.cuts().generation())));
+                            StoredOffsets.uncheckedEpoch(log.link().generation())));
             return Verdict.STORE;
         }
         Start start = present == null && request.byMember() ? shard.notes().start(request.group(), entry.slot()) : null;
@@ -134,9 +144,10 @@ public final class StaleCommits {
             }
         }
         Sender sender = Sender.STRANGER;
-        if (committers.isUpToDate(shard.link(), connection, request, entry)) {
+        if (committers.hasRead(shard, connection, request)
+                || committers.wentBack(log.link(), connection, request, entry)) {
             sender = Sender.UP_TO_DATE;
-        } else if (request.byMember() && !committers.isDoubted(shard.link(), connection, request, entry)) {
+        } else if (request.byMember() && !committers.isDoubted(log.link(), connection, request, entry)) {
             // An earlier release's failover left no note of whom it kept.
             sender = kept || (present == null && shard.recentFailover() != null)
                     ? Sender.KEPT_MEMBER
@@ -154,7 +165,7 @@ public final class StaleCommits {
             return Verdict.STORE;
         }
         if (verdict != Verdict.STORE && position.leaderEpoch() < 0) {
-            committers.doubt(shard.link(), connection, request, entry);
+            committers.doubt(log.link(), connection, request, entry);
         }
         if (end != null && verdict == Verdict.LOWER) {
             lower(request, entry, present != null && stored > end.offset() ? present.position() : end);
@@ -187,7 +198,8 @@ public final class StaleCommits {
         if (band >= log.failover().generation()) {
             return null;
         }
-        CommitLimit limit = CommitLimit.of(log.cuts(), log.partition(), band);
+        Cuts cuts = log.cuts();
+        CommitLimit limit = cuts == null ? null : CommitLimit.of(cuts, log.partition(), band);
         if (limit instanceof CommitLimit.Pending) {
             throw new CoordinatorLoadInProgressException("A partition has not been cut yet.");
         }
@@ -195,10 +207,10 @@ public final class StaleCommits {
             return at.end();
         }
         // Without an epoch there is nothing to ask about a partition that is newer than the last flip.
-        if (epoch < 0 && log.cuts().positions().get(log.partition()) == null) {
+        if (epoch < 0 && cuts != null && cuts.positions().get(log.partition()) == null) {
             return null;
         }
-        var question = new BandEnds.Question(log.partition(), band, log.cuts().generation());
+        var question = new BandEnds.Question(log.partition(), band, log.link().generation());
         Position end = bandEnds.get(question);
         if (end == null) {
             unknown.add(question);

@@ -63,6 +63,7 @@ public final class Starts {
     private final Broker broker;
     private final Coordinator.Finder coordinators;
     private final ClosedPartitions closed;
+    private final Announcements announcements;
     private final Set<Request> failed = ConcurrentHashMap.newKeySet();
 
     /**
@@ -70,12 +71,16 @@ public final class Starts {
      * @param owed where the member stood, in each partition whose replicas must know
      * @param unnoted the partitions whose end must be noted
      */
-    private record Needs(int generation, String turn, int holder, List<Debt> owed, Map<PartitionId, Note> unnoted) {}
+    private record Needs(int generation, String turn, int holder, List<Debt> owed, Map<PartitionId, Unnoted> unnoted) {}
+
+    /** @param generation its topic's */
+    private record Unnoted(Note note, int generation) {}
 
     public Starts(Broker broker, Coordinator.Finder coordinators) {
         this.broker = broker;
         this.coordinators = coordinators;
         closed = new ClosedPartitions(broker);
+        announcements = new Announcements(broker);
         broker.requests().hold(ApiKeys.OFFSET_FETCH, this::prepare);
         broker.requests()
                 .after(
@@ -107,7 +112,8 @@ public final class Starts {
             return CompletableFuture.completedFuture(Done.DONE);
         }
         List<Slot> slots = answered(view, link, answer, offset -> offset < 0);
-        Coordinator coordinator = slots.isEmpty() && view.cuts(link).isEmpty() ? null : coordinators.of(link, group);
+        Coordinator coordinator =
+                slots.isEmpty() && !Shard.readsCutLogs(view, link) ? null : coordinators.of(link, group);
         if (coordinator == null) {
             return CompletableFuture.completedFuture(Done.DONE);
         }
@@ -144,7 +150,11 @@ public final class Starts {
                 }))
                 .thenComposeAsync(
                         needs -> CompletableFuture.allOf(
-                                announce(client, request.context().connectionId + " " + group, needs),
+                                announcements.send(new Resets.ExpectResets(
+                                        client.principal(),
+                                        client.clientId(),
+                                        request.context().connectionId + " " + group + " " + needs.turn(),
+                                        needs.owed())),
                                 note(coordinator, needs)),
                         broker.threads().workers());
     }
@@ -178,7 +188,7 @@ public final class Starts {
             for (var partition : topic.partitions()) {
                 if (partition.errorCode() == Errors.NONE.code()
                         && offsets.test(partition.committedOffset())
-                        && link.spec().coversTopic(name)) {
+                        && Shard.reaches(view, link, name)) {
                     slots.add(new Slot(name, partition.partitionIndex()));
                 }
             }
@@ -213,7 +223,12 @@ public final class Starts {
             Start known = shard.notes().start(group, slot);
             Start owed = owed(shard, note, known, returning, partition.topic());
             if (owed != null) {
-                needs.owed().add(new Debt(partition, place(shard, group, owed, returning, commits)));
+                needs.owed()
+                        .add(new Debt(
+                                partition,
+                                shard.covers(slot)
+                                        ? place(shard, group, owed, returning, commits)
+                                        : neighboursPlace(shard, group, owed)));
                 if (known == null || known.state() == Start.State.OWED) {
                     shard.notes()
                             .put(
@@ -223,7 +238,7 @@ public final class Starts {
                                     records);
                 }
             } else if (isUnnoted(shard, note)) {
-                needs.unnoted().put(partition, note);
+                needs.unnoted().put(partition, new Unnoted(note, shard.generationOf(slot)));
             }
         }
         return needs;
@@ -247,11 +262,8 @@ public final class Starts {
     /** Where "latest" must lead a member that takes its position now; null for the log's end. */
     private static @Nullable Start owed(
             Shard shard, Note note, @Nullable Start known, boolean returning, UUID topicId) {
-        GroupMark.Failover failover = shard.failover();
         if (known == null) {
-            return returning && failover != null
-                    ? Start.unknown(failover.firstMissed(), topicId, System.currentTimeMillis())
-                    : null;
+            return returning ? lostStart(shard, note, topicId) : null;
         }
         return switch (known.state()) {
             case HELD -> null;
@@ -259,6 +271,34 @@ public final class Starts {
             case OWED -> known;
             case RESUMED -> shard.notes().isYoungerThan(note, Notes.WINDOW_MS) ? known : null;
         };
+    }
+
+    /** For a member whose start has no note. Only a failover of the group's own link can have lost one. */
+    private static @Nullable Start lostStart(Shard shard, Note note, UUID topicId) {
+        GroupMark.Failover own = shard.failover();
+        long now = System.currentTimeMillis();
+        if (own == null || !(own.isRecent(now) || own.equals(shard.dismissal()))) {
+            return null;
+        }
+        if (shard.covers(note.subject())) {
+            return Start.unknown(own.firstMissed(), topicId, now);
+        }
+        // A neighbour's leaders have no sample from before this link's loss.
+        if (shard.notes().isReturning(note.group())) {
+            return Start.anywhere(topicId, now);
+        }
+        GroupMark.Failover its = shard.failoverOf(note.subject().topic());
+        return its != null && its.isRecent(now) ? Start.unknown(its.firstMissed(), topicId, now) : null;
+    }
+
+    /** In another link's topic, nothing moves a place up. */
+    private static OwedResets.Place neighboursPlace(Shard shard, String group, Start owed) {
+        return new OwedResets.Place(
+                owed.generation(),
+                owed.offset(),
+                owed.notedMs(),
+                Holder.RETURNING,
+                shard.notes().isReturning(group));
     }
 
     /** @param returning whether the member may be back */
@@ -283,29 +323,6 @@ public final class Starts {
                 owed.notedMs(),
                 holder,
                 shard.notes().isReturning(group));
-    }
-
-    /** Fails unless each leader has heard. */
-    private CompletableFuture<?> announce(OwedResets.Client client, String member, Needs needs) {
-        Map<Integer, List<Debt>> byReplica = new HashMap<>();
-        List<Integer> leaders = new ArrayList<>();
-        for (Debt debt : needs.owed()) {
-            PartitionRegistration partition = Objects.requireNonNull(registration(debt.partition()));
-            leaders.add(partition.leader);
-            for (int replica : partition.replicas) {
-                byReplica.computeIfAbsent(replica, same -> new ArrayList<>()).add(debt);
-            }
-        }
-        String assignment = member + " " + needs.turn();
-        List<CompletableFuture<?>> heard = new ArrayList<>();
-        byReplica.forEach((replica, debts) -> {
-            var call = new Resets.ExpectResets(client.principal(), client.clientId(), assignment, debts);
-            CompletableFuture<Done> answer = broker.network().call(new Address.Broker(replica), call, TIMEOUT);
-            if (leaders.contains(replica)) {
-                heard.add(answer);
-            }
-        });
-        return CompletableFuture.allOf(heard.toArray(CompletableFuture<?>[]::new));
     }
 
     /** A leader that is silent must not keep the member from its other partitions. A failover then takes the cut. */
@@ -333,11 +350,12 @@ public final class Starts {
                 throw new NoAnswer("the member's start would not cross with it");
             }
             for (End end : open ? ends : List.<End>of()) {
-                Note note = Objects.requireNonNull(needs.unnoted().get(end.partition()));
+                Unnoted unnoted = Objects.requireNonNull(needs.unnoted().get(end.partition()));
+                Note note = unnoted.note();
                 if (isUnnoted(shard, note)) {
                     Start start = new Start(
                             end.offset(),
-                            needs.generation(),
+                            unnoted.generation(),
                             Start.State.HELD,
                             needs.holder(),
                             end.partition().topic(),

@@ -26,7 +26,7 @@ public final class Regrouping {
      * second, and the first would hear of that only at its next heartbeat.
      */
     public static void joining(Shard shard, String name, AwayMembers away) {
-        GroupMark.Failover failover = shard.failover();
+        GroupMark.Failover failover = shard.dismissal();
         if (failover == null || shard.access() != GroupAccess.OPEN) {
             return;
         }

@@ -7,6 +7,7 @@ import io.twinlog.agent.groups.coordinator.StoredOffsets;
 import io.twinlog.agent.groups.lossy.AwayMembers;
 import io.twinlog.agent.groups.lossy.CarriedMembers;
 import io.twinlog.agent.groups.lossy.HeldPipelines;
+import io.twinlog.agent.groups.lossy.Neighbours;
 import io.twinlog.agent.groups.lossy.UnprovenOffsets;
 import io.twinlog.agent.groups.share.ExpectedMembers;
 import io.twinlog.agent.groups.share.ShareGroups;
@@ -118,7 +119,7 @@ public final class Settlement {
                 return Done.DONE;
             }));
         }
-        mark(reader.mark(), cuts.lossy() ? Set.of() : reader.shareMembers());
+        rewound.addAll(mark(reader.mark(), cuts.lossy() ? Set.of() : reader.shareMembers()));
         return rewound;
     }
 
@@ -199,16 +200,24 @@ public final class Settlement {
                 .forEach(producer -> ending.kept(log, producer.producerId(), (short) producer.producerEpoch()));
     }
 
-    private void mark(@Nullable GroupMark theirs, Set<Note> shareMembers) {
-        coordinator.run(unlessOpen(Done.DONE, (shard, records) -> {
-            StoredOffsets.clampAll(shard, cuts, true, records);
+    /** Returns the groups of the listener's other links that had read lost records. */
+    private Set<String> mark(@Nullable GroupMark theirs, Set<Note> shareMembers) {
+        return coordinator.run(unlessOpen(Set.of(), (shard, records) -> {
+            Set<String> lowered = StoredOffsets.clampAll(shard, cuts, true, records);
             ShareGroups.arrive(shard, records);
             ExpectedMembers.note(shard, shareMembers, records);
             CarriedMembers.await(
                     shard, cuts.generation(), coordinator.lossMs(shard.link(), cuts.generation()), records);
+            Neighbours neighbours = new Neighbours(away);
+            neighbours.arrived(shard, records);
+            if (cuts.lossy()) {
+                neighbours.failedOver(shard, cuts.generation(), records);
+            }
             records.add(shard.marking(GroupMark.settled(cuts, theirs, shard.mark(), System.currentTimeMillis())));
             shard.sessions().start();
-            return Done.DONE;
+            List<Shard> others = cuts.lossy() ? shard.neighbours() : List.of();
+            lowered.removeIf(group -> others.stream().noneMatch(other -> other.covers(group)));
+            return lowered;
         }));
     }
 
