@@ -9,6 +9,7 @@ import io.twinlog.core.Call;
 import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Done;
 import io.twinlog.core.call.Loop;
+import io.twinlog.core.link.Internal;
 import io.twinlog.core.link.Link;
 import java.time.Duration;
 import java.util.Collection;
@@ -35,10 +36,13 @@ public final class DegradedSyncs {
     private final Broker broker;
     private final Loop loop;
 
-    /** By broker, for the loop. Each has one call under way at most, and what comes meanwhile shares the next. */
-    private final Map<Integer, Batch> waiting = new HashMap<>();
+    /** For the loop. Each lane has one call under way at most, and what comes meanwhile shares the next. */
+    private final Map<Lane, Batch> waiting = new HashMap<>();
 
-    private final Set<Integer> busy = new HashSet<>();
+    private final Set<Lane> busy = new HashSet<>();
+
+    /** Most steps are a coordinator's few bytes, which must not wait for a hot partition's. */
+    private record Lane(int broker, boolean coordinators) {}
 
     /** To each broker with such a replica. */
     record SyncReplicas(Set<Log> logs) implements Call<Done> {}
@@ -55,7 +59,7 @@ public final class DegradedSyncs {
     void register() {
         broker.provide(DegradedSyncs.class, this);
         broker.calls().serve(SyncReplicas.class, Access.NODE, (call, caller) -> {
-            SyncedLogs.flush(
+            SyncedLogs.flushQuickly(
                     broker,
                     SyncedLogs.named(
                             broker, call.logs().stream().map(log -> new TopicPartition(log.topic(), log.partition()))));
@@ -97,31 +101,32 @@ public final class DegradedSyncs {
 
     private CompletableFuture<Void> enqueue(Collection<TopicPartition> logs) {
         LinkView view = broker.view();
-        Map<Integer, CompletableFuture<Done>> joined = new HashMap<>();
+        Map<Lane, CompletableFuture<Done>> joined = new HashMap<>();
         for (TopicPartition name : logs) {
             var state = view.partitions(name.topic()).get(name.partition());
             for (int replica : state == null ? new int[0] : state.isr) {
-                Batch batch = waiting.computeIfAbsent(
-                        replica, first -> new Batch(new HashSet<>(), new CompletableFuture<>()));
+                Lane lane = new Lane(replica, Internal.isInternal(name.topic()));
+                Batch batch =
+                        waiting.computeIfAbsent(lane, first -> new Batch(new HashSet<>(), new CompletableFuture<>()));
                 batch.logs().add(new Log(name.topic(), name.partition()));
-                joined.put(replica, batch.synced());
+                joined.put(lane, batch.synced());
             }
         }
         joined.keySet().forEach(this::send);
         return CompletableFuture.allOf(joined.values().toArray(CompletableFuture[]::new));
     }
 
-    private void send(int replica) {
-        if (!waiting.containsKey(replica) || !busy.add(replica)) {
+    private void send(Lane lane) {
+        if (!waiting.containsKey(lane) || !busy.add(lane)) {
             return;
         }
-        Batch batch = waiting.remove(replica);
+        Batch batch = waiting.remove(lane);
         broker.network()
-                .call(new Address.Broker(replica), new SyncReplicas(batch.logs()), LIMIT)
+                .call(new Address.Broker(lane.broker()), new SyncReplicas(batch.logs()), LIMIT)
                 .whenComplete((done, failure) -> {
                     loop.execute(() -> {
-                        busy.remove(replica);
-                        send(replica);
+                        busy.remove(lane);
+                        send(lane);
                     });
                     batch.synced().complete(Done.DONE);
                 });

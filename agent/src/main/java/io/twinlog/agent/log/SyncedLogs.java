@@ -61,6 +61,16 @@ public final class SyncedLogs {
         each(broker, logs.filter(SyncedLogs::isUnsynced).toList(), AT_ONCE, log -> log.flush(false));
     }
 
+    /** The same for logs that clients are writing, and waiting for. */
+    public static void flushQuickly(Broker broker, Stream<UnifiedLog> logs) {
+        List<QuickSync> syncs = logs.filter(SyncedLogs::isUnsynced)
+                .map(log -> new QuickSync(log, broker.server().logDirFailureChannel()))
+                .toList();
+        each(broker, syncs.stream().flatMap(sync -> sync.parts().stream()).toList(), AT_ONCE, QuickSync.Part::run);
+        requireRunning(broker);
+        syncs.forEach(QuickSync::finish);
+    }
+
     /** As far as Kafka knows. */
     static boolean isUnsynced(UnifiedLog log) {
         return log.recoveryPoint() < log.logEndOffset();
