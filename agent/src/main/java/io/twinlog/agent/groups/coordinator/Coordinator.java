@@ -20,6 +20,7 @@ import org.apache.kafka.common.message.DescribeProducersResponseData.ProducerSta
 import org.apache.kafka.common.requests.TransactionResult;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorResult;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorRuntime.CoordinatorWriteOperation;
 import org.apache.kafka.coordinator.group.GroupCoordinatorShard;
 import org.apache.kafka.image.TopicsImage;
 import org.apache.kafka.server.common.TransactionVersion;
@@ -33,6 +34,7 @@ public final class Coordinator {
     private final Broker broker;
     private final LinkSpec link;
     private final TopicPartition partition;
+    private final @Nullable Pipeline<GroupCoordinatorShard, CoordinatorRecord> pipeline;
 
     /** The load of this coordinator in which an operation last completed. */
     private volatile @Nullable GroupCoordinatorShard proven;
@@ -49,9 +51,32 @@ public final class Coordinator {
     }
 
     public Coordinator(Broker broker, LinkSpec link, int index) {
+        this(broker, link, new TopicPartition(TOPIC, index), null);
+    }
+
+    private Coordinator(
+            Broker broker,
+            LinkSpec link,
+            TopicPartition partition,
+            @Nullable Pipeline<GroupCoordinatorShard, CoordinatorRecord> pipeline) {
         this.broker = broker;
         this.link = link;
-        this.partition = new TopicPartition(TOPIC, index);
+        this.partition = partition;
+        this.pipeline = pipeline;
+    }
+
+    /** The same coordinator for one thread, whose operations answer as soon as they have run. See {@link Pipeline}. */
+    public Coordinator pipelined() {
+        Coordinator same = new Coordinator(broker, link, partition, new Pipeline<>());
+        same.proven = proven;
+        return same;
+    }
+
+    /** Fails unless all that has been answered is replicated. */
+    public void awaitReplicated() {
+        if (pipeline != null) {
+            pipeline.awaitReplicated();
+        }
     }
 
     /** The link as it is now; null once it is deleted. */
@@ -130,13 +155,24 @@ public final class Coordinator {
     }
 
     public <T> CompletableFuture<T> submit(Operation<T> operation) {
-        return CoordinatorInternals.runtime(broker)
-                .scheduleWriteOperation("twinlog", partition, loaded -> apply(loaded, operation));
+        return schedule(
+                operation,
+                write -> CoordinatorInternals.runtime(broker).scheduleWriteOperation("twinlog", partition, write));
     }
 
     <T> CompletableFuture<T> submitInTransaction(long producerId, short producerEpoch, Operation<T> operation) {
-        return CoordinatorInternals.writeInTransaction(
-                broker, log(), producerId, producerEpoch, loaded -> apply(loaded, operation));
+        return schedule(
+                operation,
+                write -> CoordinatorInternals.writeInTransaction(broker, log(), producerId, producerEpoch, write));
+    }
+
+    private <T> CompletableFuture<T> schedule(
+            Operation<T> operation,
+            Function<CoordinatorWriteOperation<GroupCoordinatorShard, T, CoordinatorRecord>, CompletableFuture<T>>
+                    way) {
+        CoordinatorWriteOperation<GroupCoordinatorShard, T, CoordinatorRecord> write =
+                loaded -> apply(loaded, operation);
+        return pipeline == null ? way.apply(write) : pipeline.add(write, way);
     }
 
     /** Writes a marker under the epochs that the log already has for the producer. */

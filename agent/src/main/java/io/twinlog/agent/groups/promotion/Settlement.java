@@ -38,6 +38,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.TimeUnit;
+import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -77,6 +78,22 @@ public final class Settlement {
 
     /** Returns the groups that had read lost records, or that a loss of power sets back or holds. */
     public Set<String> run(Link link) {
+        if (!cuts.lossy()) {
+            // Clients wait for this, and on a slow broker each of its five writes would wait seconds for the followers.
+            Settlement quick = new Settlement(coordinator.pipelined(), reader, cuts, away, ending, shares);
+            try {
+                Set<String> rewound = quick.write(link);
+                quick.coordinator.awaitReplicated();
+                lostNames = quick.lostNames;
+                return rewound;
+            } catch (IllegalStateException | RecordTooLargeException e) {
+                LOG.info("Kafka rejected a group of link {}, so the groups are settled step by step", link.name());
+            }
+        }
+        return write(link);
+    }
+
+    private Set<String> write(Link link) {
         if (reader.readsAll(link) && !showsSuccessor(link) && !reader.hasShrunk()) {
             keepOwn();
             mark(null, coordinator.read(ExpectedMembers::present));
@@ -168,6 +185,7 @@ public final class Settlement {
                 (shard, records) ->
                         Copies.displaceShareGroups(shard, Copies.withoutOwn(shard, groups, guests), records))));
         removed.forEach((name, partitions) -> {
+            coordinator.awaitReplicated();
             LOG.warn("Removed share group {}, since a consumer group of the old writer has its name", name);
             shares.dropState(name, partitions);
         });
@@ -322,12 +340,12 @@ public final class Settlement {
                     Futures.await(install(
                             name, Objects.requireNonNull(groups.get(name)).kept()));
                 }
-            } catch (IllegalStateException | org.apache.kafka.common.errors.RecordTooLargeException e) {
-                LOG.warn("The members of group {} could not be carried over, and will rejoin", name, e);
+            } catch (IllegalStateException | RecordTooLargeException e) {
                 coordinator.run(unlessOpen(Done.DONE, (shard, records) -> {
                     Copies.dismissMembers(shard, name::equals, records);
                     return Done.DONE;
                 }));
+                LOG.warn("The members of group {} could not be carried over, and will rejoin", name, e);
             }
         });
     }
