@@ -9,6 +9,7 @@ import io.twinlog.core.Futures;
 import io.twinlog.core.NoAnswer;
 import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Done;
+import io.twinlog.core.call.Loop;
 import io.twinlog.core.link.Internal;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.NameFilter;
@@ -25,6 +26,7 @@ import net.bytebuddy.asm.Advice;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.server.transaction.AddPartitionsToTxnManager;
 import org.apache.kafka.server.transaction.AddPartitionsToTxnManager.AppendCallback;
 import org.apache.kafka.server.transaction.AddPartitionsToTxnManager.TransactionSupportedOperation;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +38,8 @@ import org.jspecify.annotations.Nullable;
 public final class AddedWrites {
     private static final short FIRST_THAT_ADDS = 12;
     private static final int MAX_REMEMBERED = 20_000;
+
+    final Loop retries;
 
     private final Broker broker;
     private final CoordinatorLogs logs;
@@ -50,6 +54,7 @@ public final class AddedWrites {
     AddedWrites(Broker broker, CoordinatorLogs logs) {
         this.broker = broker;
         this.logs = logs;
+        retries = broker.threads().loop("adding-retries");
     }
 
     void register() {
@@ -140,13 +145,21 @@ public final class AddedWrites {
         @Advice.OnMethodEnter
         @SuppressWarnings("UnusedVariable")
         static void enter(
+                @Advice.This AddPartitionsToTxnManager manager,
                 @Advice.Argument(0) String transactionalId,
+                @Advice.Argument(1) long producerId,
+                @Advice.Argument(2) short producerEpoch,
                 @Advice.Argument(3) Collection<TopicPartition> partitions,
                 @Advice.Argument(value = 4, readOnly = false) AppendCallback append,
                 @Advice.Argument(5) TransactionSupportedOperation operation) {
+            if (append instanceof AddingRetries) {
+                return;
+            }
             if (operation.supportsEpochBump) {
                 append = beforeAppend(transactionalId, partitions, append);
             }
+            append = AddingRetries.around(
+                    manager, transactionalId, producerId, producerEpoch, partitions, append, operation);
         }
     }
 
