@@ -18,7 +18,7 @@ import java.util.regex.Pattern;
  */
 final class ZeroedAnswers {
     private static final Pattern CORRUPT = Pattern.compile(TIME
-            + "ERROR \\[ReplicaFetcher replicaId=(\\d+), leaderId=(\\d+), fetcherId=\\d+\\] Found invalid messages during fetch"
+            + "ERROR \\[ReplicaFetcher replicaId=(\\d+), leaderId=(\\d+), fetcherId=-?\\d+\\] Found invalid messages during fetch"
             + " for partition (\\S+) offset \\d+ \\(kafka\\.server\\.ReplicaFetcherThread\\)"
             + " \\S+CorruptRecordException: Record size 0 is less than");
     private static final Duration LONGEST_PAUSE = Duration.ofSeconds(30);
