@@ -33,6 +33,7 @@ public final class NodeSettings {
     private static final String BYPASS = "bypass.slow.brokers";
     private static final String POINT = "keep.recovery.point";
     private static final String LINK = "link.id";
+    private static final String MOVES = "internal.moves";
     private static final String NO_LINK = "none";
     private static final Duration DEFAULT_KEPT = Duration.ofDays(7);
     private static final int DEFAULT_INTERVAL_MS = 20;
@@ -93,6 +94,7 @@ public final class NodeSettings {
                                         BYPASS,
                                         POINT,
                                         LINK,
+                                        MOVES,
                                         PushSettings.STANDBY,
                                         PushSettings.WRITER,
                                         PushSettings.WINDOW,
@@ -150,6 +152,15 @@ public final class NodeSettings {
         } catch (Refusal unreadable) {
             return false;
         }
+    }
+
+    /**
+     * Whether this cluster takes {@code link split}, {@code move} and {@code merge}, which move one application with no gap in
+     * its protection. It is off until they have passed their fault runs. Turn it on for trials, on each broker of the writer.
+     * See journal/moving-names.md.
+     */
+    public boolean movesNames() {
+        return Boolean.parseBoolean(under("").get(MOVES));
     }
 
     /** For how long the standby keeps the sockets of a client that sends nothing. Zero, also in doubt, if it keeps none. */

@@ -3,6 +3,7 @@ package io.twinlog.agent.controller;
 import io.twinlog.core.Futures;
 import io.twinlog.core.link.Internal;
 import io.twinlog.core.link.Link;
+import io.twinlog.core.link.Links;
 import io.twinlog.core.link.Phase;
 import io.twinlog.core.sync.Names;
 import io.twinlog.core.sync.TopicSettings;
@@ -169,6 +170,12 @@ public final class TopicGuard {
         String what = "Cannot " + verb + " " + topic;
         if (log.isMigrating(topic)) {
             return refuse(what + " here: a migration is copying it; do it on the source, or after the cut-over.");
+        }
+        if (Links.transfer(log.links())
+                .filter(moving -> moving.movesTopic(topic))
+                .isPresent()) {
+            toBeRepeated = new ApiError(Errors.NOT_CONTROLLER, what + " while it moves to another link; try again.");
+            return Optional.of(toBeRepeated);
         }
         return owner(topic)
                 .filter(link -> !leases.holds(link))

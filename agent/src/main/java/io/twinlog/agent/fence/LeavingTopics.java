@@ -45,6 +45,11 @@ public final class LeavingTopics {
         this.awaitsChange = awaitsChange;
     }
 
+    /** Returns once every write that was let in has ended. */
+    public void awaitWrites() {
+        awaitWrites.run();
+    }
+
     /** Blocks. */
     public void hold(UUID deletion, Set<UUID> topics, Stage stage) {
         if (stage == Stage.OPEN) {

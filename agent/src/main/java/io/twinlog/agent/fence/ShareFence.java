@@ -4,6 +4,7 @@ import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.TransactionOwners;
 import io.twinlog.agent.broker.Withdrawals;
 import io.twinlog.core.link.Link;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -111,6 +112,8 @@ final class ShareFence {
     /** A share group that reads the standby's copy is the standby's own. */
     private boolean isClosed(@Nullable String group) {
         Link link = group == null ? null : broker.view().linkOfGroup(group);
-        return link != null && link.phase().writerSide() && !fence.takesWrites(link);
+        return link != null
+                && link.phase().writerSide()
+                && (!fence.takesWrites(link) || broker.view().closesGroup(Objects.requireNonNull(group)));
     }
 }

@@ -28,6 +28,7 @@ import org.apache.kafka.common.requests.FindCoordinatorRequest.CoordinatorType;
 import org.apache.kafka.common.requests.MetadataRequest;
 import org.apache.kafka.common.requests.MetadataResponse;
 import org.apache.kafka.network.Request;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tells the clients of a listener of several links where each name is served. Kafka answers for this cluster, and the names
@@ -137,14 +138,25 @@ final class SharedDirections {
                     directions.topics(request, request.body(MetadataRequest.class), peer).stream()
                             .filter(isIts)
                             .filter(topic -> route.leadsToPeer() || isOfWriter(topic, link))
+                            .filter(topic -> !hasMovedUnseen(topic.name(), link, peer))
                             .toList();
             Set<String> known = theirs.stream().map(MetadataResponseTopic::name).collect(Collectors.toSet());
             answer.topics()
-                    .removeIf(topic -> isIts.test(topic) && (route.leadsToPeer() || known.contains(topic.name())));
+                    .removeIf(topic -> isIts.test(topic)
+                            && (known.contains(topic.name())
+                                    || (route.leadsToPeer() && !hasMovedUnseen(topic.name(), link, peer))));
             answer.topics().addAll(theirs);
         }
         List<MetadataResponseTopic> its = answer.topics().stream().filter(isIts).toList();
         return Directions.deferRefusals(link, its) || (!its.isEmpty() && isOutOfTouch(link, routes));
+    }
+
+    /** The standby gives a topic to its next link before the writer does. A group that heard it was unknown would rebalance. */
+    private boolean hasMovedUnseen(@Nullable String topic, Link link, PeerLayout peer) {
+        return link.state().moves() > 0
+                && topic != null
+                && peer.topic(topic) == null
+                && broker.view().image().topics().getTopic(topic) != null;
     }
 
     private static boolean isOutOfTouch(Link link, Routes routes) {

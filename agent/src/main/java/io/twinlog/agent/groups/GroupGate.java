@@ -266,7 +266,7 @@ final class GroupGate {
         if (request.entries().stream().noneMatch(entry -> shard.carries(entry.slot()))) {
             return;
         }
-        requireWriter(shard, admission);
+        requireWriter(shard, request.group(), admission);
         HeldPipelines.judge(shard, request, admission, returns);
         OwnPositions.release(shard, request, admission);
         List<CoordinatorRecord> claims = new ArrayList<>();
@@ -280,7 +280,7 @@ final class GroupGate {
     void deletion(GroupCoordinatorShard coordinator, String group, Admission admission) {
         Shard shard = served(coordinator, group, Stream.empty());
         if (shard != null && shard.link().phase().writerSide()) {
-            requireWriter(shard, admission);
+            requireWriter(shard, group, admission);
         } else if (shard != null && shard.isCopy(group)) {
             throw mirrored(shard, group);
         }
@@ -342,9 +342,9 @@ final class GroupGate {
         }
     }
 
-    private void requireWriter(Shard shard, Admission admission) {
+    private void requireWriter(Shard shard, String group, Admission admission) {
         Link admitted = shard.link();
-        if (admitted.phase() == Phase.FENCED) {
+        if (admitted.phase() == Phase.FENCED || shard.isMoving(group)) {
             throw flipping(shard);
         }
         if (!writes(admitted)) {

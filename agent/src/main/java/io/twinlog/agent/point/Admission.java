@@ -73,6 +73,7 @@ final class Admission {
     private final Broker broker;
     private final Coordinator coordinator;
     private final CoordinatorLogs logs;
+    private final MovingTransactions moving;
 
     /** The last offsets of each open transaction that has committed some. */
     private final Map<String, Offsets> offsets = new ConcurrentHashMap<>();
@@ -83,6 +84,8 @@ final class Admission {
         this.broker = broker;
         this.coordinator = coordinator;
         this.logs = logs;
+        moving = new MovingTransactions(broker, coordinator, this::offsetsOf);
+        broker.provide(MovingTransactions.class, moving);
         broker.calls().serveAsync(AdmitOffsets.class, Access.NODE, (call, caller) -> admit(call, MAX_PAUSES));
         broker.threads()
                 .repeat(
@@ -172,6 +175,12 @@ final class Admission {
         Set<OffsetSource> sources = offsetsOf(present);
         if (adds && !isWhole(view, present.transactionalId(), next.topicPartitions(), sources)) {
             return Errors.POLICY_VIOLATION;
+        }
+        if (adds && moving.keepsOut(view, present, next.topicPartitions(), sources)) {
+            return Errors.CONCURRENT_TRANSACTIONS;
+        }
+        if (!adds) {
+            moving.note(present.transactionalId(), next.topicPartitions(), sources);
         }
         // They were admitted by another coordinator. Their retry asks this one.
         boolean unadmitted = sources.isEmpty()
@@ -288,6 +297,9 @@ final class Admission {
         Link owner = OffsetSource.link(view, sources);
         if (!mayPass(partitions.isEmpty() ? null : ownerOf(view, transaction), owner)) {
             throw new NoAnswer("the transaction's link is changing clusters");
+        }
+        if (moving.keepsOut(view, transaction, partitions, sources)) {
+            throw new NoAnswer("the transaction's names are changing links");
         }
         offsets.put(call.transactionalId(), new Offsets(transaction, sources));
         if (!TransactionOwners.areStored(view) || partitions.stream().noneMatch(Coordinator::isOffsets)) {

@@ -24,6 +24,7 @@ import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Positions;
 import io.twinlog.core.link.Shadow;
 import io.twinlog.core.mirror.StaleShadows;
+import io.twinlog.core.move.MoveCalls;
 import io.twinlog.core.point.Bases;
 import io.twinlog.core.point.Layout;
 import io.twinlog.core.point.OnePoint;
@@ -108,6 +109,15 @@ final class StandbyPoints {
                         Access.NODE,
                         (call, caller) -> step(
                                 call.link(), each -> OnePoint.take(each, each.last.generation(), ONE_POINT_LIMIT)));
+        broker.calls()
+                .serveOnDriver(
+                        MoveCalls.HurryPoint.class,
+                        Access.NODE,
+                        (call, caller) -> onLoop(broker.view().chosen(call.link()), each -> {
+                                    each.points.markLogsSoon();
+                                    return Done.DONE;
+                                })
+                                .orElse(Done.DONE));
         broker.health().register(this::report);
         loop.schedule(LOG_INTERVAL, this::logStages);
     }

@@ -5,6 +5,7 @@ import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.broker.TransactionOwners;
 import io.twinlog.agent.fence.Listeners;
 import io.twinlog.agent.fence.TransactionRequest;
+import io.twinlog.core.link.ClosedListeners;
 import io.twinlog.core.link.Internal;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.producers.Marking;
@@ -13,6 +14,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.message.AddOffsetsToTxnRequestData;
@@ -121,10 +123,26 @@ public final class Owners implements TransactionOwners {
     @Override
     public Optional<Boolean> belongs(String transactionalId, Link link) {
         return entry(transactionalId)
-                .map(kafkas -> kafkas.inLock(
-                        () -> isUnfinished(kafkas.state()) ? kafkas.txnLastUpdateTimestamp() : latest(kafkas)))
+                .map(kafkas -> kafkas.inLock(() -> isUnfinished(kafkas.state())
+                        ? kafkas.txnLastUpdateTimestamp()
+                        : afterMoves(transactionalId, link, latest(kafkas))))
                 .filter(Owners::isMark)
                 .map(mark -> mark(of(broker.view(), List.of(), mark)) == mark(link));
+    }
+
+    /** An ID is at rest when it moves, and keeps its former link's mark until its next transaction. That link may be gone. */
+    private long afterMoves(String transactionalId, Link link, long mark) {
+        if (link.state().moves() == 0 || !isMark(mark) || mark == OUTSIDE) {
+            return mark;
+        }
+        LinkView view = broker.view();
+        Link former = of(view, List.of(), mark);
+        return ClosedListeners.following(link.spec()).stream()
+                .flatMap(listener -> Stream.ofNullable(view.followedBy(listener)))
+                .filter(followed -> former == null || followed.includes(former))
+                .map(followed -> mark(followed.ofId(transactionalId)))
+                .findFirst()
+                .orElse(mark);
     }
 
     /** Whether the last transaction that held anything was no link's. */

@@ -94,6 +94,7 @@ public interface LeaseCalls {
      * @param stamp the cluster's own in that generation; null before release 0.3.1
      * @param unbrokenSince as in {@link LinkState#unbrokenSince}; null before release 0.5.0, as is the pin
      * @param after the last answer that this driver has had from a witness
+     * @param moves see {@link LinkState#moves}
      */
     record TellWitness(
             Seat seat,
@@ -106,27 +107,30 @@ public interface LeaseCalls {
             @Nullable Long stamp,
             @Nullable Ticket unbrokenSince,
             @Nullable WitnessPin pin,
-            @Nullable Serial after)
+            @Nullable Serial after,
+            int moves)
             implements Call<Standing> {
         public TellWitness {
             Objects.requireNonNull(clusterId);
         }
 
         public TellWitness(Seat seat, String clusterId, Ticket floor, boolean alone, @Nullable UUID boot) {
-            this(seat, clusterId, floor, alone, boot, false, null, null, null, null, null);
+            this(seat, clusterId, floor, alone, boot, false, null, null, null, null, null, 0);
         }
 
         public TellWitness sealing(Seal wanted) {
             return new TellWitness(
-                    seat, clusterId, floor, alone, boot, mirrors, wanted, stamp, unbrokenSince, pin, after);
+                    seat, clusterId, floor, alone, boot, mirrors, wanted, stamp, unbrokenSince, pin, after, moves);
         }
 
         public TellWitness stamped(long own) {
-            return new TellWitness(seat, clusterId, floor, alone, boot, mirrors, seal, own, unbrokenSince, pin, after);
+            return new TellWitness(
+                    seat, clusterId, floor, alone, boot, mirrors, seal, own, unbrokenSince, pin, after, moves);
         }
 
         public TellWitness after(@Nullable Serial last) {
-            return new TellWitness(seat, clusterId, floor, alone, boot, mirrors, seal, stamp, unbrokenSince, pin, last);
+            return new TellWitness(
+                    seat, clusterId, floor, alone, boot, mirrors, seal, stamp, unbrokenSince, pin, last, moves);
         }
 
         public static TellWitness of(Link link, String clusterId, @Nullable UUID boot) {
@@ -143,7 +147,8 @@ public interface LeaseCalls {
                     null,
                     state.unbrokenSince(),
                     state.pin(),
-                    null);
+                    null,
+                    state.moves());
         }
     }
 
@@ -183,6 +188,7 @@ public interface LeaseCalls {
      * @param peersPin the latest that the caller's peer has told in the caller's generation
      * @param standbyStamp the least that a standby of the floor's generation has, unless it was restored; null until its writer
      *     has introduced itself, and before release 0.5.0
+     * @param moves the most that either cluster has told in the caller's generation
      */
     record Standing(
             UUID boot,
@@ -197,5 +203,6 @@ public interface LeaseCalls {
             long ageMs,
             @Nullable WitnessPin peersPin,
             @Nullable Long standbyStamp,
-            @Nullable Serial serial) {}
+            @Nullable Serial serial,
+            int moves) {}
 }

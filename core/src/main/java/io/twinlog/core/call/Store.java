@@ -83,6 +83,15 @@ public interface Store {
     /** @param current the link as it now is, whether or not the change was applied */
     record Committed(boolean applied, @Nullable Link current) {}
 
+    /**
+     * Changes several links in one step, if each still has its expected version. None is made or deleted. A topic that goes
+     * from one to another takes its notes along.
+     */
+    record CommitLinks(List<CommitLink> commits) implements Call<CommittedLinks> {}
+
+    /** @param current all links as they now are */
+    record CommittedLinks(boolean applied, List<Link> current) {}
+
     /** Removes notes for absent replicas that have outlived their link. */
     record ForgetNotes(Set<String> names) implements Call<Done> {}
 

@@ -8,6 +8,7 @@ import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkState;
 import io.twinlog.core.link.Phase;
 import io.twinlog.core.link.Serving;
+import io.twinlog.core.link.Transfer;
 import io.twinlog.core.report.Problem;
 import java.util.ArrayList;
 import java.util.List;
@@ -49,6 +50,7 @@ final class Diagnosis {
             diagnosis.checkFailover(FailoverOrder.unordered(site, pilot, link));
         }
         diagnosis.checkLimits();
+        diagnosis.checkTransfer();
         diagnosis.checkAutoFailover(pilot.withheld());
         Optional<String> doubt =
                 link.spec().synchronous() ? Lossless.lastDoubt(site, link, contacts) : Optional.empty();
@@ -273,6 +275,22 @@ final class Diagnosis {
                     "A writer that is cut off goes on for a lease, so no failover is known to lose less than "
                             + policy.leaseMs() + " ms, and none starts by itself.",
                     "Raise --max-loss or lower --lease with 'twinlog link alter'."));
+        }
+    }
+
+    private void checkTransfer() {
+        Transfer transfer = link.state().transfer();
+        if (transfer != null) {
+            boolean waits = transfer.stage() == Transfer.Stage.ASKED && !contacts.peerLine.answers();
+            problems.add(new Problem(
+                    "names-moving",
+                    waits,
+                    "Names are moving from link " + transfer.from().name() + " to link "
+                            + transfer.to().name()
+                            + (waits ? ". They are closed until the standby says whether they have." : "."),
+                    waits
+                            ? "Bring it back. If it is dead, run 'twinlog link move --vouch-peer-dead' here."
+                            : "Wait for that to end."));
         }
     }
 

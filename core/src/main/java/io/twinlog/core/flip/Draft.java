@@ -1,14 +1,17 @@
 package io.twinlog.core.flip;
 
+import io.twinlog.core.NoAnswer;
 import io.twinlog.core.link.Agreement;
 import io.twinlog.core.link.Arming;
 import io.twinlog.core.link.Change;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkSpec;
 import io.twinlog.core.link.LinkState;
+import io.twinlog.core.link.Members;
 import io.twinlog.core.link.Order;
 import io.twinlog.core.link.Phase;
 import io.twinlog.core.link.Protection;
+import io.twinlog.core.link.Transfer;
 import io.twinlog.core.link.WitnessPin;
 import io.twinlog.core.report.FlipReport;
 import java.util.List;
@@ -34,6 +37,8 @@ final class Draft {
     private boolean disarmed;
     private @Nullable Order awaited;
     private boolean toldNotToWait;
+    private int moves;
+    private @Nullable Transfer transfer;
 
     Draft(Link from, Phase... allowed) {
         if (!List.of(allowed).contains(from.phase())) {
@@ -52,6 +57,8 @@ final class Draft {
         protection = from.state().protection();
         pin = from.state().pin();
         disarmed = from.state().disarmed();
+        moves = from.state().moves();
+        transfer = from.state().transfer();
         whole = phase == Phase.FOLLOWING || from.state().whole();
     }
 
@@ -158,7 +165,22 @@ final class Draft {
         return this;
     }
 
+    Draft transfer(@Nullable Transfer next) {
+        transfer = next;
+        return this;
+    }
+
+    Draft members(Members next, int nextMoves) {
+        spec = next.in(spec);
+        moves = nextMoves;
+        return this;
+    }
+
+    /** Names that have moved are taken by all their links at once; see {@link MissedMoves}. */
     Draft copySettings(Link writer) {
+        if (writer.state().moves() != moves) {
+            throw new NoAnswer("this cluster has yet to take in names that have moved between links");
+        }
         Agreement theirs = writer.state().agreement();
         return settings(
                 Specs.seenFrom(writer.spec(), spec.peerClusterId(), spec.peerBootstrap(), theirs.peerWitness()),
@@ -176,6 +198,12 @@ final class Draft {
 
     /** Refuses whatever would, as a side effect, end the protection of a link that never degrades. */
     Transitions.Move because(String reason) {
+        if (transfer != null
+                && (phase == Phase.FENCED
+                        || change != null
+                        || agreement.revision() != from.state().agreement().revision())) {
+            throw transfer.inTheWay();
+        }
         if (!mayBeProtected()) {
             degrade();
         }
@@ -201,7 +229,9 @@ final class Draft {
                 protection,
                 awaited,
                 pin,
-                disarmed && phase == Phase.WRITING);
+                disarmed && phase == Phase.WRITING,
+                moves,
+                transfer);
         Transitions.Move move = new Transitions.Move(from, new Link(spec, state), reason, null);
         if (move.endsProtection() && spec.failover().waitsForEver() && !toldNotToWait) {
             throw Words.neverDegrades(from, "but this change would until the standby has caught up");

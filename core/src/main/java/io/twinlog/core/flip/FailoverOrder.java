@@ -313,6 +313,12 @@ final class FailoverOrder {
                 : !state.ticket().atLeast(witness.aloneAt())) {
             return Optional.of("its writer has since continued alone, or been disarmed");
         }
+        if (witness.moves() > state.moves()) {
+            if (!site.sees(link.spec().id(), state::equals)) {
+                throw new Site.Overtaken(link.name());
+            }
+            return Optional.of("this cluster has missed a move of names, so another link may write some of them");
+        }
         boolean witnessVouches = witness.heard().contains(link.spec().peerClusterId())
                 && (contacts.isConfirmed(link) || witness.floor().generation() == link.generation());
         if (!witnessVouches && !hasNoRival() && link.phase() != Phase.PROMOTING) {

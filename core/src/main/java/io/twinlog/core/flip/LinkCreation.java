@@ -21,6 +21,7 @@ import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Serves link create. Everything that can be refused is checked before anything is stored. */
 final class LinkCreation {
@@ -123,6 +124,31 @@ final class LinkCreation {
                                     new Operator.LinkInfo(link, fit.writer().topics()))
                             : store(link, fit, call.producersRestarted(), orderedBy);
                 });
+    }
+
+    /** The second link of a transfer. @param fit null if it is stored already */
+    record Sibling(Link link, @Nullable Fit fit) {}
+
+    /** Checks a link without names that has its parent's generation and settings. */
+    CompletableFuture<Sibling> planSibling(Link parent, String name, Contacts contacts, String orderedBy) {
+        LinkSpec own = Specs.sibling(parent.spec(), name, site.randomIds.get());
+        LinkSpec theirs = Objects.requireNonNull(contacts.peer()).spec();
+        return fit(
+                        site,
+                        peers,
+                        own,
+                        Specs.seenFrom(own, theirs.peerClusterId(), theirs.peerBootstrap(), theirs.witness()))
+                .thenApply(fit -> {
+                    Change offer = new Change(Change.Kind.CREATE, fit.standbySpec(), theirs.witness(), orderedBy);
+                    return new Sibling(Transitions.createWriter(own, parent.generation(), offer), fit);
+                });
+    }
+
+    CompletableFuture<Done> store(Sibling sibling) {
+        Link link = sibling.link();
+        String orderedBy = Objects.requireNonNull(link.state().change()).orderedBy();
+        return store(link, Objects.requireNonNull(sibling.fit()), false, orderedBy)
+                .thenApply(made -> Done.DONE);
     }
 
     /** Checks that the clusters reach each other and the witness, and that each can take its side. */

@@ -188,7 +188,7 @@ final class Pilot {
         }
         (contacts.isReplaced(link)
                         ? Reactions.retire(link)
-                        : Reactions.react(link, contacts.peer(), contacts.witness.floor()))
+                        : Reactions.react(link, MissedMoves.toReactTo(link, contacts.peer()), contacts.witness.floor()))
                 .or(() -> Reactions.recallReplacement(link, contacts.peer()))
                 .or(() -> Reactions.copyPin(link, contacts.witness.relayedPin(link)))
                 .ifPresent(move -> {

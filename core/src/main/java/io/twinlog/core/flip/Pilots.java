@@ -11,6 +11,8 @@ import java.util.UUID;
 /** The pilot of each link, for as long as this broker is the driver. */
 final class Pilots {
     final PauseWatch pauses;
+    final TransferEndings endings;
+    private final MissedMoves missedMoves;
 
     private final Site site;
     private final Driver.Archive archive;
@@ -22,6 +24,8 @@ final class Pilots {
         this.archive = archive;
         deputy = new Deputy(site);
         pauses = new PauseWatch(site);
+        endings = new TransferEndings(site, this::contacts);
+        missedMoves = new MissedMoves(site, this::contacts);
     }
 
     Pilot of(Link link) {
@@ -46,6 +50,10 @@ final class Pilots {
             }
         }
         links.forEach(link -> of(link).drive(link, heartbeat));
+        if (heartbeat && site.cluster.isDriver()) {
+            endings.tend();
+            missedMoves.tend();
+        }
         site.signal();
     }
 

@@ -43,29 +43,29 @@ final class Release {
                 .thenCompose(cut -> change.kind() == Change.Kind.DELETE
                         ? job.retry(() -> Logbook.remove(
                                 job.site, link, archive, "The link was deleted by " + change.orderedBy() + "."))
-                        : job.commit(Transitions.released(link, change), this::uncompared)
+                        : job.commit(Transitions.released(link, change), () -> uncompared(job.site, link))
                                 .thenApply(stored -> Done.DONE));
     }
 
-    private Map<String, String> uncompared() {
-        Map<String, String> changes = new HashMap<>(withoutOldMarks());
+    /** The notes of a standby that gains topics which it has yet to compare. */
+    static Map<String, String> uncompared(Site site, Link link) {
+        Map<String, String> changes = new HashMap<>(withoutOldMarks(site, link));
         List.of(Uncompared.KEY, Uncompared.UNJOINED)
                 .forEach(key -> changes.put(
-                        key, added(job.site, link, key, List.of(link.spec().topics()))));
+                        key, added(site, link, key, List.of(link.spec().topics()))));
         return changes;
     }
 
     /** With a mark from its earlier time in the link, a topic that comes back would seem to have caught up. */
-    private Map<String, String> withoutOldMarks() {
+    private static Map<String, String> withoutOldMarks(Site site, Link link) {
         StoredPoint point = new StoredPoint();
         point.update(
-                job.site.cluster.attachmentNames(link.name()),
-                key -> job.site
-                        .cluster
+                site.cluster.attachmentNames(link.name()),
+                key -> site.cluster
                         .attachment(link.name(), key, StoredPoint.Piece.class)
                         .orElseThrow());
         return point.retain(
-                Rounds.partitions(job.site, link, topic -> !link.releases(topic)),
+                Rounds.partitions(site, link, topic -> !link.releases(topic)),
                 "released-" + link.state().version());
     }
 

@@ -7,6 +7,7 @@ import io.twinlog.core.call.Operator;
 import io.twinlog.core.call.SetFailoverPolicy;
 import io.twinlog.core.link.FailoverPolicy;
 import io.twinlog.core.link.LinkSpec;
+import io.twinlog.core.link.Members;
 import io.twinlog.core.link.NameFilter;
 import java.util.List;
 import java.util.UUID;
@@ -61,13 +62,8 @@ final class Specs {
 
     /** The writer's settings, before the standby has said who it is. */
     static LinkSpec created(Operator.CreateLink create, UUID id) {
-        if (!create.name().matches(NAME)) {
-            throw new Refusal(
-                    "'" + create.name()
-                            + "' cannot name a link; use up to 64 letters, digits, '-' and '_', starting with a letter or digit.");
-        }
         return new LinkSpec(
-                        create.name(),
+                        checked(create.name()),
                         id,
                         "",
                         create.standbyBootstrap(),
@@ -80,6 +76,32 @@ final class Specs {
                         false)
                 .withIds(create.transactionalIds())
                 .with(SetFailoverPolicy.checked(requireNonNullElse(create.policy(), FailoverPolicy.DEFAULT)));
+    }
+
+    /** Another link with the same settings, and no names. */
+    static LinkSpec sibling(LinkSpec of, String name, UUID id) {
+        return Members.NONE.in(new LinkSpec(
+                        checked(name),
+                        id,
+                        of.peerClusterId(),
+                        of.peerBootstrap(),
+                        of.witness(),
+                        of.topics(),
+                        of.groups(),
+                        of.principals(),
+                        of.followingListeners(),
+                        of.throttleBytesPerSecond(),
+                        false)
+                .with(of.failover()));
+    }
+
+    private static String checked(String name) {
+        if (!name.matches(NAME)) {
+            throw new Refusal(
+                    "'" + name
+                            + "' cannot name a link; use up to 64 letters, digits, '-' and '_', starting with a letter or digit.");
+        }
+        return name;
     }
 
     static LinkSpec altered(LinkSpec spec, Operator.AlterLink alter) {

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
@@ -74,6 +75,9 @@ public final class WitnessLedger {
 
         final Map<String, LinkedTopics> topics = new HashMap<>();
         final ExpectedStamp expected = new ExpectedStamp();
+        /** Of the last two generations, since the seal of a link that was merged away names the next. */
+        final TreeMap<Integer, Integer> movesByGeneration = new TreeMap<>();
+
         Ticket floor = Ticket.LOWEST;
         Ticket aloneAt = Ticket.LOWEST;
         long answers;
@@ -134,6 +138,12 @@ public final class WitnessLedger {
         /** A standby that was replaced still names its old seat, where it could speak for a backup of the writer. */
         boolean isBarred(long now) {
             return successor != null && now - successor.toldNanos < IN_USE_NANOS;
+        }
+
+        int moves(TellWitness told) {
+            int moves = movesByGeneration.merge(told.floor().generation(), told.moves(), Math::max);
+            movesByGeneration.headMap(movesByGeneration.lastKey() - 1).clear();
+            return moves;
         }
 
         Serial nextAnswer() {
@@ -265,7 +275,8 @@ public final class WitnessLedger {
                 seat.ageMs(now),
                 seat.peersPin(told),
                 seat.expected.in(seat.floor.generation()),
-                seat.nextAnswer());
+                seat.nextAnswer(),
+                seat.moves(told));
     }
 
     private Entry open(Seat name, long now) {

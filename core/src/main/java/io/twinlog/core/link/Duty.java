@@ -10,7 +10,7 @@ public sealed interface Duty {
     /** Takes writes at leaders whose epochs are in the band, under a lease. */
     record Writing(Link link, int band) implements Duty {}
 
-    /** Has stopped writing, for a switchover or for good. Its epochs are still those that clients know. */
+    /** Has stopped writing, for a switchover, for a move to another link, or for good. Its epochs are still those that clients know. */
     record Stopped() implements Duty {}
 
     /** Mirrors a writer whose epochs are in that band or later. Its own are above the writer's. */

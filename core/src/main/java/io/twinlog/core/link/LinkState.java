@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  * @param claim the settings that a standby has agreed to, until it hears how the writer's change ended
  * @param awaited the failover of a synchronous link that the hold decides, with its verdict
  * @param disarmed whether an operator has told this writer not to arm its standby
+ * @param moves rises whenever a transfer of names ends that the standby was asked about, and outlasts generations
+ * @param transfer on the cluster that began it, until it has ended
  */
 public record LinkState(
         long version,
@@ -36,7 +38,9 @@ public record LinkState(
         Protection protection,
         @Nullable Order awaited,
         WitnessPin pin,
-        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean disarmed) {
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean disarmed,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) int moves,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Transfer transfer) {
     public LinkState {
         protection = Objects.requireNonNullElse(protection, Protection.NONE);
         pin = Objects.requireNonNullElse(pin, WitnessPin.NONE);
@@ -66,12 +70,36 @@ public record LinkState(
                 Protection.NONE,
                 null,
                 WitnessPin.NONE,
-                false);
+                false,
+                0,
+                null);
     }
 
     /** A link at rest. */
     public LinkState(long version, Phase phase, int generation) {
         this(version, phase, generation, 0, Arming.ARMED, new Agreement(0, 0, ""), null, null);
+    }
+
+    /** For a new standby, which has missed no move. */
+    public LinkState withMoves(int count) {
+        return new LinkState(
+                version,
+                phase,
+                generation,
+                term,
+                arming,
+                agreement,
+                order,
+                change,
+                whole,
+                hold,
+                claim,
+                protection,
+                awaited,
+                pin,
+                disarmed,
+                count,
+                transfer);
     }
 
     /** The band of this cluster's leader epochs. A standby waits in the band that it would write next. */

@@ -4,7 +4,9 @@ import io.twinlog.core.ErrorCode;
 import io.twinlog.core.Refusal;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Picks one of a cluster's links. */
@@ -47,6 +49,13 @@ public final class Links {
                         && !Collections.disjoint(
                                 ClosedListeners.following(other.spec()), ClosedListeners.following(link.spec())))
                 .toList();
+    }
+
+    /** A cluster begins one at a time. */
+    public static Optional<Transfer> transfer(List<Link> links) {
+        return links.stream()
+                .flatMap(link -> Stream.ofNullable(link.state().transfer()))
+                .findFirst();
     }
 
     /** The named link, or else the only one. */

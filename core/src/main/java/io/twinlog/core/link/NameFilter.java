@@ -35,6 +35,12 @@ public record NameFilter(List<String> include, List<String> exclude) {
                 && alternatives(exclude).containsAll(alternatives(other.exclude));
     }
 
+    /** A name made from each pattern, which shows how literals, prefixes and suffixes overlap. */
+    public Stream<String> samples() {
+        return alternatives(Stream.concat(include.stream(), exclude.stream()).toList()).stream()
+                .map(pattern -> pattern.replace(".*", "x").replace(".+", "x").replace("\\", ""));
+    }
+
     /** Only a pattern without groups, classes or quoting is split, since a bar there may mean something else. */
     private static Set<String> alternatives(List<String> patterns) {
         return patterns.stream()

@@ -53,6 +53,7 @@ final class PointFinder {
     private final Set<PartitionId> unswept = new HashSet<>();
 
     private Set<PartitionId> hurried = Set.of();
+    private long logsHurriedUntilNanos;
     private Set<PartitionId> barred = Set.of();
     private Set<PartitionId> lastInputs = Set.of();
     private Map<Place, Long> leftOutSince = Map.of();
@@ -68,6 +69,7 @@ final class PointFinder {
         this.standby = standby;
         this.inputEpochs = new InputEpochs(standby.loop()::nanos);
         this.slicedAtNanos = standby.loop().nanos();
+        this.logsHurriedUntilNanos = slicedAtNanos;
     }
 
     Clearances clearances() {
@@ -80,6 +82,14 @@ final class PointFinder {
 
     void hurry(Set<PartitionId> partitions) {
         hurried = partitions.stream().limit(MOST_HURRIED).collect(Collectors.toSet());
+    }
+
+    void hurryLogs(Duration time) {
+        logsHurriedUntilNanos = standby.loop().nanos() + time.toNanos();
+    }
+
+    private boolean hurriesLogs() {
+        return logsHurriedUntilNanos - standby.loop().nanos() > 0;
     }
 
     /** Where commits or log starts wait for a round. */
@@ -218,6 +228,7 @@ final class PointFinder {
                 wanted.addAll(wanted.isEmpty() ? Set.of() : lastInputs);
                 wanted.addAll(swept);
                 wanted.addAll(hurried);
+                wanted.addAll(hurriesLogs() ? layout.logs(Shadow.OFFSETS) : List.of());
                 return read(wanted);
             }
         }
@@ -334,6 +345,7 @@ final class PointFinder {
             Set<PartitionId> now = new HashSet<>(unreadable);
             now.removeIf(partition -> !selection.awaited().contains(partition)
                     && !hurried.contains(partition)
+                    && !(hurriesLogs() && Layout.isLog(partition))
                     && !Layout.isLog(partition, Shadow.TRANSACTIONS));
             now.addAll(selection.doubtful());
             // A marker that was here before a time by which every commit is kept can be of none.

@@ -140,6 +140,11 @@ public final class PointFollower {
         finder.hurry(partitions);
     }
 
+    /** For a while, has each pass mark the offsets' logs too, which plain commits do not move otherwise. */
+    public void markLogsSoon() {
+        finder.hurryLogs(ADOPTION_LIMIT);
+    }
+
     /** The time before which the stored point keeps every acknowledged commit; null if that is not known. */
     public @Nullable Long keptUntilNanos() {
         PointKeeper.Freshness known = freshness();

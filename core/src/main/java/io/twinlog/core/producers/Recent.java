@@ -30,4 +30,8 @@ public final class Recent<K, V> {
     public synchronized @Nullable V remove(K key) {
         return entries.remove(key);
     }
+
+    public synchronized Map<K, V> copy() {
+        return Map.copyOf(entries);
+    }
 }

@@ -109,7 +109,7 @@ public final class LinkRules {
         }
     }
 
-    private static boolean overlap(LinkSpec one, LinkSpec other, Collection<String> topics) {
+    public static boolean overlap(LinkSpec one, LinkSpec other, Collection<String> topics) {
         return overlap(one.topics(), other.topics())
                 || overlap(one.groups(), other.groups())
                 || topics.stream().anyMatch(topic -> one.coversTopic(topic) && other.coversTopic(topic));

@@ -357,7 +357,9 @@ class RacingChangesTest {
                             was.protection(),
                             null,
                             was.pin(),
-                            false));
+                            false,
+                            0,
+                            null));
             links.put(side, stored);
             if (was.inOffice()) {
                 news.add(stored);

@@ -72,7 +72,8 @@ class WitnessLedgerTest {
 
         assertThat(ledger.ask(successor).granted()).isFalse();
         assertThat(grantsToEast(SEAT, CURRENT)).isFalse();
-        ledger.tell(new TellWitness(SEAT, "east", new Ticket(4, 0), false, null, true, null, null, null, null, null));
+        ledger.tell(
+                new TellWitness(SEAT, "east", new Ticket(4, 0), false, null, true, null, null, null, null, null, 0));
         assertThat(ledger.ask(successor).granted()).isTrue();
     }
 
@@ -121,7 +122,8 @@ class WitnessLedgerTest {
     @Test
     void aGrantNamesTheStandbysLastStampOfItsGeneration() {
         introduce(SEAT, "west");
-        TellWitness standby = new TellWitness(SEAT, "west", CURRENT, false, null, true, null, null, null, null, null);
+        TellWitness standby =
+                new TellWitness(SEAT, "west", CURRENT, false, null, true, null, null, null, null, null, 0);
 
         ledger.tell(standby.stamped(9));
         ledger.tell(standby.stamped(7));
@@ -137,7 +139,7 @@ class WitnessLedgerTest {
     private Standing introduce(Seat seat, String cluster) {
         UUID boot = ledger.tell(new TellWitness(seat, cluster, CURRENT, false, null))
                 .boot();
-        return ledger.tell(new TellWitness(seat, cluster, CURRENT, false, boot, true, null, null, null, null, null));
+        return ledger.tell(new TellWitness(seat, cluster, CURRENT, false, boot, true, null, null, null, null, null, 0));
     }
 
     private boolean grantsToEast(Seat seat, Ticket ticket) {

@@ -390,6 +390,8 @@ final class SimCluster {
                         state.protection(),
                         null,
                         pinned.state().pin(),
-                        state.disarmed()));
+                        state.disarmed(),
+                        0,
+                        null));
     }
 }

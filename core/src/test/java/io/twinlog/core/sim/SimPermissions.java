@@ -76,7 +76,8 @@ final class SimPermissions {
                         known.ageMs(),
                         known.peersPin(),
                         told.stamp(),
-                        known.serial());
+                        known.serial(),
+                        known.moves());
     }
 
     void restored(SimCluster cluster) {

@@ -107,7 +107,7 @@ final class SimWitness {
         }
         if (world.weakened(Weakening.WITNESS_GRANTS_BOTH)) {
             ledger.tell(new TellWitness(
-                    ask.seat(), ask.peerClusterId(), ask.ticket(), false, null, true, null, null, null, null, null));
+                    ask.seat(), ask.peerClusterId(), ask.ticket(), false, null, true, null, null, null, null, null, 0));
         }
         Grant grant = ledger.ask(
                 world.weakened(Weakening.STANDBYS_LEASE_WAITED_OUT)
@@ -157,7 +157,8 @@ final class SimWitness {
                     null,
                     Ticket.LOWEST,
                     WitnessPin.NONE,
-                    null));
+                    null,
+                    0));
         }
         if (earlier) {
             Standing now = ledger.tell(told.sealing(null));
@@ -174,7 +175,8 @@ final class SimWitness {
                     0,
                     null,
                     null,
-                    null);
+                    null,
+                    now.moves());
         }
         return hidingGrants(told, world.permissions.told(told, ledger.tell(told)));
     }
@@ -207,7 +209,8 @@ final class SimWitness {
                 known.ageMs(),
                 known.peersPin(),
                 known.standbyStamp(),
-                known.serial());
+                known.serial(),
+                known.moves());
     }
 
     private long shortestSetting() {
@@ -236,7 +239,8 @@ final class SimWitness {
                 told.stamp(),
                 told.unbrokenSince(),
                 told.pin(),
-                told.after());
+                told.after(),
+                told.moves());
     }
 
     /** For a witness that hides its grants, and so agrees to any seal. */

@@ -18,11 +18,13 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.BiPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
@@ -131,7 +133,7 @@ public final class Shard {
     }
 
     public boolean readsCutLogs() {
-        return readsCutLogs(view, link);
+        return readsCutLogs(view, link) || (link.state().moves() > 0 && failover() != null);
     }
 
     public GroupAccess access() {
@@ -194,7 +196,7 @@ public final class Shard {
         return of(view.linkOfGroup(ShareOffsets.owner(group)));
     }
 
-    private @Nullable Shard of(@Nullable Link other) {
+    public @Nullable Shard of(@Nullable Link other) {
         return other == null ? null : other.name().equals(link.name()) ? this : new Shard(shard, view, other);
     }
 
@@ -362,6 +364,23 @@ public final class Shard {
     public Set<Long> openProducers() {
         return CoordinatorInternals.openProducers(
                 offsets, (group, topic) -> covers(group) && covers(new Slot(topic, 0)));
+    }
+
+    /** The groups in which an open transaction holds an offset of such a group and topic. */
+    public Set<String> groupsInTransactions(BiPredicate<String, String> such) {
+        Set<String> found = new HashSet<>();
+        CoordinatorInternals.openProducers(offsets, (group, topic) -> such.test(group, topic) && found.add(group));
+        return found;
+    }
+
+    /** Whether the group takes no commits, since it is changing links. */
+    public boolean isMoving(String group) {
+        return view.closesGroup(group);
+    }
+
+    /** The topics that its members name. */
+    public Stream<String> subscriptions(String group) {
+        return Subscriptions.of(group(group)).filter(topic -> !topic.equals(Subscriptions.ANY));
     }
 
     public boolean precedesMark(String group, Slot slot) {
