@@ -25,13 +25,18 @@ public final class Stages {
         new Thread(() -> watch(words[0], Long.parseLong(words[1])), "stages").start();
     }
 
-    private static void watch(String file, long seconds) {
+    static List<Partition> partitions() {
         List<Partition> partitions = new ArrayList<>();
         KafkaYammerMetrics.defaultRegistry().allMetrics().forEach((MetricName name, Object gauge) -> {
             if (name.getName().equals("ReplicasCount")) {
                 find(gauge, 3, partitions);
             }
         });
+        return partitions;
+    }
+
+    private static void watch(String file, long seconds) {
+        List<Partition> partitions = partitions();
         partitions.removeIf(one -> !one.isLeader() || (!one.topic().startsWith("__") && one.partitionId() % 8 != 1));
         Map<Partition, List<Long>> last = new HashMap<>();
         try (PrintWriter out = new PrintWriter(file)) {
@@ -51,7 +56,7 @@ public final class Stages {
     }
 
     /** Read backwards, so that no later stage is seen before an earlier one. */
-    private static List<Long> ends(Partition partition) {
+    static List<Long> ends(Partition partition) {
         long watermark = partition.localLogOrException().highWatermark();
         long replicated = Long.MAX_VALUE;
         for (var followers = partition.remoteReplicas().iterator(); followers.hasNext(); ) {

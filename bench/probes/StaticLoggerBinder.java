@@ -23,11 +23,12 @@ public final class StaticLoggerBinder {
 
     private static final Pattern CLASSES = Pattern.compile(
             "NetworkClient|Metadata$|TransactionManager|Sender$|Coordinator|OffsetFetcher|OffsetsRequestManager|Membership");
-    private static final Pattern THREADS = Pattern.compile("(^|drill-)(probe|transactor|group)-|consumer_background");
+    private static final Pattern THREADS = Pattern.compile("(^|drill-)(probe|transactor|group|pipeline)-|consumer_background");
     private static final Pattern ERROR = Pattern.compile("[eE]rrorCode=[1-9]\\d*");
     private static final Pattern NOISE = Pattern.compile(
             "with header RequestHeader\\(|for request with header RequestHeader\\(|apiKey=\\w+, apiVersion=\\d+, clientId=[-\\w]+, "
                     + "|, headerVersion=\\d\\)|, (transactionalId|groupId)=[-\\w]+|throttleTimeMs=0, ");
+    private static final String LIGHT = "io.twinlog.lab.drill.load.Wire";
     private static final int LONGEST = 280;
     private static final ThreadLocal<Boolean> TRACED =
             ThreadLocal.withInitial(() -> THREADS.matcher(Thread.currentThread().getName()).find());
@@ -52,7 +53,7 @@ public final class StaticLoggerBinder {
     }
 
     public ILoggerFactory getLoggerFactory() {
-        return name -> !CLASSES.matcher(name).find()
+        return name -> !CLASSES.matcher(name).find() && !name.equals(LIGHT)
                 ? NOPLogger.NOP_LOGGER
                 : (Logger) Proxy.newProxyInstance(
                         Logger.class.getClassLoader(),
@@ -61,10 +62,11 @@ public final class StaticLoggerBinder {
     }
 
     private Object call(String logger, String method, Object[] arguments) {
+        boolean traced = logger.equals(LIGHT) || TRACED.get();
         if (method.startsWith("is")) {
-            return !method.equals("isTraceEnabled") && TRACED.get();
+            return !method.equals("isTraceEnabled") && traced;
         }
-        if (arguments != null && arguments[0] instanceof String format && !method.equals("trace") && TRACED.get()
+        if (arguments != null && arguments[0] instanceof String format && !method.equals("trace") && traced
                 && !format.contains("Updating last seen epoch")) {
             Object[] values = arguments.length == 2 && arguments[1] instanceof Object[] many
                     ? many
