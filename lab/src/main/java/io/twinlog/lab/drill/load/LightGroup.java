@@ -8,10 +8,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Collectors;
-import org.apache.kafka.clients.consumer.internals.GroupCoordinatorNode;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.RetriableException;
@@ -33,7 +31,8 @@ import org.apache.kafka.common.requests.OffsetFetchResponse;
 
 /**
  * A group that commits offsets without joining. Whenever a partition's leader epoch changes it
- * resumes from the committed offset and, like librdkafka, trusts that offset without validating it.
+ * resumes from the committed offset and, like librdkafka, trusts that offset without validating it. It has its
+ * own connection to its coordinator: Kafka answers a connection in turn, and each of these requests awaits a write.
  */
 final class LightGroup {
     private static final long COMMIT_US = Clock.SECOND_US;
@@ -83,8 +82,8 @@ final class LightGroup {
         commitUs = Clock.nowUs() + stage.random(client).nextLong(COMMIT_US);
     }
 
-    /** Commits, or lists itself as having to resume, if either is needed. It only ever has one request under way. */
-    void advance(Wire wire, long nowUs, Map<Node, Map<LightGroup, List<Cursor>>> resuming) {
+    /** Resumes or commits, if either is needed. It only ever has one request under way. */
+    void advance(Wire wire, long nowUs) {
         if (waiting || coordinator.isEmpty()) {
             return;
         }
@@ -101,19 +100,14 @@ final class LightGroup {
                 answered(Errors.NETWORK_EXCEPTION);
             }
         } else if (!lost.isEmpty()) {
-            resuming.computeIfAbsent(coordinator.get(), node -> new HashMap<>()).put(this, lost);
-        } else if (wire.idle(coordinator.get())) {
-            // A broker answers a connection in order, so queued commits would hold up those who must resume.
+            resume(wire, coordinator.get(), lost);
+        } else {
             commit(wire, coordinator.get(), nowUs);
         }
     }
 
     boolean needsCoordinator(long nowUs) {
         return coordinator.isEmpty() && !waiting && nowUs >= retryUs;
-    }
-
-    long commitDueUs() {
-        return commitUs;
     }
 
     /** One request for all, since each would wait behind a fetch on the shared connection. */
@@ -125,34 +119,26 @@ final class LightGroup {
             for (LightGroup group : groups) {
                 var found = response.flatMap(r -> r.coordinatorByKey(group.name));
                 if (group.answered(found.map(c -> Errors.forCode(c.errorCode())).orElse(Errors.NETWORK_EXCEPTION))) {
-                    group.coordinator = found.map(c -> new GroupCoordinatorNode(c.nodeId(), c.host(), c.port()));
+                    group.coordinator = found.map(c -> wire.apart(group.client, c.host(), c.port()));
                 }
             }
         });
     }
 
-    /** One request for all. Kafka answers each only once earlier commits are replicated, and a connection's in turn. */
-    static void resume(Wire wire, Node node, Map<LightGroup, List<Cursor>> lost) {
-        Map<Cursor, Optional<Integer>> epochs = new HashMap<>();
+    private void resume(Wire wire, Node node, List<Cursor> lost) {
+        waiting = true;
+        Map<Cursor, Optional<Integer>> epochs =
+                lost.stream().collect(Collectors.toMap(cursor -> cursor, cursor -> wire.leaderEpoch(cursor.partition)));
         // As stock consumers ask. Otherwise Kafka answers from the high watermark, which is seconds old after all
         // replicas crashed.
         var data = new OffsetFetchRequestData().setRequireStable(true);
-        lost.forEach((group, cursors) -> {
-            group.waiting = true;
-            cursors.forEach(cursor -> epochs.put(cursor, wire.leaderEpoch(cursor.partition)));
-            data.groups()
-                    .add(new OffsetFetchRequestGroup().setGroupId(group.name).setTopics(topicsOf(cursors)));
+        data.groups().add(new OffsetFetchRequestGroup().setGroupId(name).setTopics(topicsOf(lost)));
+        wire.send(node, OffsetFetchRequest.Builder.forTopicNames(data, false), OffsetFetchResponse.class, response -> {
+            var answer = response.map(r -> r.group(name));
+            if (answered(answer.map(LightGroup::errorOf).orElse(Errors.NETWORK_EXCEPTION))) {
+                seek(answer.orElseThrow(), epochs);
+            }
         });
-        wire.send(
-                node,
-                OffsetFetchRequest.Builder.forTopicNames(data, false),
-                OffsetFetchResponse.class,
-                response -> lost.forEach((group, cursors) -> {
-                    var answer = response.map(r -> r.group(group.name));
-                    if (group.answered(answer.map(LightGroup::errorOf).orElse(Errors.NETWORK_EXCEPTION))) {
-                        seek(cursors, answer.orElseThrow(), epochs);
-                    }
-                }));
     }
 
     private static List<OffsetFetchRequestTopics> topicsOf(List<Cursor> cursors) {
@@ -166,18 +152,17 @@ final class LightGroup {
         return topics;
     }
 
-    private static void seek(
-            List<Cursor> cursors, OffsetFetchResponseGroup answer, Map<Cursor, Optional<Integer>> epochs) {
+    private static void seek(OffsetFetchResponseGroup answer, Map<Cursor, Optional<Integer>> epochs) {
         Map<TopicPartition, Long> offsets = new HashMap<>();
         answer.topics()
                 .forEach(topic -> topic.partitions()
                         .forEach(p -> offsets.put(
                                 new TopicPartition(topic.name(), p.partitionIndex()), p.committedOffset())));
-        for (Cursor cursor : cursors) {
+        epochs.forEach((cursor, epoch) -> {
             cursor.offset = Math.max(0, offsets.getOrDefault(cursor.partition, 0L));
-            cursor.leaderEpoch = Objects.requireNonNull(epochs.get(cursor));
+            cursor.leaderEpoch = epoch;
             cursor.uncommitted = false;
-        }
+        });
     }
 
     private static Errors errorOf(OffsetFetchResponseGroup group) {

@@ -4,7 +4,6 @@ import io.twinlog.lab.drill.load.LightGroup.Cursor;
 import io.twinlog.lab.drill.plan.Client;
 import io.twinlog.lab.drill.record.Clock;
 import io.twinlog.lab.drill.record.Event.OutOfRange;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -14,14 +13,18 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.requests.FetchRequest;
 import org.apache.kafka.common.requests.FetchResponse;
+import org.apache.kafka.common.requests.ListOffsetsRequest;
+import org.apache.kafka.common.requests.ListOffsetsResponse;
 
 /** Runs many light groups on one thread, with one fetch in flight to each broker. */
 final class LightGroups extends Worker {
@@ -55,16 +58,7 @@ final class LightGroups extends Worker {
                 if (!asking.isEmpty()) {
                     wire.anyReadyNode().ifPresent(node -> LightGroup.findCoordinators(wire, node, asking));
                 }
-                Map<Node, Map<LightGroup, List<Cursor>>> resuming = new HashMap<>();
-                groups.stream()
-                        .sorted(Comparator.comparingLong(LightGroup::commitDueUs))
-                        .forEach(group -> group.advance(wire, nowUs, resuming));
-                resuming.forEach((node, lost) -> {
-                    // A commit may have taken the connection meanwhile.
-                    if (wire.ready(node)) {
-                        LightGroup.resume(wire, node, lost);
-                    }
-                });
+                groups.forEach(group -> group.advance(wire, nowUs));
                 fetch(wire, nowUs);
                 wire.poll();
                 ready = ready || cursors().allMatch(cursor -> cursor.leaderEpoch.isPresent());
@@ -126,6 +120,31 @@ final class LightGroups extends Worker {
                 });
     }
 
+    /** Kafka's refusal does not say where the log starts. If this asking fails, the next refusal repeats it. */
+    private void startOver(Wire wire, Cursor cursor) {
+        long lost = cursor.offset;
+        var earliest = new ListOffsetsPartition()
+                .setPartitionIndex(cursor.partition.partition())
+                .setTimestamp(ListOffsetsRequest.EARLIEST_TIMESTAMP);
+        var request = ListOffsetsRequest.Builder.forConsumer(false, IsolationLevel.READ_UNCOMMITTED)
+                .setTargetTimes(ListOffsetsRequest.toListOffsetsTopics(Map.of(cursor.partition, earliest)));
+        wire.readyLeader(cursor.partition).ifPresent(node -> {
+            cursor.retryUs = Long.MAX_VALUE;
+            wire.send(node, request, ListOffsetsResponse.class, response -> {
+                cursor.retryUs = Clock.nowUs() + Wire.BACKOFF_US;
+                long start = response.map(
+                                r -> r.topics().get(0).partitions().get(0).offset())
+                        .orElse(-1L);
+                if (start >= 0 && cursor.offset == lost) {
+                    cursor.offset = start;
+                }
+                if (start > lost) {
+                    stage.events.accept(new OutOfRange(cursor.number, cursor.group, lost, start, Clock.nowUs()));
+                }
+            });
+        });
+    }
+
     private void take(Wire wire, Cursor cursor, FetchResponseData.PartitionData answer) {
         Errors error = Errors.forCode(answer.errorCode());
         if (error != Errors.NONE) {
@@ -133,7 +152,7 @@ final class LightGroups extends Worker {
             cursor.retryUs = Clock.nowUs() + Wire.BACKOFF_US;
             if (error == Errors.OFFSET_OUT_OF_RANGE) {
                 stage.events.accept(new OutOfRange(cursor.number, cursor.group, cursor.offset, -1, Clock.nowUs()));
-                cursor.offset = Math.max(0, answer.logStartOffset());
+                startOver(wire, cursor);
             }
             return;
         }

@@ -2,6 +2,7 @@ package io.twinlog.lab.drill.load;
 
 import io.twinlog.lab.drill.plan.Client;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -34,6 +35,7 @@ final class Wire implements AutoCloseable {
     private final NetworkClient network;
     private final int timeoutMs;
     private final List<Runnable> answers = new ArrayList<>();
+    private final Map<String, Node> apart = new HashMap<>();
 
     Wire(Stage stage, Client client) {
         Map<String, Object> settings = stage.settings(client);
@@ -94,8 +96,10 @@ final class Wire implements AutoCloseable {
         return network.ready(node, Time.SYSTEM.milliseconds());
     }
 
-    boolean idle(Node node) {
-        return !network.hasInFlightRequests(node.idString());
+    /** A broker under an ID that nobody else uses, which gives this client its own connection to it. */
+    Node apart(Client client, String host, int port) {
+        return apart.computeIfAbsent(
+                client + "@" + host + ":" + port, key -> new Node(Integer.MAX_VALUE - apart.size(), host, port));
     }
 
     boolean unreachable(Node node) {
