@@ -23,12 +23,11 @@ public final class StaticLoggerBinder {
 
     private static final Pattern CLASSES = Pattern.compile(
             "NetworkClient|Metadata$|TransactionManager|Sender$|Coordinator|OffsetFetcher|OffsetsRequestManager|Membership");
-    private static final Pattern THREADS = Pattern.compile("(^|drill-)(probe|transactor|group|pipeline)-|consumer_background");
+    private static final Pattern THREADS = Pattern.compile("(^|drill-)(probe|transactor|group)-|consumer_background");
     private static final Pattern ERROR = Pattern.compile("[eE]rrorCode=[1-9]\\d*");
     private static final Pattern NOISE = Pattern.compile(
             "with header RequestHeader\\(|for request with header RequestHeader\\(|apiKey=\\w+, apiVersion=\\d+, clientId=[-\\w]+, "
                     + "|, headerVersion=\\d\\)|, (transactionalId|groupId)=[-\\w]+|throttleTimeMs=0, ");
-    private static final String LIGHT = "io.twinlog.lab.drill.load.Wire";
     private static final int LONGEST = 280;
     private static final ThreadLocal<Boolean> TRACED =
             ThreadLocal.withInitial(() -> THREADS.matcher(Thread.currentThread().getName()).find());
@@ -53,7 +52,7 @@ public final class StaticLoggerBinder {
     }
 
     public ILoggerFactory getLoggerFactory() {
-        return name -> !CLASSES.matcher(name).find() && !name.equals(LIGHT)
+        return name -> !CLASSES.matcher(name).find()
                 ? NOPLogger.NOP_LOGGER
                 : (Logger) Proxy.newProxyInstance(
                         Logger.class.getClassLoader(),
@@ -62,11 +61,10 @@ public final class StaticLoggerBinder {
     }
 
     private Object call(String logger, String method, Object[] arguments) {
-        boolean traced = logger.equals(LIGHT) || TRACED.get();
         if (method.startsWith("is")) {
-            return !method.equals("isTraceEnabled") && traced;
+            return !method.equals("isTraceEnabled") && TRACED.get();
         }
-        if (arguments != null && arguments[0] instanceof String format && !method.equals("trace") && traced
+        if (arguments != null && arguments[0] instanceof String format && !method.equals("trace") && TRACED.get()
                 && !format.contains("Updating last seen epoch")) {
             Object[] values = arguments.length == 2 && arguments[1] instanceof Object[] many
                     ? many
