@@ -1,26 +1,16 @@
 package io.twinlog.agent.bells;
 
 import io.twinlog.agent.bells.ReportClients.Kind;
-import io.twinlog.agent.bells.ReportClients.Wanted;
 import io.twinlog.agent.bells.ReportClients.Who;
 import io.twinlog.agent.bells.ReportPulses.Pulse;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Clients;
-import io.twinlog.agent.broker.Health;
 import io.twinlog.agent.broker.Write;
-import io.twinlog.agent.call.Access;
-import io.twinlog.core.call.Address;
-import io.twinlog.core.call.Done;
 import io.twinlog.core.call.Loop;
-import io.twinlog.core.link.Link;
-import io.twinlog.core.producers.Recent;
-import io.twinlog.core.status.UncalledClients;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 import java.util.UUID;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -29,7 +19,6 @@ import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.GetTelemetrySubscriptionsResponseData;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.ProduceResponseData;
-import org.apache.kafka.common.network.ListenerName;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AbstractResponse;
@@ -38,12 +27,11 @@ import org.apache.kafka.network.Request;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Calls Java clients out of a region that has gone silent. Each keeps two sockets to one broker of the standby, its keeper.
+ * Calls Java clients out of a region that has gone silent. Each keeps two or three sockets to one broker of the standby, its keeper.
  * The writer's brokers lure it there. docs/contributing/moving-clients.md explains the sockets.
  */
 public final class Bells {
     private static final Duration SETTING_PAUSE = Duration.ofSeconds(2);
-    private static final Duration RELAY_TIMEOUT = Duration.ofSeconds(1);
     /** The first greeting that names the node which was dialled. Kafka 4.3 does not know it. */
     private static final short NAMING_VERSION = 5;
     /** A Java producer with such a request timeout has the manual's settings. */
@@ -52,7 +40,8 @@ public final class Bells {
     private static final long PROMPT_NANOS = Duration.ofSeconds(1).toNanos();
 
     private static final int REQUESTS_TO_BOOTSTRAP = 20;
-    private static final int MAX_DOOR_LURES = 10_000;
+    private static final Duration FETCHING_PAUSE = Duration.ofMillis(200);
+    private static final Duration IDLE_PAUSE = Duration.ofSeconds(1);
 
     private final Broker broker;
     private final Function<String, Sight> sights;
@@ -61,10 +50,9 @@ public final class Bells {
     private final Arrivals arrivals;
     private final BootstrapSockets bootstrapSockets;
     private final Subscriptions subscriptions;
+    private final Keepers keepers;
     private final Map<String, Pulses> pulses = new ConcurrentHashMap<>();
-    private final Map<String, Keeper> keepers = new ConcurrentHashMap<>();
     private final Map<String, Sightings> sightings = new ConcurrentHashMap<>();
-    private final Recent<Who, Grant> doorGrants = new Recent<>(MAX_DOOR_LURES);
     private volatile Duration quiet = Duration.ZERO;
 
     /**
@@ -78,6 +66,7 @@ public final class Bells {
         arrivals = new Arrivals(broker);
         bootstrapSockets = new BootstrapSockets(loop);
         subscriptions = new Subscriptions(broker, this::hold, this::pulse);
+        keepers = new Keepers(broker, sights, () -> quiet, this::newKeeper);
         this.setting = setting;
     }
 
@@ -99,9 +88,7 @@ public final class Bells {
             subscriptions.subscribed(request, (GetTelemetrySubscriptionsResponseData) response.data());
             return response;
         });
-        broker.calls().serveAsync(ReportClients.class, Access.NODE, (call, caller) -> answer(call));
-        broker.calls().serveAsync(ReportPulses.class, Access.NODE, (call, caller) -> answer(call));
-        broker.health().register(this::count);
+        keepers.register();
     }
 
     private void readSettings() {
@@ -115,8 +102,7 @@ public final class Bells {
     }
 
     private void pulse(Request request, boolean closes) {
-        Sightings seen = sightings.get(listener(request));
-        Who who = seen == null ? null : seen.on(request);
+        Who who = on(request);
         pulses.computeIfAbsent(listener(request), name -> new Pulses(broker, name, () -> sights.apply(name), loop))
                 .heard(new Pulse(
                         name(request),
@@ -127,8 +113,7 @@ public final class Bells {
 
     /** Whether a consumer was lured to this connection. Its requests for a leader are then no reason to hang up. */
     public boolean isDoor(Request request) {
-        Keeper keeper = keepers.get(listener(request));
-        return keeper != null && keeper.isDoor(request);
+        return keepers.isDoor(request);
     }
 
     /** Clients with one ID behind one address share it. */
@@ -138,7 +123,7 @@ public final class Bells {
         return UUID.nameUUIDFromBytes(name.getBytes(StandardCharsets.UTF_8)).getLeastSignificantBits();
     }
 
-    private static String listener(Request request) {
+    static String listener(Request request) {
         return request.context().listenerName.value();
     }
 
@@ -155,17 +140,17 @@ public final class Bells {
                 return greet(request, request.body(ApiVersionsRequest.class).data());
             }
             case METADATA -> {
-                asks(request);
+                keepers.asks(request);
                 return false;
             }
             case FIND_COORDINATOR -> {
                 return false;
             }
             case GET_TELEMETRY_SUBSCRIPTIONS -> {
-                return subscriptions.subscribes(request);
+                return subscriptions.subscribes(request, isConsumer(request));
             }
             case PUSH_TELEMETRY -> {
-                return subscriptions.pushes(request);
+                return subscriptions.pushes(request, () -> pauseOfPushes(request));
             }
             case INIT_PRODUCER_ID -> {
                 return arrivals.refuses(request);
@@ -177,7 +162,7 @@ public final class Bells {
         }
         return switch (api) {
             case FETCH -> fetches(request);
-            case OFFSET_FOR_LEADER_EPOCH, LIST_OFFSETS -> mayBeDoor(request);
+            case OFFSET_FOR_LEADER_EPOCH, LIST_OFFSETS -> keepers.mayBeDoor(request);
             case ADD_PARTITIONS_TO_TXN, ADD_OFFSETS_TO_TXN, END_TXN -> arrivals.refuses(request);
             default -> false;
         };
@@ -196,12 +181,12 @@ public final class Bells {
                 name(request),
                 hello.nodeId(),
                 broker.clusterId().equals(hello.clusterId()));
-        if (greeting.node() != broker.brokerId() && keeper(listener).seats.greet(greeting, System.nanoTime())) {
+        if (greeting.node() != broker.brokerId() && keepers.of(listener).seats.greet(greeting, System.nanoTime())) {
             return true;
         }
         if (greeting.node() >= 0) {
             arrivals.greeted(greeting);
-            keeper(listener).greeted(request, greeting.node());
+            keepers.of(listener).greeted(request, greeting.node());
         } else if (greeting.correlation() < REQUESTS_TO_BOOTSTRAP
                 && !quiet.isZero()
                 && !Clients.isTool(request.context())
@@ -221,28 +206,45 @@ public final class Bells {
         });
     }
 
-    private Keeper keeper(String listener) {
-        return keepers.computeIfAbsent(
-                listener,
-                name -> new Keeper(
-                        broker, name, () -> sights.apply(name), () -> quiet, loop, (backDoor, coordinator) -> {
-                            arrivals.opened(backDoor, coordinator);
-                            closeLater(name, backDoor);
-                        }));
+    private Keeper newKeeper(String listener) {
+        return new Keeper(
+                broker, listener, () -> sights.apply(listener), () -> quiet, loop, (backDoor, coordinator) -> {
+                    arrivals.opened(backDoor, coordinator);
+                    closeLater(listener, backDoor);
+                });
     }
 
-    private void asks(Request request) {
-        if (isDoor(request)) {
-            keeper(listener(request)).seats.askedAtDoor(name(request));
-        }
+    /** Null for a connection that has carried no write or fetch. */
+    private @Nullable Who on(Request request) {
+        Sightings seen = sightings.get(listener(request));
+        return seen == null ? null : seen.on(request);
     }
 
-    private boolean mayBeDoor(Request request) {
-        Keeper keeper = keepers.get(listener(request));
-        if (keeper != null) {
-            keeper.mayBeDoor(request);
+    private boolean isConsumer(Request request) {
+        Who who = on(request);
+        return who == null ? isDoor(request) : who.kind() == Kind.CONSUMER;
+    }
+
+    /** Zero unless a push's consumer should move its pushes to its door. */
+    private Duration pauseOfPushes(Request request) {
+        Sightings seen = sightings.get(listener(request));
+        Grant grant = seen == null ? null : seen.grant(new Who(name(request), -1, Kind.CONSUMER));
+        Who who = on(request);
+        // Where both clusters write, each would send it to the other.
+        if (grant == null
+                || (who != null && who.kind() != Kind.CONSUMER)
+                || sights.apply(listener(request)).standsBy()
+                || !isCalm(request)
+                || !grant.movesPushes()) {
+            return Duration.ZERO;
         }
-        return false;
+        if (who != null) {
+            return FETCHING_PAUSE;
+        }
+        // It would be left idle, and after a knock the consumer could ask there.
+        bootstrapSockets.closeAfter(
+                IDLE_PAUSE, new KeptGreeting(broker.requests(), request, name(request), -1, true), () -> true);
+        return IDLE_PAUSE;
     }
 
     /** Null unless the request's listener has followed a link. */
@@ -292,7 +294,7 @@ public final class Bells {
             broker.requests().fail(request, Errors.FETCH_SESSION_TOPIC_ID_ERROR.exception());
             return true;
         }
-        return heeds && sights.apply(listener(request)).standsBy() && mayBeDoor(request);
+        return heeds && sights.apply(listener(request)).standsBy() && keepers.mayBeDoor(request);
     }
 
     private AbstractResponse acknowledge(Request request, AbstractResponse response) {
@@ -311,7 +313,7 @@ public final class Bells {
         if (quiet.isZero() || !Clients.heedsBells(request.context())) {
             return response;
         }
-        asks(request);
+        keepers.asks(request);
         MetadataResponseData data = (MetadataResponseData) response.data();
         Sightings seen = sightings(request);
         if (seen == null || arrivals.lend(request, data)) {
@@ -333,7 +335,7 @@ public final class Bells {
         boolean producer = who != null && who.kind() == Kind.PLAIN;
         Grant grant = seen.grant(producer ? who : new Who(name(request), -1, Kind.CONSUMER));
         if (grant == null && !producer) {
-            grant = atDoor(request);
+            grant = keepers.atDoor(request);
         }
         if (grant != null) {
             // A producer may ask one broker after another, and each would hold up all of its partitions again.
@@ -341,75 +343,10 @@ public final class Bells {
         }
     }
 
-    private @Nullable Grant atDoor(Request request) {
-        Keeper keeper = keepers.get(listener(request));
-        Wanted wanted = keeper == null ? null : keeper.seats.wantedAtDoor(name(request));
-        if (wanted == null) {
-            return null;
-        }
-        return broker.server()
-                .metadataCache()
-                .getAliveBrokerNode(broker.brokerId(), request.context().listenerName)
-                .map(self -> {
-                    Grant grant = new Grant(wanted, self, doorGrants.get(wanted.who()));
-                    doorGrants.put(wanted.who(), grant);
-                    return grant;
-                })
-                .orElse(null);
-    }
-
     /** Nobody is lured during a flip, or towards a cluster that does not answer. */
     private boolean isCalm(Request request) {
         Sight now = sights.apply(listener(request));
         return now.peerAnswers()
                 && now.links().stream().allMatch(link -> link.state().order() == null);
-    }
-
-    private CompletableFuture<ReportClients.Answer> answer(ReportClients call) {
-        if (call.keeper() != broker.brokerId()) {
-            return broker.network().call(new Address.Broker(call.keeper()), call, RELAY_TIMEOUT);
-        }
-        Keeper keeper = keeperFor(call.listener());
-        return CompletableFuture.completedFuture(
-                new ReportClients.Answer(keeper == null ? List.of() : keeper.report(call)));
-    }
-
-    private CompletableFuture<Done> answer(ReportPulses call) {
-        if (call.keeper() != broker.brokerId()) {
-            return broker.network().call(new Address.Broker(call.keeper()), call, RELAY_TIMEOUT);
-        }
-        Keeper keeper = keeperFor(call.listener());
-        if (keeper != null) {
-            keeper.seats.pulses(call.pulses(), System.nanoTime());
-        }
-        return CompletableFuture.completedFuture(Done.DONE);
-    }
-
-    private @Nullable Keeper keeperFor(String callersListener) {
-        String listener = sights.apply(callersListener).links().isEmpty() ? onlyListener() : callersListener;
-        return listener == null || quiet.isZero() ? null : keeper(listener);
-    }
-
-    /** The clusters' listeners may have different names, if each has one. */
-    private @Nullable String onlyListener() {
-        List<String> all = broker.links().stream()
-                .flatMap(link -> link.spec().followingListeners().stream())
-                .map(name -> ListenerName.normalised(name).value())
-                .distinct()
-                .toList();
-        return all.size() == 1 ? all.get(0) : null;
-    }
-
-    private void count(Link link, Health.Report report) {
-        keepers.forEach((listener, keeper) -> {
-            if (!quiet.isZero()
-                    && link.phase().mirrors()
-                    && sights.apply(listener).links().stream()
-                            .anyMatch(one -> one.name().equals(link.name()))) {
-                Seats.Counts counts = keeper.seats.count(System.nanoTime());
-                report.figures().merge(UncalledClients.CALLABLE, counts.callable(), Long::sum);
-                report.figures().merge(UncalledClients.UNCALLABLE, counts.uncallable(), Long::sum);
-            }
-        });
     }
 }

@@ -24,13 +24,18 @@ final class Grant {
         mayLure = same != null ? same.mayLure : new AtomicBoolean(true);
     }
 
+    /** True once, if the client has all of its sockets and only pushes its telemetry on the wrong one. */
+    boolean movesPushes() {
+        return wanted.nodes().isEmpty() && mayLure.getAndSet(false);
+    }
+
     /** True once, if a write or a fetch may be refused for it. */
     boolean disturbs() {
-        return mayDisturb.getAndSet(false);
+        return !wanted.nodes().isEmpty() && mayDisturb.getAndSet(false);
     }
 
     /** True once, for an answer to a request for metadata. */
     boolean lures() {
-        return mayLure.getAndSet(false);
+        return !wanted.nodes().isEmpty() && mayLure.getAndSet(false);
     }
 }

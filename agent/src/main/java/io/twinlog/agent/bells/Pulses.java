@@ -81,26 +81,27 @@ final class Pulses {
             now.written().stream()
                     .filter(link -> broker.protocolWith(link) >= ProtocolVersion.SEVENTH)
                     .findFirst()
-                    .ifPresent(link -> send(pulses, now.peers(), keeper -> Address.peer(link.spec())));
+                    .ifPresent(link -> send(pulses, now.peers(), false, keeper -> Address.peer(link.spec())));
         }
         if (now.links().stream()
                 .anyMatch(link -> link.phase().mirrors() && broker.protocolWith(link) >= ProtocolVersion.SEVENTH)) {
             send(
                     pulses,
                     broker.server().metadataCache().getAliveBrokerNodes(new ListenerName(listener)),
+                    true,
                     Address.Broker::new);
         }
     }
 
     /** One that is lost only leaves its client to the keeper's timer. */
-    private void send(List<Pulse> pulses, List<Node> keepers, Function<Integer, Address> way) {
+    private void send(List<Pulse> pulses, List<Node> keepers, boolean local, Function<Integer, Address> way) {
         if (keepers.isEmpty()) {
             return;
         }
         pulses.stream()
                 .collect(Collectors.groupingBy(
                         pulse -> Sightings.keeperOf(pulse.name(), keepers), HashMap::new, Collectors.toList()))
-                .forEach((keeper, its) ->
-                        broker.network().call(way.apply(keeper), new ReportPulses(listener, keeper, its), TIMEOUT));
+                .forEach((keeper, its) -> broker.network()
+                        .call(way.apply(keeper), new ReportPulses(listener, keeper, local, its), TIMEOUT));
     }
 }

@@ -34,7 +34,7 @@ record ReportClients(String listener, int keeper, List<Seen> clients) implements
     /**
      * A client that lacks sockets.
      *
-     * @param nodes the IDs under which it should dial the keeper
+     * @param nodes the IDs under which it should dial the keeper; none for a consumer that only has to move its pushes to its door
      * @param attempt a broker lures once for each
      * @param yours whether the caller may disturb the client's work, once for this attempt
      */

@@ -5,8 +5,12 @@ import io.twinlog.core.call.Done;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 
-/** From any broker to a keeper of either cluster: what its clients' telemetry has told. */
-record ReportPulses(String listener, int keeper, List<Pulse> pulses) implements Call<Done> {
+/**
+ * From any broker to a keeper of either cluster: what its clients' telemetry has told.
+ *
+ * @param local whether the caller is in the keeper's cluster
+ */
+record ReportPulses(String listener, int keeper, boolean local, List<Pulse> pulses) implements Call<Done> {
     /**
      * @param name a hash of the client's ID and address
      * @param producerId -1 unless its connection has carried an idempotent write

@@ -58,6 +58,9 @@ final class Seat {
     /** Whether it would say that it closes. Any other's {@code close()} would wait for the keeper's timer. */
     boolean announces;
 
+    /** Whether it pushes its telemetry to this cluster. That socket serves as its door. */
+    boolean pushesHere;
+
     /** Whether it has asked at its door since the call. */
     boolean arrived;
 
@@ -95,7 +98,7 @@ final class Seat {
             windowCorrelation = highestCorrelation;
             highestCorrelation = 0;
         }
-        if (!isComplete()) {
+        if (!isSettled()) {
             lackedNanos = now;
         } else if (now - lackedNanos > SETTLED_NANOS) {
             failures = 0;
@@ -111,12 +114,20 @@ final class Seat {
         return bell != null && !lacksKnocker() && !lacksDoor() && !lacksBackDoor();
     }
 
+    /**
+     * An idle door would get a request for metadata when this cluster has gone silent, and that would hold up a rebalance for
+     * 30 s. One that carries the pushes has one in flight by then, and times out with the held sockets.
+     */
+    private boolean isSettled() {
+        return isComplete() && (!isConsumer() || pushesHere);
+    }
+
     private boolean lacksKnocker() {
         return who.kind() != Kind.IDEMPOTENT && knocker == null;
     }
 
     private boolean lacksDoor() {
-        return isConsumer() && door == null;
+        return isConsumer() && door == null && !pushesHere;
     }
 
     /** Only the answer to a write can name a negative ID as a leader. */
@@ -125,7 +136,7 @@ final class Seat {
     }
 
     boolean isWanted() {
-        return busy && announces && who.kind() != Kind.UNTESTED && !isComplete();
+        return busy && announces && who.kind() != Kind.UNTESTED && !isSettled();
     }
 
     /** The next write of a producer that seldom writes is unlikely to reach the broker that reported its last. */

@@ -56,12 +56,14 @@ final class Seats {
     private final Map<Long, Set<Seat>> byName = new HashMap<>();
     private final Map<String, Seat> backDoors = new HashMap<>();
     /** When a client of each name last showed that it would announce its close. */
-    private final Map<Long, Long> announcing = new HashMap<>();
+    private final Map<Long, Heard> announcing = new HashMap<>();
 
     private long quietNanos;
     private long reportNanos;
     private long aliveNanos;
     private @Nullable Long calledNanos;
+
+    private record Heard(long nanos, boolean here) {}
 
     record Counts(long callable, long uncallable) {}
 
@@ -100,7 +102,9 @@ final class Seats {
                     : seats.get(seen.who());
             if (seat != null) {
                 seat.reported(seen, quietNanos, now);
-                seat.announces = lastPulse(seat) != null;
+                Heard pulse = lastPulse(seat);
+                seat.announces = pulse != null;
+                seat.pushesHere = pulse != null && pulse.here();
                 if (seat.isWanted() && admit(seat, room) && seat.attempts(now)) {
                     granted.add(seat);
                 }
@@ -113,22 +117,24 @@ final class Seats {
                 .toList();
     }
 
-    synchronized void pulses(List<Pulse> pulses, long now) {
+    /** @param here whether a broker of this cluster got them */
+    synchronized void pulses(List<Pulse> pulses, boolean here, long now) {
         for (Pulse pulse : pulses) {
             if (pulse.closes()) {
                 byId.values().stream()
                         .filter(seat -> calledNanos == null && seat.mayHaveSent(pulse))
                         .forEach(seat -> seat.letGo(now));
             } else if (announcing.size() < MAX_SEATS || announcing.containsKey(pulse.name())) {
-                announcing.put(pulse.name(), now);
+                announcing.put(pulse.name(), new Heard(now, here));
             }
         }
     }
 
     /** It has its local name only in pulses that it sends to this cluster. */
-    private @Nullable Long lastPulse(Seat seat) {
-        Long atWriter = announcing.get(seat.who.name());
-        return atWriter != null ? atWriter : announcing.get(seat.localName);
+    private @Nullable Heard lastPulse(Seat seat) {
+        Heard atWriter = announcing.get(seat.who.name());
+        Heard here = announcing.get(seat.localName);
+        return here == null || (atWriter != null && atWriter.nanos() - here.nanos() > 0) ? atWriter : here;
     }
 
     private boolean admit(Seat seat, int room) {
@@ -306,11 +312,11 @@ final class Seats {
     }
 
     private void forgetUnreported(long now) {
-        announcing.values().removeIf(nanos -> now - nanos > Pulse.VALID_NANOS);
+        announcing.values().removeIf(pulse -> now - pulse.nanos() > Pulse.VALID_NANOS);
         for (Seat seat : new ArrayList<>(seats.values())) {
-            Long pulseNanos = lastPulse(seat);
+            Heard pulse = lastPulse(seat);
             long heardNanos =
-                    pulseNanos != null && pulseNanos - seat.reportedNanos > 0 ? pulseNanos : seat.reportedNanos;
+                    pulse != null && pulse.nanos() - seat.reportedNanos > 0 ? pulse.nanos() : seat.reportedNanos;
             if (reportNanos - heardNanos > UNREPORTED_NANOS
                     || now - heardNanos > LONGEST_SILENCE_NANOS
                     || now - seat.reportedNanos > LONGEST_PAUSE_NANOS) {

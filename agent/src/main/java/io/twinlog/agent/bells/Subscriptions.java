@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
@@ -86,15 +87,19 @@ final class Subscriptions {
         }
     }
 
-    /** Returns whether it has answered. */
-    boolean subscribes(Request request) {
+    /**
+     * Returns whether it has answered.
+     *
+     * @param consumer whether its client is known to be one, whose {@code close()} does not wait for ever
+     */
+    boolean subscribes(Request request, boolean consumer) {
         if (!Clients.heedsBells(request.context()) || !concerns(request)) {
             return false;
         }
         Uuid instance =
                 request.body(GetTelemetrySubscriptionsRequest.class).data().clientInstanceId();
         boolean first = instance.equals(Uuid.ZERO_UUID);
-        if (!first) {
+        if (!first && !consumer) {
             // One that began to close between two subscriptions would not say so, and push for ever.
             pulses.accept(request, true);
         }
@@ -127,8 +132,12 @@ final class Subscriptions {
         }
     }
 
-    /** Returns whether it has answered. */
-    boolean pushes(Request request) {
+    /**
+     * Returns whether it has answered.
+     *
+     * @param pause for how long its client should shun this connection, so that it pushes on an idle one; mostly zero
+     */
+    boolean pushes(Request request, Supplier<Duration> pause) {
         if (!Clients.heedsBells(request.context()) || !concerns(request)) {
             return false;
         }
@@ -136,7 +145,14 @@ final class Subscriptions {
         boolean ours = push.subscriptionId() == id;
         pulses.accept(request, push.terminating());
         if (ours) {
-            answer(request, new PushTelemetryResponse(new PushTelemetryResponseData()));
+            int pauseMs = push.terminating() ? 0 : (int) pause.get().toMillis();
+            // At this error it subscribes again at once, and so finds the connection throttled.
+            Errors error = pauseMs == 0 ? Errors.NONE : Errors.UNKNOWN_SUBSCRIPTION_ID;
+            answer(
+                    request,
+                    new PushTelemetryResponse(new PushTelemetryResponseData()
+                            .setErrorCode(error.code())
+                            .setThrottleTimeMs(pauseMs)));
         }
         return ours;
     }

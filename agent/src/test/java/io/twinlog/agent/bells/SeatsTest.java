@@ -47,6 +47,7 @@ class SeatsTest {
         boolean knowsCluster = true;
         boolean gone;
         boolean moved;
+        boolean pushesHere;
         boolean announces = true;
         /** Whether it pushes telemetry once a second, while it has nothing else to send. */
         boolean lives;
@@ -58,6 +59,10 @@ class SeatsTest {
 
         void lured(Wanted wanted) {
             lures++;
+            if (wanted.nodes().isEmpty()) {
+                pushesHere = heedsLures;
+                return;
+            }
             int node = wanted.nodes().get(0);
             if (heedsLures && node == Wanted.DOOR) {
                 seats.takesAsDoor(who.name(), "door");
@@ -67,7 +72,7 @@ class SeatsTest {
         }
 
         void pulse(long producerId, boolean closes) {
-            seats.pulses(List.of(new Pulse(who.name(), producerId, correlation, closes)), now);
+            seats.pulses(List.of(new Pulse(who.name(), producerId, correlation, closes)), pushesHere, now);
         }
 
         void greet(int id) {
@@ -311,6 +316,20 @@ class SeatsTest {
         pass(9);
         assertThat(producer.sockets).containsOnlyKeys(BACK_DOOR);
         assertThat(consumer.sockets).isEmpty();
+    }
+
+    @Test
+    void aConsumerEndsWithOneListedSocketHereWhichCarriesItsPushes() {
+        Client moving = new Client(1, -1, Kind.CONSUMER);
+        Client already = new Client(2, -1, Kind.CONSUMER);
+        already.pushesHere = true;
+
+        pass(60);
+
+        assertThat(moving.pushesHere).isTrue();
+        assertThat(seats.doors()).hasSize(1);
+        assertThat(List.of(moving.lures, already.lures)).containsExactly(4, 2);
+        assertThat(seats.count(now)).isEqualTo(new Seats.Counts(2, 0));
     }
 
     @Test

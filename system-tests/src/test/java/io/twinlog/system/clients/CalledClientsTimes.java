@@ -21,6 +21,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.FeatureUpdate;
 import org.apache.kafka.clients.admin.NewTopic;
@@ -31,11 +32,14 @@ import org.junit.jupiter.api.io.TempDir;
 
 /**
  * Prints what the held sockets cost default clients in each scene, and what they gain. It runs only by name, and takes -Dscenes,
- * -Dhold (0 for a control), -Dbrokers, -Deach, -DlateS, -Dsecured, -DsameNodeIds, -DtransactionVersion and -DconnectionsPerIp.
+ * -Dhold (0 for a control), -Dbrokers, -Deach, -Dkinds, -DlateS, -Dsecured, -DsameNodeIds, -DtransactionVersion and -DconnectionsPerIp.
  */
 class CalledClientsTimes {
     private static final int PARTITIONS = 12;
     private static final int OF_A_KIND = Integer.getInteger("each", 4);
+    private static final List<Kind> KINDS = Stream.of(Kind.values())
+            .filter(kind -> kind.name().matches(System.getProperty("kinds", ".*")))
+            .toList();
     private static final Duration WATCH = Duration.ofSeconds(20);
 
     private final List<Worker> workers = new ArrayList<>();
@@ -147,7 +151,7 @@ class CalledClientsTimes {
         Brokers.awaitTopic(sandbox, EAST, Worker.TOPIC);
         Brokers.awaitTopic(sandbox, EAST, Worker.RESULTS);
         for (int number = 0; number < OF_A_KIND; number++) {
-            for (Kind kind : Kind.values()) {
+            for (Kind kind : KINDS) {
                 workers.add(
                         new Worker(kind + "-" + number, kind, PARTITIONS, sandbox.clientSettings(sandbox.clients())));
             }
@@ -176,7 +180,7 @@ class CalledClientsTimes {
     }
 
     private void close(String when) {
-        List<Worker> closing = workers.subList(0, Kind.values().length);
+        List<Worker> closing = workers.subList(0, KINDS.size());
         long began = System.nanoTime();
         closing.forEach(Worker::stop);
         List<CompletableFuture<String>> times = closing.stream()
