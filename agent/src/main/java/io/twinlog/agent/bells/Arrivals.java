@@ -9,17 +9,17 @@ import org.apache.kafka.common.requests.MetadataResponse;
 import org.apache.kafka.network.Request;
 
 /**
- * Leads a called transactional producer past its silent coordinator, which it would dial for 10 s unless it had a socket
- * under that ID. So this broker first shows itself under that ID, and then says that it is not the coordinator.
+ * Leads a called transactional producer past its silent coordinators, each of which it would dial for 10 s unless it had a
+ * socket under that ID. So this broker first shows itself under each ID in turn, and then says that it is not the coordinator.
  */
 final class Arrivals {
     private static final int MAX_CONNECTIONS = 20_000;
 
     private final Broker broker;
-    /** The old coordinator's ID, by the connection of a back door that has just opened. */
-    private final Recent<String, Integer> toLend = new Recent<>(MAX_CONNECTIONS);
+    /** The IDs that are still to be shown, by the connection of a back door that has just opened, or of the last such ID. */
+    private final Recent<String, List<Integer>> toLend = new Recent<>(MAX_CONNECTIONS);
 
-    private final Recent<Loan, Boolean> lent = new Recent<>(MAX_CONNECTIONS);
+    private final Recent<Loan, List<Integer>> lent = new Recent<>(MAX_CONNECTIONS);
     private final Recent<String, Boolean> borrowers = new Recent<>(MAX_CONNECTIONS);
 
     private record Loan(long name, int node) {}
@@ -29,20 +29,26 @@ final class Arrivals {
     }
 
     /** An ID that this cluster has too would keep the client from that broker. */
-    void opened(Greeting backDoor, int coordinator) {
-        if (coordinator >= 0 && !broker.registeredBrokers().contains(coordinator)) {
-            toLend.put(backDoor.connection(), coordinator);
-        }
+    void opened(Greeting backDoor, List<Integer> coordinators) {
+        toLend.put(
+                backDoor.connection(),
+                coordinators.stream()
+                        .filter(node -> !broker.registeredBrokers().contains(node))
+                        .toList());
     }
 
     /** Returns whether it has changed the answer. */
     boolean lend(Request request, MetadataResponseData data) {
-        Integer coordinator = toLend.remove(request.context().connectionId);
+        List<Integer> coordinators = toLend.remove(request.context().connectionId);
         var self = data.brokers().find(broker.brokerId());
-        if (coordinator == null || self == null || data.topics().isEmpty()) {
+        if (coordinators == null
+                || coordinators.isEmpty()
+                || self == null
+                || data.topics().isEmpty()) {
             return false;
         }
-        lent.put(new Loan(Bells.name(request), coordinator), true);
+        int coordinator = coordinators.get(0);
+        lent.put(new Loan(Bells.name(request), coordinator), coordinators.subList(1, coordinators.size()));
         var alias = self.duplicate().setNodeId(coordinator);
         data.brokers().clear();
         data.brokers().add(alias);
@@ -54,12 +60,14 @@ final class Arrivals {
     }
 
     void greeted(Greeting greeting) {
-        if (greeting.node() != broker.brokerId() && lent.get(new Loan(greeting.name(), greeting.node())) != null) {
+        List<Integer> further = lent.get(new Loan(greeting.name(), greeting.node()));
+        if (greeting.node() != broker.brokerId() && further != null) {
             borrowers.put(greeting.connection(), true);
+            toLend.put(greeting.connection(), further);
         }
     }
 
-    /** For a request to a transaction's coordinator. Even if this is the new one, the client must learn its own address. */
+    /** For a request to a coordinator. Even if this is the new one, the client must learn its own address. */
     boolean refuses(Request request) {
         boolean borrowed = borrowers.remove(request.context().connectionId) != null;
         if (borrowed) {

@@ -23,6 +23,7 @@ import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.ApiVersionsRequest;
+import org.apache.kafka.common.requests.TxnOffsetCommitRequest;
 import org.apache.kafka.network.Request;
 import org.jspecify.annotations.Nullable;
 
@@ -164,6 +165,7 @@ public final class Bells {
             case FETCH -> fetches(request);
             case OFFSET_FOR_LEADER_EPOCH, LIST_OFFSETS -> keepers.mayBeDoor(request);
             case ADD_PARTITIONS_TO_TXN, ADD_OFFSETS_TO_TXN, END_TXN -> arrivals.refuses(request);
+            case TXN_OFFSET_COMMIT -> commits(request);
             default -> false;
         };
     }
@@ -208,8 +210,8 @@ public final class Bells {
 
     private Keeper newKeeper(String listener) {
         return new Keeper(
-                broker, listener, () -> sights.apply(listener), () -> quiet, loop, (backDoor, coordinator) -> {
-                    arrivals.opened(backDoor, coordinator);
+                broker, listener, () -> sights.apply(listener), () -> quiet, loop, (backDoor, coordinators) -> {
+                    arrivals.opened(backDoor, coordinators);
                     closeLater(listener, backDoor);
                 });
     }
@@ -279,6 +281,15 @@ public final class Bells {
             seen.saw(request, Kind.IDEMPOTENT, write.producerId(), write.transactionalId());
         }
         return false;
+    }
+
+    private boolean commits(Request request) {
+        Sightings seen = sightings(request);
+        if (seen != null && Clients.heedsBells(request.context())) {
+            seen.sawOffsets(
+                    request, request.body(TxnOffsetCommitRequest.class).data().producerId());
+        }
+        return arrivals.refuses(request);
     }
 
     private boolean fetches(Request request) {

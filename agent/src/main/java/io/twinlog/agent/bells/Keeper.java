@@ -20,7 +20,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
-import java.util.function.ObjIntConsumer;
+import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.kafka.common.network.ListenerName;
@@ -69,7 +69,7 @@ final class Keeper {
             Supplier<Sight> sight,
             Supplier<Duration> quiet,
             Loop loop,
-            ObjIntConsumer<Greeting> backDoorOpened) {
+            BiConsumer<Greeting, List<Integer>> backDoorOpened) {
         this.broker = broker;
         this.listener = listener;
         this.sight = sight;
@@ -87,6 +87,7 @@ final class Keeper {
         if (held.isZero() || !now.standsBy()) {
             return List.of();
         }
+        seats.committed(call.committers(), call.caller());
         // Where both clusters write, a producer has a back door to each.
         boolean second = !now.written().isEmpty()
                 && broker.clusterId().compareTo(now.links().get(0).spec().peerClusterId()) > 0;

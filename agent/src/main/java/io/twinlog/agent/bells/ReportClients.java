@@ -7,8 +7,11 @@ import java.util.List;
  * From a writer's broker to any broker of the other cluster, which passes it to the keeper: who has been at work since the last report.
  *
  * @param keeper the broker that holds these clients' sockets
+ * @param caller the reporting broker
+ * @param committers the producers that have sent it a group's offsets
  */
-record ReportClients(String listener, int keeper, List<Seen> clients) implements Call<ReportClients.Answer> {
+record ReportClients(String listener, int keeper, List<Seen> clients, int caller, List<Who> committers)
+        implements Call<ReportClients.Answer> {
     enum Kind {
         /** A producer that stores a repeated batch once. */
         IDEMPOTENT,

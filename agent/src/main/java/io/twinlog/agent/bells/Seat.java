@@ -18,7 +18,7 @@ final class Seat {
     /** Fewer in the time that a quiet client is held, and it would be let go again and again. */
     private static final int BUSY_REQUESTS = 3;
 
-    private static final int YOUNG_REQUESTS = 20;
+    private static final int FEW_REQUESTS = 20;
     private static final long SELDOM_NANOS = TimeUnit.SECONDS.toNanos(3);
 
     private static final int QUICK_ATTEMPTS = 10;
@@ -36,7 +36,7 @@ final class Seat {
     /** The node ID of its bell, which is even; 0 until it is first lured. Its knocker has the next. */
     int id;
 
-    int coordinator = -1;
+    int groupCoordinator = -1;
     long reportedNanos;
     /** Its name on its sockets here, which differs from the writer's if an address is translated on the way. */
     long localName;
@@ -64,6 +64,7 @@ final class Seat {
     /** Whether it has asked at its door since the call. */
     boolean arrived;
 
+    private int coordinator = -1;
     private int checks;
     private boolean busy;
     private boolean seldom;
@@ -104,6 +105,14 @@ final class Seat {
             failures = 0;
             dueNanos = now;
         }
+    }
+
+    /** Of its transactions, and of the group whose offsets it last sent. */
+    List<Integer> coordinators() {
+        return Stream.of(coordinator, groupCoordinator)
+                .filter(node -> node >= 0)
+                .distinct()
+                .toList();
     }
 
     boolean isConsumer() {
@@ -152,7 +161,7 @@ final class Seat {
         long known = bell == null ? windowCorrelation : bell.last().correlation();
         return pulse.producerId() >= 0 && who.producerId() >= 0
                 ? pulse.producerId() == who.producerId()
-                : known <= 2L * pulse.correlation() + YOUNG_REQUESTS;
+                : known <= 2L * pulse.correlation() + FEW_REQUESTS;
     }
 
     /** Starts an attempt, if one is due. They grow rare, since each costs the client a moment. */
@@ -205,6 +214,15 @@ final class Seat {
             knocker = null;
         } else {
             backDoor = null;
+        }
+    }
+
+    /** If its last greeting had about such a correlation ID. */
+    void dropBackDoorBetween(int lowest, int highest) {
+        if (backDoor != null
+                && backDoor.last().correlation() >= lowest - FEW_REQUESTS
+                && backDoor.last().correlation() <= highest + FEW_REQUESTS) {
+            drop(backDoor);
         }
     }
 

@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import java.util.function.ObjIntConsumer;
+import java.util.function.BiConsumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -50,7 +50,7 @@ final class Seats {
     private static final long CALL_NANOS = TimeUnit.SECONDS.toNanos(12);
 
     private final RandomGenerator random;
-    private final ObjIntConsumer<Greeting> backDoorOpened;
+    private final BiConsumer<Greeting, List<Integer>> backDoorOpened;
     private final Map<Who, Seat> seats = new HashMap<>();
     private final Map<Integer, Seat> byId = new HashMap<>();
     private final Map<Long, Set<Seat>> byName = new HashMap<>();
@@ -67,8 +67,8 @@ final class Seats {
 
     record Counts(long callable, long uncallable) {}
 
-    /** @param backDoorOpened hears of each greeting that is let through at a call, and of its producer's old coordinator */
-    Seats(RandomGenerator random, ObjIntConsumer<Greeting> backDoorOpened, long now) {
+    /** @param backDoorOpened hears of each greeting that is let through at a call, and of its producer's old coordinators */
+    Seats(RandomGenerator random, BiConsumer<Greeting, List<Integer>> backDoorOpened, long now) {
         this.random = random;
         this.backDoorOpened = backDoorOpened;
         reportNanos = now;
@@ -117,17 +117,31 @@ final class Seats {
                 .toList();
     }
 
+    synchronized void committed(List<Who> producers, int groupCoordinator) {
+        producers.stream()
+                .map(seats::get)
+                .filter(seat -> seat != null)
+                .forEach(seat -> seat.groupCoordinator = groupCoordinator);
+    }
+
     /** @param here whether a broker of this cluster got them */
     synchronized void pulses(List<Pulse> pulses, boolean here, long now) {
         for (Pulse pulse : pulses) {
             if (pulse.closes()) {
                 byId.values().stream()
                         .filter(seat -> calledNanos == null && seat.mayHaveSent(pulse))
-                        .forEach(seat -> seat.letGo(now));
+                        .forEach(seat -> closes(seat, pulse, now));
             } else if (announcing.size() < MAX_SEATS || announcing.containsKey(pulse.name())) {
                 announcing.put(pulse.name(), new Heard(now, here));
             }
         }
+    }
+
+    /** A back door names no node, so that of a client with the same name and about as many requests may be its own. */
+    private void closes(Seat seat, Pulse pulse, long now) {
+        int lowest = seat.bell == null ? pulse.correlation() : seat.bell.last().correlation();
+        seat.letGo(now);
+        named(seat.localName).forEach(twin -> twin.dropBackDoorBetween(lowest, pulse.correlation()));
     }
 
     /** It has its local name only in pulses that it sends to this cluster. */
@@ -224,7 +238,7 @@ final class Seats {
                 return true;
             }
             known.backDoor = null;
-            backDoorOpened.accept(greeting, known.coordinator);
+            backDoorOpened.accept(greeting, known.coordinators());
             return false;
         }
         for (Seat seat : named(greeting.name())) {

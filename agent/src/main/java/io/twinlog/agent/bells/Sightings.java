@@ -14,6 +14,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -40,6 +41,7 @@ final class Sightings {
     private final Loop loop;
     private final Map<String, Visitor> visitors = new ConcurrentHashMap<>();
     private final Map<Who, Grant> grants = new ConcurrentHashMap<>();
+    private final Set<Who> committers = ConcurrentHashMap.newKeySet();
     private List<Node> keepers = List.of();
     private int next;
 
@@ -86,6 +88,13 @@ final class Sightings {
         return visitor.who;
     }
 
+    /** For a group's offsets in a transaction. Its producer will come back to this broker with the next. */
+    void sawOffsets(Request request, long producerId) {
+        if (committers.size() < MAX_CONNECTIONS) {
+            committers.add(new Who(Bells.name(request), producerId, Kind.IDEMPOTENT));
+        }
+    }
+
     /** Null for a connection that has carried no write or fetch. */
     @Nullable
     Who on(Request request) {
@@ -111,6 +120,7 @@ final class Sightings {
                 || now.peers().isEmpty()
                 || quiet.get().isZero()) {
             grants.clear();
+            committers.clear();
             loop.schedule(SHORTEST_ROUND, this::report);
             return;
         }
@@ -122,8 +132,13 @@ final class Sightings {
         Node keeper = keepers.get((next + broker.brokerId()) % keepers.size());
         Duration pause =
                 Duration.ofNanos(Math.max(SHORTEST_PAUSE.toNanos(), SHORTEST_ROUND.toNanos() / keepers.size()));
+        List<Who> its = committers.stream()
+                .filter(who -> keeperOf(who.name(), keepers) == keeper.id())
+                .toList();
+        its.forEach(committers::remove);
+        var call = new ReportClients(listener, keeper.id(), seenFor(keeper), broker.brokerId(), its);
         broker.network()
-                .call(Address.peer(link.spec()), new ReportClients(listener, keeper.id(), seenFor(keeper)), TIMEOUT)
+                .call(Address.peer(link.spec()), call, TIMEOUT)
                 .whenCompleteAsync(
                         (answer, failure) -> {
                             loop.schedule(pause.minusNanos(System.nanoTime() - nanos), this::report);

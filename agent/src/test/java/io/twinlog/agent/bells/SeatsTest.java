@@ -28,7 +28,7 @@ class SeatsTest {
 
     private final Random random = new Random(1);
     private final List<Integer> lent = new ArrayList<>();
-    private final Seats seats = new Seats(random, (greeting, coordinator) -> lent.add(coordinator), 0);
+    private final Seats seats = new Seats(random, (greeting, coordinators) -> lent.addAll(coordinators), 0);
     private final Map<Who, Client> clients = new HashMap<>();
     private final List<Runnable> onTheWire = new ArrayList<>();
     private long now;
@@ -175,6 +175,7 @@ class SeatsTest {
     void aProducerThatSaysItClosesIsLetGoAtOnceAndALateLureDoesNotCatchIt() {
         Client closing = producer(1);
         Client twin = new Client(1, 2, Kind.IDEMPOTENT);
+        twin.requestsASecond = 50;
         pass(20);
         int bell = Collections.max(closing.sockets.keySet());
 
@@ -183,6 +184,17 @@ class SeatsTest {
 
         assertThat(closing.sockets).isEmpty();
         assertThat(twin.sockets).hasSize(2);
+    }
+
+    @Test
+    void aClosingProducerIsLetGoWhoeverOfItsLikeWasGivenItsBackDoor() {
+        LongStream.range(0, 20).forEach(id -> new Client(1, id, Kind.IDEMPOTENT).requestsASecond = 10);
+        pass(20);
+
+        for (Client closing : clients.values()) {
+            closing.pulse(closing.who.producerId(), true);
+            assertThat(closing.sockets).isEmpty();
+        }
     }
 
     @Test
@@ -305,12 +317,14 @@ class SeatsTest {
         pass(20);
         writerReports = false;
 
+        seats.committed(List.of(producer.who), COORDINATOR + 1);
+
         assertThat(seats.call(now)).isEqualTo(2);
         seats.askedAtDoor(2);
         pass(4);
 
         assertThat(producer.events).containsExactly("served " + BACK_DOOR, "rung");
-        assertThat(lent).containsExactly(COORDINATOR);
+        assertThat(lent).containsExactly(COORDINATOR, COORDINATOR + 1);
         assertThat(consumer.events).isEmpty();
         assertThat(consumer.sockets).hasSize(1);
         pass(9);
