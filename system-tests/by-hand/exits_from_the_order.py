@@ -32,7 +32,9 @@ class Teller(threading.Thread):
 
     def __init__(self, p, topics=TOPICS, name="teller"):
         super().__init__(daemon=True, name=name)
-        self.servers, self.topics, self.done = p.clients, topics, False
+        self.servers, self.topics, self.done = p.clients, topics, threading.Event()
+        self.may_commit, self.uncommitted = threading.Event(), False
+        self.may_commit.set()
         self.start()
 
     def run(self):
@@ -46,12 +48,16 @@ class Teller(threading.Thread):
                 for topic in self.topics:
                     producer.produce(topic, str(number), partition=0)
                 producer.send_offsets_to_transaction([TopicPartition(self.topics[0], 0, number)], group, 60)
+                producer.flush(60)
+                self.uncommitted = not self.may_commit.is_set()
+                self.may_commit.wait()
                 producer.commit_transaction(60)
-                if self.done:
+                # A reader must be able to reach the end.
+                if self.done.wait(0.3):
                     return
 
     def end(self):
-        self.done = True
+        self.done.set()
 
 
 def begin(p):
@@ -156,8 +162,11 @@ def failback():
             await_order(p, p.west)
             teller = Teller(p, topics, name)
             await_commits(p.west, topics[0])
+            teller.may_commit.clear()
+            until(lambda teller=teller: teller.uncommitted, "a transaction to carry over")
             line.hidden = hidden
             p.command("switchover", p.west)
+            teller.may_commit.set()
             await_commits(p.west, topics[0])
             say("with", hidden, "hidden, the new writer is", protection(p, p.west))
             p.act("cut", "west", "--to", "east")

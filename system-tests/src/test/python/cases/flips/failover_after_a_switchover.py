@@ -11,8 +11,8 @@ from nodes import SPARE
 from polling import Polling
 from synchronous import await_zero_loss, make_synchronous
 
-TRANSACTIONS, OFFSETS, POINTS = b"__transaction_state", b"__consumer_offsets", b"TakePoint"
-ROUNDS = {"neither": {TRANSACTIONS, OFFSETS}, "offsets": {TRANSACTIONS}, "transactions": {OFFSETS}, "both": {POINTS}}
+TRANSACTIONS, OFFSETS, POINTS = b"__transaction_state", b"__consumer_offsets", {b"TakePoint", b"TakeBeat"}
+ROUNDS = {"neither": {TRANSACTIONS, OFFSETS}, "offsets": {TRANSACTIONS}, "transactions": {OFFSETS}, "both": POINTS}
 ABORTING = {"aborts-and-offsets": {TRANSACTIONS}, "aborts-and-transactions": {OFFSETS}}
 ROUNDS = {**ABORTING, **ROUNDS}
 

@@ -9,6 +9,7 @@ from lib import QUIET, admin, committed, create_topic, main, named, need, pair, 
 from linking import commit
 from logs import configure, extent, trim
 from nodes import nodes
+from ordered import is_in_order
 from synchronous import await_zero_loss, make_synchronous, protection
 
 DEBIT, CREDIT = "debit", "credit"
@@ -48,7 +49,7 @@ def check():
         trim(p.east, "purged", 15)
         p.act("heal", "east")
         await_zero_loss(p)
-        need(extent(p.west, "purged")[0] < 15, "inconclusive: the copy has taken its start")
+        need(extent(p.west, "purged")[0] < 15 or is_in_order(p, p.west), "inconclusive: the copy has taken its start")
 
         report, _ = p.fail_over()
         need(report["lossless"], f"the failover had the doubt: {report['doubt']}")

@@ -127,7 +127,7 @@ final class StandbyPoints {
         following.values().forEach(each -> {
             PointFollower.Progress progress = each.points.progress();
             Duration age = progress.age();
-            if (age != null && age.toMillis() > SLOW_MS) {
+            if (each.seeking && age != null && age.toMillis() > SLOW_MS) {
                 LOG.info(
                         "The recovery point is slow: link={} ageMs={} round={} stagesMs={}",
                         each.last.name(),
@@ -231,7 +231,7 @@ final class StandbyPoints {
         loop.schedule(
                 STEP_LIMIT,
                 () -> first.completeExceptionally(
-                        new NoAnswer("there is no usable recovery point yet: " + obstacle(follower))));
+                        new NoAnswer(each.ordered ? "the copies have yet to reach the writer's ends" : "there is no usable recovery point yet: " + obstacle(follower))));
         return first;
     }
 
