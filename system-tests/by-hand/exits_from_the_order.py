@@ -10,9 +10,10 @@ from pathlib import Path
 
 from confluent_kafka import Consumer, KafkaException, Producer, TopicPartition
 
+import lib
 import restores
 from coordinators import ONE_LOG
-from lib import QUIET, attempt, committed, main, need, pair, read, say, twinlog, until, write
+from lib import QUIET, attempt, committed, main, need, pair, say, twinlog, until, write
 from logs import configure, state
 from markers import place
 from misspelling import before_west
@@ -25,6 +26,11 @@ from synchronous import Write, await_zero_loss, make_synchronous, protection
 
 order_without_transactions()
 TOPICS = ("debit", "credit")
+
+
+def read(servers, topic):
+    """A fetch that waits for the next commit never finds the end."""
+    return lib.read(servers, topic, **{"fetch.wait.max.ms": 10})
 
 
 class Teller(threading.Thread):
@@ -52,8 +58,7 @@ class Teller(threading.Thread):
                 self.uncommitted = not self.may_commit.is_set()
                 self.may_commit.wait()
                 producer.commit_transaction(60)
-                # A reader must be able to reach the end.
-                if self.done.wait(0.3):
+                if self.done.wait(0.1):
                     return
 
     def end(self):
@@ -194,11 +199,11 @@ def absences():
         p.act("stop", f"west/{follower}")
         await_zero_loss(p)
         await_order(p, p.west)
-        log = Path(nodes(p, "west")[0]["dir"], "node.log")
-        elections = log.read_text().count("Leader debit-0 ")
+        log = Path(p.layout["clusters"]["west"]["controllers"][0]["dir"], "node.log")
+        elections = log.read_text().count("existing partition debit-0 ")
         p.command("link alter", p.east, "--mode", "async")
         until(lambda: figures(p, p.west).get("recovery_point_rest_age_ms") is not None, "a point")
-        need(log.read_text().count("Leader debit-0 ") > elections, "the copy went on under the epoch of its follower")
+        need(log.read_text().count("existing partition debit-0 ") > elections, "the copy went on under the epoch of its follower")
         p.act("start", f"west/{follower}")
         make_synchronous(p, "1s")
         await_order(p, p.west)

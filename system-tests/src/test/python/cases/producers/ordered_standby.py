@@ -5,6 +5,7 @@ link becomes asynchronous, and the copies go on from their bases. EXIT=shadow an
 of the standby offline: what may be owed stays closed until it is back."""
 
 import os
+from pathlib import Path
 
 from confluent_kafka.admin import NewTopic
 
@@ -22,7 +23,8 @@ order_without_transactions()
 BEHIND_A_CUT_LINE = "EXIT" in os.environ
 DEBITS, CREDIT, LATER = ("debit1", "debit2"), "credit", "later"
 STATE, OFFSETS = "__transaction_state", "__consumer_offsets"
-OFFLINE = {"shadow": ".transactions", "coordinator": STATE}.get(os.environ.get("EXIT"))
+OFFLINE = os.environ.get("EXIT") in ("shadow", "coordinator")
+ONE_REPLICA = ("--set", "transaction.state.log.replication.factor=1", "--set", "transaction.state.log.min.isr=1")
 
 
 def switch_over_and_back(p):
@@ -42,6 +44,13 @@ def begin(p, version):
     return payer
 
 
+def part_the_logs(p):
+    """Returns the standby's broker that has the only replica of the log which is to be offline, and none of the other."""
+    without, holder = sorted(nodes(p, "west"), key=lambda node: any(Path(node["log_dir"]).glob("*.transactions-0")))
+    place(p.west, STATE, without["id"])
+    return (holder if os.environ["EXIT"] == "shadow" else without)["id"]
+
+
 def end_the_order(p):
     if BEHIND_A_CUT_LINE:
         p.lag()
@@ -57,7 +66,7 @@ def end_the_order(p):
 
 
 def check():
-    with pair(*ONE_LOG, brokers=2) as p:
+    with pair(*ONE_LOG, *(ONE_REPLICA if OFFLINE else ()), brokers=2) as p:
         first, second = (node["id"] for node in nodes(p, "east"))
         for topic in (*DEBITS, CREDIT, LATER):
             create_topic(admin(p.east), NewTopic(topic, 1, replica_assignment=[[first, second]]))
@@ -67,10 +76,7 @@ def check():
 
         for topic in (STATE, OFFSETS):
             place(p.east, topic, first, second)
-        spare = nodes(p, "west")[1]["id"]
-        if OFFLINE:
-            [topic] = (name for name in admin(p.west).list_topics(timeout=30).topics if name.endswith(OFFLINE))
-            place(p.west, topic, spare)
+        spare = part_the_logs(p) if OFFLINE else None
         for topic in (CREDIT, OFFSETS):
             configure(p.east, topic, {"min.insync.replicas": "2"})
         payers = [begin(p, version) for version in (1, 2)]

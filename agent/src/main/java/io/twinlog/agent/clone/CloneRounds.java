@@ -142,15 +142,18 @@ final class CloneRounds {
 
     /** A standby that is in order keeps none. Returns an offset of the metadata log that has it, or 0 if none was needed. */
     private long takePoint(LinkStatus status) {
-        if (broker.view().bases(link).isEmpty() || (status.zeroLoss() && rehearsesLosslessFailover())) {
+        LinkView view = broker.view();
+        // The order can begin at any time on a level link.
+        Link now = Objects.requireNonNullElse(view.link(link.name()), link);
+        if (view.bases(now).isEmpty() || (status.zeroLoss() && rehearsesLosslessFailover())) {
             return 0;
         }
-        if (!link.state().inOrder()) {
+        if (!now.state().inOrder()) {
             throw new Refusal(
                     "The standby has had no recovery point since it stopped being level, and a rehearsal needs one;"
                             + " try again once it has caught up with its writer.");
         }
-        broker.network().await(Address.DRIVER, new Bases.TakeOnePoint(link.at()), RehearsalOrders.STEP_LIMIT);
+        broker.network().await(Address.DRIVER, new Bases.TakeOnePoint(now.at()), RehearsalOrders.STEP_LIMIT);
         return broker.network()
                 .await(Address.CONTROLLER, new Store.ReadLinks(), RehearsalOrders.STEP_LIMIT)
                 .offset();

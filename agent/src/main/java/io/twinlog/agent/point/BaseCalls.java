@@ -3,6 +3,7 @@ package io.twinlog.agent.point;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.call.Access;
+import io.twinlog.agent.log.Attachments;
 import io.twinlog.agent.log.Leader;
 import io.twinlog.agent.mirror.copy.LinkMirror;
 import io.twinlog.agent.mirror.replicas.IntactCopies;
@@ -27,8 +28,10 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Collectors;
 import org.apache.kafka.image.TopicImage;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
 import org.jspecify.annotations.Nullable;
@@ -59,6 +62,21 @@ final class BaseCalls {
         broker.calls()
                 .serveOnDriver(
                         Bases.TakeBases.class, Access.NODE, (call, caller) -> take(broker.awaitLink(call.link())));
+    }
+
+    /** Blocks. The driver removes the notes of orders whose bases have gone. */
+    void tidy() {
+        LinkView view = broker.view();
+        for (Link link : broker.isDriver() ? view.links() : List.<Link>of()) {
+            Optional<String> current = view.bases(link).map(bases -> bases.shortNote(""));
+            Attachments.store(
+                    broker,
+                    link,
+                    view.attachmentNames(link.name()).stream()
+                            .filter(name -> name.startsWith(Bases.SHORT_NOTES)
+                                    && current.filter(name::startsWith).isEmpty())
+                            .collect(Collectors.toMap(name -> name, name -> "")));
+        }
     }
 
     private Done standStill(Bases.StandStill call) throws InterruptedException {

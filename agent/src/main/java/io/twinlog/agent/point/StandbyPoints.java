@@ -230,8 +230,10 @@ final class StandbyPoints {
                 : follower.firstPoint().thenCombine(each.beats.established(), (one, other) -> one);
         loop.schedule(
                 STEP_LIMIT,
-                () -> first.completeExceptionally(
-                        new NoAnswer(each.ordered ? "the copies have yet to reach the writer's ends" : "there is no usable recovery point yet: " + obstacle(follower))));
+                () -> first.completeExceptionally(new NoAnswer(
+                        each.ordered
+                                ? "the copies have yet to reach the writer's ends"
+                                : "there is no usable recovery point yet: " + obstacle(follower))));
         return first;
     }
 

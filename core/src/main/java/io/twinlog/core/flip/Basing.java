@@ -31,22 +31,13 @@ final class Basing {
     }
 
     /** A move's attachments, with the note of an order that it begins. */
-    static Map<String, String> ordering(Site site, Transitions.Move move, Map<String, String> attachments) {
+    static Map<String, String> ordering(Transitions.Move move, Map<String, String> attachments) {
         if (!move.to().state().inOrder() || move.from().state().inOrder()) {
             return attachments;
         }
-        Map<String, String> all = removal(site, move.from());
+        Map<String, String> all = new HashMap<>(attachments);
         all.put(Bases.KEY, Json.write(Bases.none(move.to())));
-        all.putAll(attachments);
         return all;
-    }
-
-    private static Map<String, String> removal(Site site, Link link) {
-        Map<String, String> changes = new HashMap<>();
-        site.cluster.attachmentNames(link.name()).stream()
-                .filter(name -> name.startsWith(Bases.KEY))
-                .forEach(name -> changes.put(name, ""));
-        return changes;
     }
 
     /** On a standby, and on a writer for what its lossy failover left closed. A move would end a hold. */
@@ -121,7 +112,6 @@ final class Basing {
     private void replace() {
         job.retry(() -> job.call(Address.DRIVER, new Steps.AwaitUsablePoint(link.at()), Site.LONG))
                 .thenCompose(usable -> job.commit(
-                        Transitions.rebase(link, "a recovery point replaces the bases"),
-                        () -> removal(job.site, link)));
+                        Transitions.rebase(link, "a recovery point replaces the bases"), () -> Map.of(Bases.KEY, "")));
     }
 }

@@ -41,18 +41,20 @@ final class Vouching {
 
     /** Only transactions make a recovery point costly, and only a point shows what a standby has lost with its power. */
     private void beginOnceBusy() {
-        Rounds.askAll(job.site, new Bases.CountTransactions(link.at()), Site.QUICK)
+        (job.site.orders(link) ? isBusy() : completedFuture(false)).thenAccept(busy -> {
+            if (busy) {
+                job.commit(Transitions.vouch(link));
+            } else {
+                job.sleep(LOOK_EVERY).thenRun(this::beginOnceBusy);
+            }
+        });
+    }
+
+    private CompletableFuture<Boolean> isBusy() {
+        int least = job.site.cluster.ordersAfter().orElse(Integer.MAX_VALUE);
+        return Rounds.askAll(job.site, new Bases.CountTransactions(link.at()), Site.QUICK)
                 .handle((brokers, silence) -> silence == null
-                        && job.site.orders(link)
-                        && brokers.stream().mapToLong(Bases.Ended::count).sum()
-                                >= job.site.cluster.ordersAfter().orElse(Integer.MAX_VALUE))
-                .thenAccept(busy -> {
-                    if (busy) {
-                        job.commit(Transitions.vouch(link));
-                    } else {
-                        job.sleep(LOOK_EVERY).thenRun(this::beginOnceBusy);
-                    }
-                });
+                        && brokers.stream().mapToLong(Bases.Ended::count).sum() >= least);
     }
 
     /** A fenced broker can live on. If nobody has taken its coordinator over, it can decide a commit whose records have passed. */

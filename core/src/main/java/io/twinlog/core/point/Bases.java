@@ -32,6 +32,9 @@ public record Bases(int generation, long since, Marks marks, List<Decided> decid
     /** The name of the attachment, with which those of {@link #shortNote} begin too. */
     public static final String KEY = "bases";
 
+    /** There can be more of them than one commit may remove, so each names its order, and is void without it. */
+    public static final String SHORT_NOTES = KEY + ".short.";
+
     /** The name of a status's figure, which is 1 while the standby is in order. */
     public static final String FIGURE = "in_order";
 
@@ -89,8 +92,8 @@ public record Bases(int generation, long since, Marks marks, List<Decided> decid
     }
 
     /** The name of the note that a copy may have lost records before it had its base. */
-    public static String shortNote(String partition) {
-        return KEY + ".short." + partition;
+    public String shortNote(String partition) {
+        return SHORT_NOTES + since + "." + partition;
     }
 
     public boolean areFor(Link link) {

@@ -172,7 +172,7 @@ public final class IntactCopies {
                     && topic != null
                     && bases.lack(new PartitionId(
                             shadow == null ? LinkView.id(topic.id()) : shadow.pointId(), name.partition()))) {
-                notes.put(Bases.shortNote(name.toString()), "{}");
+                notes.put(bases.shortNote(name.toString()), "{}");
             }
         }
         notes.keySet().removeAll(view.attachmentNames(link.name()));

@@ -193,7 +193,7 @@ public final class Restores {
                             NoteKeys.DROPPED,
                             DroppedMarkers.KEY)
                     .flatMap(prefix -> names(view, link, prefix))
-                    .filter(name -> !name.startsWith(NoteKeys.DROPPED_PAST))
+                    .filter(name -> !name.startsWith(NoteKeys.DROPPED_PAST) && !name.startsWith(Bases.SHORT_NOTES))
                     .forEach(name -> changes.put(name, ""));
             Attachments.store(broker, link, AcceptedRestore.rejoin(link), changes);
         } else if (known.stage() == Acceptance.Stage.COMPARING && link.phase() == Phase.FOLLOWING) {
