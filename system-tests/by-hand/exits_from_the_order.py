@@ -78,10 +78,14 @@ def await_commits(servers, topic="debit"):
     until(lambda: len(read(servers, topic)) > before + 3, f"more commits in {topic}")
 
 
-def need_whole(servers, where, least, topics=TOPICS, group="teller"):
+def need_whole(servers, where, least, topics=TOPICS, group="teller", may_wait=False):
     debits, credits = (read(servers, topic) for topic in topics)
     need(debits == credits, f"{where} has {len(debits)} debits and {len(credits)} credits")
     need(len(debits) >= least, f"{where} has {len(debits)} commits, and a reader of the standby saw {least}")
+    if may_wait and any(
+        each.startswith("group_behind_results") and group in each for each in checked(servers)[1].split(" | ")
+    ):
+        return say(where, "has", len(debits), "whole commits, and their group waits for the operator")
     offset = max(0, committed(servers, group, topics[0]))
     need(offset == len(debits), f"{where} has {len(debits)} commits, and the offset of {offset}")
     say(where, "has", len(debits), "whole commits")
@@ -185,7 +189,7 @@ def failback():
             p.act("heal", "west")
             report = p.command("failover", p.east, "--accept-loss")
             need(not report["lossless"], "inconclusive: it was lossless")
-            need_whole(p.east, "the old writer", seen, topics, name)
+            need_whole(p.east, "the old writer", seen, topics, name, may_wait=b"__consumer_offsets" in hidden)
             p.act("start", "west")
             p.command("rejoin", p.west)
 
@@ -203,7 +207,10 @@ def absences():
         elections = log.read_text().count("existing partition debit-0 ")
         p.command("link alter", p.east, "--mode", "async")
         until(lambda: figures(p, p.west).get("recovery_point_rest_age_ms") is not None, "a point")
-        need(log.read_text().count("existing partition debit-0 ") > elections, "the copy went on under the epoch of its follower")
+        need(
+            log.read_text().count("existing partition debit-0 ") > elections,
+            "the copy went on under the epoch of its follower",
+        )
         p.act("start", f"west/{follower}")
         make_synchronous(p, "1s")
         await_order(p, p.west)

@@ -46,7 +46,11 @@ public record Bases(int generation, long since, Marks marks, List<Decided> decid
      * @param producerEpoch that of its records. Under version 2 the next transaction's may have crossed too
      * @param partitions by topic
      */
-    public record Decided(int log, long producerId, int producerEpoch, Map<String, List<Integer>> partitions) {}
+    public record Decided(int log, long producerId, int producerEpoch, Map<String, List<Integer>> partitions) {
+        boolean names(String topic, int partition) {
+            return partitions.getOrDefault(topic, List.of()).contains(partition);
+        }
+    }
 
     /** To each broker of the writer. */
     public record CountTransactions(LinkVersion link) implements Call<Ended> {}
@@ -120,9 +124,12 @@ public record Bases(int generation, long since, Marks marks, List<Decided> decid
                 && decided.stream()
                         .anyMatch(commit -> commit.producerId() == open.producerId()
                                 && commit.producerEpoch() == open.producerEpoch()
-                                && commit.partitions()
-                                        .getOrDefault(open.topic(), List.of())
-                                        .contains(open.partition()));
+                                && commit.names(open.topic(), open.partition()));
+    }
+
+    /** Whether some decided commit has a part in this partition. */
+    public boolean oweMarkerTo(String topic, int partition) {
+        return decided.stream().anyMatch(commit -> commit.names(topic, partition));
     }
 
     /**

@@ -23,6 +23,7 @@ import io.twinlog.core.groups.WaitingCommits;
 import io.twinlog.core.groups.WriterGroup;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkSpec;
+import io.twinlog.core.link.Mark;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Position;
 import io.twinlog.core.link.Shadow;
@@ -346,11 +347,14 @@ public final class ShadowReader {
         if (bases == null) {
             return false;
         }
-        boolean open = finishOwed(link);
+        // A shadow that was stale since a switchover has no record of the offsets that a transaction brought with it.
+        boolean stale = bases.mark(inPoint).equals(Mark.START);
+        boolean open = finishOwed(link) || stale;
         if (bases.lack(inPoint) || (open && !bases.judged())) {
             throw new NoAnswer("it is not stored yet where the shadows ended when the standby stopped being level");
         }
         return view.mayLackOrdered(link, Shadow.OFFSETS.topic(link.spec()), inPoint.index())
+                || (stale && bases.oweMarkerTo(Shadow.OFFSETS.sourceTopic(), inPoint.index()))
                 || (open && OwedParts.doubtOfDecisions(view, link).isPresent());
     }
 
