@@ -46,7 +46,7 @@ class TransitionsTest {
         Link standby = link(Phase.FOLLOWING, 5, 0, Arming.ARMED);
         Link fenced = Transitions.fence(link(Phase.WRITING, 5, 0, Arming.ARMED), ORDER)
                 .to();
-        Link handedOver = Transitions.handOver(fenced, ORDER).to();
+        Link handedOver = Transitions.handOver(fenced, ORDER, false).to();
 
         assertThat(react(standby, fenced)).get().matches(state -> state.promotable() && state.term() == 1);
         assertThat(react(link(Phase.FOLLOWING, 5, 1, Arming.ARMED), handedOver))
