@@ -50,7 +50,7 @@ def last_position(p):
 
 
 def set_up(p):
-    create_topics(p, TOPIC, "bulk.t")
+    create_topics(p, TOPIC, "bulk.t", "wire.t")
     follow(p, "main")
     follow(p, "bulk", "--transactional-ids", "")
     follow(p, "wire", "--transactional-ids", "", "--mode", "sync", "--degrade-after", "never")

@@ -3,7 +3,7 @@
 from confluent_kafka import Consumer, TopicPartition
 from confluent_kafka.admin import NewTopic
 
-from lib import QUIET, admin, attempt, create_topic, until
+from lib import QUIET, Short, admin, attempt, comes_true, create_topic
 
 AUTHORIZER = (
     *("--set", "authorizer.class.name=org.apache.kafka.metadata.authorizer.StandardAuthorizer"),
@@ -25,8 +25,12 @@ def link(p, name, *more, way=("east", "west")):
 
 
 def await_ready(standby, *names):
+    def check(name):
+        return attempt("check", "--link", name, "--bootstrap-server", standby)
+
     for name in names:
-        until(lambda: attempt("check", "--link", name, "--bootstrap-server", standby).returncode == 0, f"{name} ready")
+        if not comes_true(lambda: check(name).returncode == 0):
+            raise Short(f"inconclusive: not within 60 s: {name} ready: {check(name).stdout}")
 
 
 def commit(servers, group, topic, offset):

@@ -3,23 +3,19 @@ package io.twinlog.lab.drill;
 import io.twinlog.core.Refusal;
 import io.twinlog.core.link.LinkMode;
 import io.twinlog.core.store.Json;
-import io.twinlog.lab.drill.check.Checker;
 import io.twinlog.lab.drill.check.GrowthCheck;
 import io.twinlog.lab.drill.check.NeighbourCheck;
 import io.twinlog.lab.drill.check.OffsetsCheck;
-import io.twinlog.lab.drill.check.ReplicaCheck;
 import io.twinlog.lab.drill.check.Verdict;
 import io.twinlog.lab.drill.load.Bootstraps;
-import io.twinlog.lab.drill.load.Load;
 import io.twinlog.lab.drill.load.Neighbours;
-import io.twinlog.lab.drill.load.Shard;
 import io.twinlog.lab.drill.load.Topics;
 import io.twinlog.lab.drill.plan.Layout;
 import io.twinlog.lab.drill.plan.Neighbour;
 import io.twinlog.lab.drill.plan.Profile;
+import io.twinlog.lab.drill.plan.SecondLink;
 import io.twinlog.lab.drill.plan.Site;
 import io.twinlog.lab.drill.record.Clock;
-import io.twinlog.lab.drill.record.RecordingFiles;
 import io.twinlog.lab.drill.record.Timeline;
 import io.twinlog.lab.drill.sample.Sampler;
 import io.twinlog.lab.sandbox.Await;
@@ -35,6 +31,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -53,35 +50,46 @@ public record Drill(Profile profile, long seed, Path dir, int basePort, boolean 
 
     public Report run() throws IOException, InterruptedException {
         requireEmpty(dir);
-        Layout layout = new Layout(profile);
-        Workspace workspace = new Workspace(dir);
         narrator.accept("Starting east and west, %d Kafka brokers each, and a witness in %s."
                 .formatted(profile.brokers(), dir));
-        List<Verdict> further = new ArrayList<>();
         Sandbox sandbox = Sandbox.up(dir.resolve("sandbox"), options());
+        Strand first = new Strand(profile, dir, sandbox);
+        Optional<Strand> second =
+                profile.ofSecondLink().map(its -> new Strand(its, dir.resolve(SecondLink.NAME), sandbox));
+        Workspace workspace = first.workspace;
         Thread cleanup = new Thread(keep ? sandbox::down : sandbox::delete, "drill-cleanup");
         Runtime.getRuntime().addShutdownHook(cleanup);
         try (sandbox;
-                Sampler sampler = new Sampler()) {
+                Sampler sampler = new Sampler();
+                first;
+                Strand other = second.orElse(null)) {
             for (Node broker : nodes(sandbox).filter(Node::hasBroker).toList()) {
                 sampler.watch(workspace.machines().resolve(broker.name()), () -> sandbox.pid(broker.name()));
             }
-            exercise(layout, workspace, sandbox, further);
+            if (profile.neighbours()) {
+                linkBothWays(sandbox, first);
+            } else if (other != null) {
+                linkBoth(sandbox, first, other);
+            }
+            exercise(Stream.concat(Stream.of(first), second.stream()).toList(), sandbox);
         } finally {
             Runtime.getRuntime().removeShutdownHook(cleanup);
         }
         narrator.accept("Checking what clients sent and got back against the promises.");
         Timeline timeline = workspace.timeline();
         List<Path> logs = nodes(sandbox).map(Node::output).toList();
-        RecordingFiles recording = new RecordingFiles(workspace.records());
-        Verdict verdict = Checker.check(layout, timeline, recording, logs);
-        if (timeline.bothRunning() && timeline.problems().isEmpty()) {
-            verdict = verdict.and(ReplicaCheck.judge(
-                    layout,
-                    Disasters.folders(nodes(sandbox).filter(Node::hasBroker).toList()),
-                    recording.general()));
+        List<Path> folders =
+                Disasters.folders(nodes(sandbox).filter(Node::hasBroker).toList());
+        Verdict verdict;
+        if (second.isPresent()) {
+            Strand other = second.get();
+            Timeline its = other.workspace.timeline();
+            Verdict ofSecond = other.judge(its.beside(timeline), List.of(), folders);
+            other.workspace.saveTimeTable(other.layout.profile(), ofSecond, List.of());
+            verdict = first.judge(timeline.beside(its), logs, folders).andSecond(ofSecond);
+        } else {
+            verdict = first.judge(timeline, logs, folders);
         }
-        verdict = further.stream().reduce(verdict, Verdict::and);
         boolean kept = keep || !verdict.violations().isEmpty();
         Report report = Report.of(
                 profile, seed, timeline, verdict, workspace.saveTimeTable(profile, verdict, logs), kept ? dir : null);
@@ -93,91 +101,120 @@ public record Drill(Profile profile, long seed, Path dir, int basePort, boolean 
         return report;
     }
 
-    private void exercise(Layout layout, Workspace workspace, Sandbox sandbox, List<Verdict> further)
-            throws IOException, InterruptedException {
+    private void exercise(List<Strand> strands, Sandbox sandbox) throws IOException, InterruptedException {
         Bootstraps addresses = addresses(sandbox, User.APPLICATION);
-        if (profile.neighbours()) {
-            linkBothWays(sandbox);
-        }
-        Operator operator = new Operator(
-                layout,
-                workspace,
-                (site, arguments) ->
-                        sandbox.run(site.toString(), naming(List.of(arguments)).toArray(String[]::new)),
-                site -> naming(sandbox.flags(site.toString())));
+        Strand first = strands.get(0);
         narrator.accept("Linked, east writing. Creating %d partitions, which appear on west by themselves."
-                .formatted(profile.partitions()));
-        Topics.create(layout, addresses);
-        List<Shard> shards = Shard.all(profile.loadProcesses());
-        try (Load load = new Load(profile, addresses, shards, seed, workspace::shard);
-                Neighbours neighbours = new Neighbours()) {
+                .formatted(profile.partitions() * strands.size()));
+        strands.forEach(strand -> Topics.create(strand.layout, addresses));
+        try (Neighbours neighbours = new Neighbours()) {
             neighbours.start(profile.neighbours() ? Neighbour.all() : List.of(), addresses);
-            load.start();
+            for (int i = 0; i < strands.size(); i++) {
+                strands.get(i).start(addresses, seed + i);
+            }
             narrator.accept(
                     "%d producers, %d groups and %d open transactions are running at %d MB/s. None of them will be restarted."
                             .formatted(
-                                    profile.producers(),
-                                    profile.groups(),
-                                    profile.openTransactions(),
-                                    profile.rateMbS()));
+                                    profile.producers() * strands.size(),
+                                    profile.groups() * strands.size(),
+                                    profile.openTransactions() * strands.size(),
+                                    profile.rateMbS() * strands.size()));
             TimeUnit.SECONDS.sleep(profile.warmupS());
             long startUs = Clock.nowUs();
             TimeUnit.SECONDS.sleep(profile.steadyS());
-            List<Map<String, Usage>> growth = new ArrayList<>();
-            Scenario scenario =
-                    new Scenario(layout, addresses(sandbox, User.OPERATOR), operator, sandbox, load, seed, narrator);
-            try {
-                scenario.play(() -> {
-                    if (profile.watchGrowth()) {
-                        operator.during("a full collection on every node", () -> growth.add(usage(sandbox)));
-                    }
-                });
-            } catch (Refusal e) {
-                narrator.accept(String.valueOf(e.getMessage()));
-                operator.problem(String.valueOf(e.getMessage()));
-            }
+            play(strands, sandbox);
             long endUs = Clock.nowUs();
-            shards.forEach(shard -> workspace.saveSpan(shard, startUs, endUs));
-            if (profile.watchGrowth()) {
-                workspace.save(dir.resolve("growth.json"), Json.write(growth));
-                further.add(GrowthCheck.judge(growth));
-            }
+            strands.forEach(
+                    strand -> strand.shards().forEach(shard -> strand.workspace.saveSpan(shard, startUs, endUs)));
             narrator.accept("Stopping the load and reading both clusters to the end.");
             try {
-                load.finish();
-                if (workspace.operations().bothRunning()) {
+                strands.parallelStream().forEach(strand -> strand.load().finish());
+                if (strands.stream()
+                        .allMatch(strand -> strand.workspace.operations().bothRunning())) {
                     if (profile.neighbours()) {
-                        further.add(NeighbourCheck.judge(workspace.operations(), neighbours.finish()));
+                        first.further.add(NeighbourCheck.judge(first.workspace.operations(), neighbours.finish()));
                     }
-                    Operator.sideBySide(
-                            operator::verify,
-                            operator.books()::export,
-                            () -> further.add(compareOffsets(layout, addresses)));
-                    if (profile.replay() && operator.replay(addresses)) {
-                        load.readReplayed();
-                    }
+                    closeBooks(strands, addresses);
                 }
             } catch (Refusal e) {
-                operator.problem(String.valueOf(e.getMessage()));
+                first.operator.problem(String.valueOf(e.getMessage()));
             }
         }
     }
 
-    private void linkBothWays(Sandbox sandbox) {
+    private void play(List<Strand> strands, Sandbox sandbox) {
+        Strand first = strands.get(0);
+        List<Map<String, Usage>> growth = new ArrayList<>();
+        try {
+            new Scenario(strands, addresses(sandbox, User.OPERATOR), sandbox, seed, narrator).play(() -> {
+                if (profile.watchGrowth()) {
+                    first.operator.during("a full collection on every node", () -> growth.add(usage(sandbox)));
+                }
+            });
+        } catch (Refusal e) {
+            narrator.accept(String.valueOf(e.getMessage()));
+            strands.forEach(strand -> strand.operator.problem(String.valueOf(e.getMessage())));
+        }
+        if (profile.watchGrowth()) {
+            first.workspace.save(dir.resolve("growth.json"), Json.write(growth));
+            first.further.add(GrowthCheck.judge(growth));
+        }
+    }
+
+    /** All is compared before anything is replayed. */
+    private void closeBooks(List<Strand> strands, Bootstraps addresses) {
+        strands.parallelStream()
+                .forEach(strand -> Operator.sideBySide(
+                        strand.operator::verify,
+                        strand.operator.books()::export,
+                        () -> strand.further.add(compareOffsets(strand.layout, addresses))));
+        for (Strand strand : strands) {
+            if (profile.replay() && strand.operator.replay(addresses)) {
+                strand.load().readReplayed();
+            }
+        }
+    }
+
+    private void linkBothWays(Sandbox sandbox, Strand strand) {
         sandbox.link(only(profile.prefix() + "-.*"));
         sandbox.createLink(Neighbour.LINK, Sandbox.WEST, only(Neighbour.LINK + "_.*"));
+        strand.operator.useLink(Sandbox.LINK);
     }
 
     private static String[] only(String names) {
         return new String[] {"--topics=" + names, "--groups=" + names, "--principals=" + names};
     }
 
-    /** With two links, a command must say which it means. */
-    private List<String> naming(List<String> arguments) {
-        return profile.neighbours()
-                ? Stream.concat(arguments.stream(), Stream.of("--link=" + Sandbox.LINK))
-                        .toList()
-                : arguments;
+    private static void linkBoth(Sandbox sandbox, Strand first, Strand second) {
+        sandbox.link(selection(first.layout, second.layout).toArray(String[]::new));
+        Profile its = second.layout.profile();
+        List<String> flags = new ArrayList<>(selection(second.layout, first.layout));
+        flags.addAll(List.of(
+                "--transactional-ids=" + its.prefix() + "-.*",
+                "--principals=",
+                "--follow-listener=" + Node.CLIENTS,
+                "--mode=" + (its.sync() ? "sync" : "async")));
+        sandbox.createLink(SecondLink.NAME, Sandbox.EAST, flags.toArray(String[]::new));
+        first.operator.useLink(Sandbox.LINK);
+        second.operator.useLink(SecondLink.NAME);
+        second.operator.awaitPromotable();
+    }
+
+    /** The flags that give a link its own topics and groups, but for the groups that it swaps with the other. */
+    static List<String> selection(Layout own, Layout other) {
+        String names = own.profile().prefix() + "-.*";
+        return List.of(
+                "--topics=" + names,
+                "--groups=" + names,
+                "--groups=" + swapped(other),
+                "--exclude-groups=" + swapped(own));
+    }
+
+    private static String swapped(Layout layout) {
+        return layout.groups().stream()
+                .filter(layout::isInOtherLink)
+                .map(layout::kafkaName)
+                .collect(Collectors.joining("|"));
     }
 
     /** The last commits may still be crossing, so a difference must last. */
@@ -218,7 +255,7 @@ public record Drill(Profile profile, long seed, Path dir, int basePort, boolean 
         if (profile.secured()) {
             options.secured();
         }
-        if (profile.neighbours()) {
+        if (profile.neighbours() || profile.second() != null) {
             options.withoutLink();
         }
         if (!profile.kafkaLibs().isEmpty()) {

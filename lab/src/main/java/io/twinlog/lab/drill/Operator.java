@@ -35,8 +35,10 @@ import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Gives the operator's commands, each in a process of its own, and keeps the timeline. */
 final class Operator {
@@ -44,6 +46,8 @@ final class Operator {
 
     /** Well over a lease and a promotion. */
     private static final Duration UNAIDED = Duration.ofSeconds(10);
+
+    private static final String ALL_LINKS = "--all-links";
 
     /** Runs the command line against one cluster, with {@code --json}. */
     interface Commands {
@@ -60,17 +64,36 @@ final class Operator {
     private final List<String> problems;
     private final Set<Integer> vouchedFlips = ConcurrentHashMap.newKeySet();
 
+    private volatile @Nullable String link;
+
     /** @param connection the flags that {@code commands} adds for a cluster */
     Operator(Layout layout, Workspace workspace, Commands commands, Function<Site, List<String>> connection) {
         this.layout = layout;
         this.workspace = workspace;
-        this.commands = commands;
+        this.commands = (site, arguments) -> commands.run(site, naming(arguments));
         this.connection = connection;
         Timeline earlier = workspace.operations();
         flips = new CopyOnWriteArrayList<>(earlier.flips());
         rejoins = new CopyOnWriteArrayList<>(earlier.rejoins());
         faults = new CopyOnWriteArrayList<>(earlier.faults());
         problems = new CopyOnWriteArrayList<>(earlier.problems());
+    }
+
+    /** With two links, a command must say which it means. */
+    void useLink(String name) {
+        link = name;
+    }
+
+    @Nullable
+    String link() {
+        return link;
+    }
+
+    private String[] naming(String... arguments) {
+        return link == null || List.of(arguments).contains(ALL_LINKS)
+                ? arguments
+                : Stream.concat(Stream.of(arguments), Stream.of("--link=" + link))
+                        .toArray(String[]::new);
     }
 
     Site writer() {
@@ -92,10 +115,25 @@ final class Operator {
                         || status.path("protection").asText().equals("zero-loss"));
     }
 
-    /** Makes the standby the writer. A synchronous link's loss is accepted only once its failover has been refused. */
+    /** One order of a flip, and its answers. The second is the first, unless that was refused. */
+    record Order(Step step, long startUs, long orderedUs, long endUs, CommandRun first, JsonNode answer) {
+        String command() {
+            return step == Step.SWITCHOVER ? "switchover" : "failover";
+        }
+    }
+
     Flip flip(Step step) {
+        return note(orderFlip(step, layout.profile().sync()));
+    }
+
+    /**
+     * Makes the standby the writer, of all links if their region is lost.
+     *
+     * @param sync whether a synchronous link flips, whose loss is accepted only once its failover has been refused
+     */
+    Order orderFlip(Step step, boolean sync) {
         Site to = writer().other();
-        String command = step == Step.SWITCHOVER ? "switchover" : "failover";
+        String[] command = step == Step.SWITCHOVER ? new String[] {"switchover"} : failover();
         long startUs = Clock.nowUs();
         AtomicLong orderedUs = new AtomicLong(startUs);
         if (step == Step.OUTAGE) {
@@ -104,19 +142,48 @@ final class Operator {
         // After an automatic failover, the command only prints its report.
         CommandRun first = withinLimit(
                 to,
-                command,
+                command[0],
                 () -> ReadyCommand.run(
-                        Stream.concat(Stream.of(command), connection.apply(to).stream())
+                        Stream.concat(Stream.of(naming(command)), connection.apply(to).stream())
                                 .toList(),
                         () -> orderedUs.set(Clock.nowUs())));
-        boolean refused = first.exitCode() != 0
-                && step != Step.SWITCHOVER
-                && layout.profile().sync();
-        if (refused) {
-            workspace.save(reportFile(flips.size() + 1, "refusal"), first.stdout());
+        boolean refused = first.exitCode() != 0 && step != Step.SWITCHOVER && sync;
+        JsonNode answer = refused ? order(to, failover("--accept-loss")) : insist(first, startUs, to, command);
+        return new Order(step, startUs, step == Step.OUTAGE ? startUs : orderedUs.get(), Clock.nowUs(), first, answer);
+    }
+
+    private String[] failover(String... flags) {
+        Stream<String> all = layout.profile().second() == null ? Stream.of() : Stream.of(ALL_LINKS);
+        return Stream.of(Stream.of("failover"), all, Stream.of(flags))
+                .flatMap(words -> words)
+                .toArray(String[]::new);
+    }
+
+    /** This link's part of an answer, which may be for all. */
+    private JsonNode part(JsonNode answer) {
+        for (JsonNode each : answer.path("links")) {
+            if (each.path("link").asText().equals(link)) {
+                return each;
+            }
         }
-        JsonNode report = refused ? order(to, command, "--accept-loss") : insist(first, startUs, to, command);
-        long endUs = Clock.nowUs();
+        return answer;
+    }
+
+    /** Puts a flip that has moved this link on the timeline. */
+    Flip note(Order order) {
+        Step step = order.step();
+        Site to = writer().other();
+        String command = order.command();
+        JsonNode report = part(order.answer());
+        boolean refused = order.first().exitCode() != 0
+                && step != Step.SWITCHOVER
+                && layout.profile().sync()
+                && (layout.profile().second() == null
+                        || !part(order.first().json()).has("partitions"));
+        if (refused) {
+            workspace.save(
+                    reportFile(flips.size() + 1, "refusal"), order.first().stdout());
+        }
         JsonNode whole = report.path("pending").isEmpty() ? report : awaitWholeReport(to, command, report);
         Map<Integer, Long> cuts = new HashMap<>();
 
@@ -128,9 +195,9 @@ final class Operator {
         Flip flip = new Flip(
                 step,
                 to,
-                startUs,
-                step == Step.OUTAGE ? startUs : orderedUs.get(),
-                endUs,
+                order.startUs(),
+                order.orderedUs(),
+                order.endUs(),
                 cuts,
                 aborted(whole),
                 suffixes(whole.path("suffixes")),
@@ -163,7 +230,7 @@ final class Operator {
         int flip = flips.size();
         if (!Await.within(UNAIDED, () -> writer() == to)) {
             vouchedFlips.add(flip);
-            order(to, "failover", "--vouch-peer-dead", "--accept-loss");
+            order(to, failover("--vouch-peer-dead", "--accept-loss"));
         }
     }
 
@@ -213,11 +280,15 @@ final class Operator {
 
     /** Notes the time that something takes as disturbed. */
     void during(String what, Runnable disturbance) {
+        during(what, disturbance, this::fault);
+    }
+
+    static void during(String what, Runnable disturbance, Consumer<Fault> timeline) {
         long startUs = Clock.nowUs();
         try {
             disturbance.run();
         } finally {
-            fault(new Fault(what, startUs, Clock.nowUs(), 0));
+            timeline.accept(new Fault(what, startUs, Clock.nowUs(), 0));
         }
     }
 

@@ -1,13 +1,15 @@
 package io.twinlog.lab.drill;
 
 import io.twinlog.lab.drill.load.Bootstraps;
-import io.twinlog.lab.drill.load.Load;
+import io.twinlog.lab.drill.load.LeaderRotation;
 import io.twinlog.lab.drill.load.Topics;
 import io.twinlog.lab.drill.plan.Layout;
 import io.twinlog.lab.drill.plan.Moment;
+import io.twinlog.lab.drill.plan.SecondLink;
 import io.twinlog.lab.drill.plan.Site;
 import io.twinlog.lab.drill.plan.Step;
 import io.twinlog.lab.drill.record.Clock;
+import io.twinlog.lab.drill.record.Timeline.Fault;
 import io.twinlog.lab.drill.record.Timeline.Flip;
 import io.twinlog.lab.drill.record.Timeline.Rejoin;
 import io.twinlog.lab.sandbox.Node;
@@ -15,6 +17,7 @@ import io.twinlog.lab.sandbox.Sandbox;
 import java.time.Duration;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -33,38 +36,43 @@ final class Scenario {
 
     private final Layout layout;
     private final Bootstraps addresses;
-    private final Operator operator;
+    private final List<Strand> strands;
     private final Sandbox sandbox;
     private final Faults faults;
     private final Disasters disasters;
     private final Set<Site> imagedWithSuffix = EnumSet.noneOf(Site.class);
-    private final Load load;
     private final Consumer<String> narrator;
     private Optional<Step> regionLostBy = Optional.empty();
     private boolean automatic;
 
-    Scenario(
-            Layout layout,
-            Bootstraps addresses,
-            Operator operator,
-            Sandbox sandbox,
-            Load load,
-            long seed,
-            Consumer<String> narrator) {
-        this.layout = layout;
+    /** That of the link which the present step is about. A rejoin or a fault stays with the step before. */
+    private Operator operator;
+
+    /** Those that the last flip moved. */
+    private List<Strand> moved = List.of();
+
+    private long regionLostUs;
+
+    Scenario(List<Strand> strands, Bootstraps addresses, Sandbox sandbox, long seed, Consumer<String> narrator) {
+        this.strands = strands;
+        this.layout = strands.get(0).layout;
         this.addresses = addresses;
-        this.operator = operator;
+        this.operator = strands.get(0).operator;
         this.sandbox = sandbox;
         this.faults = new Faults(sandbox, layout, addresses, seed);
-        this.disasters = new Disasters(sandbox, layout, addresses, operator::fault, seed);
-        this.load = load;
+        this.disasters = new Disasters(sandbox, layout, addresses, this::note, seed);
         this.narrator = narrator;
     }
 
     /** Plays the profile's steps, and calls back after each flip. */
     void play(Runnable flipped) {
         running().forEach(this::saveDiskImage);
-        for (Step step : layout.profile().steps()) {
+        SecondLink second = layout.profile().second();
+        for (int place = 0; place < layout.profile().steps().size(); place++) {
+            Step step = layout.profile().steps().get(place);
+            if (regionLostBy.isEmpty()) {
+                operator = strands.get(second != null && second.steps().contains(place) ? 1 : 0).operator;
+            }
             play(step);
             if (step == Step.SWITCHOVER || step == Step.REJOIN) {
                 flipped.run();
@@ -78,9 +86,9 @@ final class Scenario {
                 automatic = !automatic;
                 operator.automate(automatic);
             }
-            operator.awaitPromotable();
+            strands.forEach(strand -> strand.operator.awaitPromotable());
         }
-        load.probe(true);
+        strands.forEach(strand -> strand.load().probe(true));
         Faults.sleep(PROBES_AHEAD_MS);
         switch (step) {
             case REJOIN -> rejoin();
@@ -89,26 +97,44 @@ final class Scenario {
             case REBUILD_STANDBY, RESTORE_STANDBY -> replaceStandby(step);
             case ELECTIONS -> {
                 narrator.accept("Passing the lead of every partition of " + operator.writer() + " round its replicas.");
-                operator.rotateLeaders(addresses);
+                during(
+                        "elections in every partition",
+                        () -> strands.forEach(
+                                strand -> LeaderRotation.run(strand.layout, addresses, operator.writer())));
             }
             default -> flip(step);
         }
         if (step == Step.REJOIN) {
-            Operator.sideBySide(operator::account, this::settle);
+            Operator.sideBySide(() -> moved.forEach(strand -> strand.operator.account()), this::settle);
         } else {
             settle();
         }
     }
 
     private void settle() {
-        load.awaitAllAtWork(CLIENTS_LIMIT);
+        strands.parallelStream().forEach(strand -> strand.load().awaitAllAtWork(CLIENTS_LIMIT));
         Faults.sleep(layout.profile().settleS() * 1_000L);
-        load.probe(false);
+        strands.forEach(strand -> strand.load().probe(false));
+    }
+
+    /** A fault strikes the clients of both links. */
+    private void note(Fault fault) {
+        strands.forEach(strand -> strand.operator.fault(fault));
+    }
+
+    private void during(String what, Runnable disturbance) {
+        Operator.during(what, disturbance, this::note);
     }
 
     private void flip(Step step) {
         Site from = operator.writer();
+        moved = strands.stream()
+                .filter(strand -> step.losesRegion()
+                        ? strand.operator.writer() == from
+                        : Objects.equals(strand.operator.link(), operator.link()))
+                .toList();
         if (step.losesRegion()) {
+            regionLostUs = Clock.nowUs();
             narrator.accept(
                     switch (step) {
                         case FAILOVER_SILENT -> "Freezing every node of " + from + ", and dropping its packets.";
@@ -121,20 +147,30 @@ final class Scenario {
                         case FAILOVER_POWER_LOSS -> "Cutting the power of " + from + ", with transactions open.";
                         default -> "Killing every node of " + from + ", with transactions open.";
                     });
-            operator.during("the loss of " + from, () -> disasters.loseRegion(step, from));
+            during("the loss of " + from, () -> disasters.loseRegion(step, from));
             regionLostBy = Optional.of(step);
         }
         narrator.accept(
                 step == Step.OUTAGE
                         ? "Waiting for " + from.other() + " to fail over by itself."
                         : "twinlog " + (step.losesRegion() ? "failover" : "switchover") + ", to " + from.other());
-        Flip flip = amidFault(step, () -> operator.flip(step));
+        boolean sync = moved.stream().anyMatch(strand -> strand.layout.profile().sync());
+        amidFault(step, () -> {
+                    Operator.Order order = operator.orderFlip(step, sync);
+                    return moved.stream()
+                            .map(strand -> strand.operator.note(order))
+                            .toList();
+                })
+                .forEach(flip -> narrate(flip, sync));
+    }
+
+    private void narrate(Flip flip, boolean sync) {
         narrator.accept("%s writes after %.1f s, with a cut offset for %d partitions. Clients follow by themselves."
                 .formatted(
                         flip.to(),
                         Clock.seconds(flip.endUs() - flip.startUs()),
                         flip.cuts().size()));
-        if (flip.failover() && layout.profile().sync()) {
+        if (flip.failover() && sync) {
             narrator.accept((flip.lossAccepted() ? "It took --accept-loss, and was " : "It was ")
                     + (flip.lossless() ? "lossless." : "not lossless."));
         }
@@ -144,16 +180,27 @@ final class Scenario {
         Site site = operator.writer().other();
         Faults.sleep(layout.profile().awayS() * 1_000L);
         narrator.accept("Bringing " + site + " back. It must refuse writes by itself.");
-        operator.during("the return of " + site, () -> disasters.restoreRegion(regionLostBy.orElseThrow(), site));
+        during("the return of " + site, () -> disasters.restoreRegion(regionLostBy.orElseThrow(), site));
+        // To a link that went on where it was, its standby was away all this time.
+        Fault away = new Fault("the absence of " + site, regionLostUs, Clock.nowUs(), 0);
+        strands.stream().filter(strand -> !moved.contains(strand)).forEach(strand -> strand.operator.fault(away));
         if (imagedWithSuffix.add(site)) {
             saveDiskImage(site);
         }
         regionLostBy = Optional.empty();
         narrator.accept("twinlog rejoin, on " + site);
-        Rejoin rejoin = amidFault(Step.REJOIN, operator::rejoin);
+        amidFault(
+                        Step.REJOIN,
+                        () -> moved.parallelStream()
+                                .map(strand -> strand.operator.rejoin())
+                                .toList())
+                .forEach(this::narrate);
+    }
+
+    private void narrate(Rejoin rejoin) {
         narrator.accept("%s is the standby after %.1f s. It moved %d records that never crossed to quarantine."
                 .formatted(
-                        site,
+                        rejoin.site(),
                         Clock.seconds(rejoin.endUs() - rejoin.startUs()),
                         rejoin.suffixes().values().stream()
                                 .mapToLong(suffix -> suffix.end() - suffix.start())
@@ -166,13 +213,13 @@ final class Scenario {
                 step == Step.REBUILD_STANDBY
                         ? "Installing " + standby + " again on empty disks."
                         : "Restoring " + standby + " from a backup.");
-        operator.during("the replacement of " + standby, () -> disasters.replaceStandby(step, standby));
+        during("the replacement of " + standby, () -> disasters.replaceStandby(step, standby));
         saveDiskImage(standby);
     }
 
     private void saveDiskImage(Site site) {
         if (faults.needsDiskImages()) {
-            operator.during("a pause to copy a disk of " + site, () -> faults.saveDiskImage(site));
+            during("a pause to copy a disk of " + site, () -> faults.saveDiskImage(site));
         }
     }
 
@@ -237,7 +284,7 @@ final class Scenario {
     /** The next fault waits for full replication, since Kafka itself survives only one lost replica. */
     private void cause(Faults.Plan plan, List<Site> running) {
         narrator.accept("Fault: " + plan.what() + ".");
-        operator.during(plan.what(), () -> {
+        during(plan.what(), () -> {
             plan.action().run();
             running.forEach(site -> Topics.awaitInSync(layout, addresses, site));
             running.forEach(site -> Topics.electPreferred(addresses, site));

@@ -77,7 +77,8 @@ record Workspace(Path dir) {
                 done.rejoins(),
                 done.faults(),
                 done.problems(),
-                periods());
+                periods(),
+                List.of());
     }
 
     /** The operator's own, each on a line with its Unix time and its name. */

@@ -119,6 +119,20 @@ final class Excuses {
                         : commit.sentUs() < flip.endUs() && commit.doneUs() > mirroredUntilUs(flip));
     }
 
+    /** The same for a group of the other link, whose failover cuts none of these partitions. */
+    boolean commitLostBeside(Committed commit, Read read) {
+        return timeline.besides().stream()
+                .filter(flip -> flip.lossy() && flip.startUs() < read.atUs())
+                .anyMatch(flip -> commit.sentUs() < flip.endUs() && commit.doneUs() > mirroredUntilUs(flip));
+    }
+
+    /** The other link's lossy failover, if a member of its groups may have noticed its dismissal between these readings. */
+    Optional<Flip> dismissalBeside(long previousUs, long atUs) {
+        return timeline.besides().stream()
+                .filter(flip -> flip.lossy() && flip.startUs() < atUs && previousUs < flip.endUs() + DISMISSAL_US)
+                .reduce((earlier, later) -> later);
+    }
+
     /** Whether a lossy failover or an unclean election came between these times. */
     boolean lossAllowed(long fromUs, long untilUs) {
         return Stream.concat(

@@ -59,6 +59,8 @@ final class Periods implements Check {
         Timeline timeline = evidence.timeline();
         byStartUs.put(timeline.startUs(), new Tally("steady running", -1));
         timeline.periods().forEach((us, what) -> byStartUs.put(us, new Tally(what, -1)));
+        timeline.besides()
+                .forEach(flip -> byStartUs.put(flip.orderedUs(), new Tally("the other link's " + flip.step(), -1)));
         timeline.faults().forEach(fault -> byStartUs.put(fault.startUs(), new Tally(fault.what(), -1)));
         timeline.rejoins().forEach(one -> byStartUs.put(one.startUs(), new Tally("the rejoin of " + one.site(), -1)));
         for (int i = 0; i < timeline.flips().size(); i++) {

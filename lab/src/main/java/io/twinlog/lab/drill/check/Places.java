@@ -19,6 +19,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.stream.Stream;
 
 /** P3: no switchover and no fault by itself costs a running member its place in a partition, and a lossy failover does so once. */
 final class Places {
@@ -27,7 +28,7 @@ final class Places {
 
     private record Reread(Read read, long previousUs) {}
 
-    private record Dismissal(Client member, int partition, long failoverUs) {}
+    private record Dismissal(Client member, int partition, Flip failover) {}
 
     private final Evidence evidence;
     private final Queue<Reread> rereads = new ConcurrentLinkedQueue<>();
@@ -64,9 +65,11 @@ final class Places {
                     ? evidence.excuses().firstFailoverUs(reread.previousUs, read.atUs())
                     : read.atUs();
             Optional<Flip> failover = evidence.excuses().failoverJustBefore(noticedUs);
-            boolean dismissed = failover.filter(Flip::lossy)
-                    .filter(flip -> used.add(new Dismissal(read.reader(), read.partition(), flip.startUs())))
-                    .isPresent();
+            Optional<Flip> beside = evidence.excuses()
+                    .dismissalBeside(reread.previousUs, read.atUs())
+                    .filter(any -> evidence.layout().isInOtherLink(read.reader()));
+            boolean dismissed = Stream.concat(failover.filter(Flip::lossy).stream(), beside.stream())
+                    .anyMatch(flip -> used.add(new Dismissal(read.reader(), read.partition(), flip)));
             if (!dismissed
                     && (!evidence.excuses().troubled(read.atUs()) || !(lapsed(read) || rejoinedByItself(reread)))) {
                 evidence.findings()

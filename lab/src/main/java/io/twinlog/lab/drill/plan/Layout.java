@@ -147,6 +147,14 @@ public final class Layout {
                 .toList();
     }
 
+    /** Beside a second link, every other stock group belongs to the link that does not have its topics. */
+    public boolean isInOtherLink(Client group) {
+        return profile.second() != null
+                && group.role().isGroup()
+                && group.role() != Role.LIGHT_GROUP
+                && group.index() % 2 == 1;
+    }
+
     /** The producers that always have a transaction open. */
     public List<Client> transactors() {
         return Stream.concat(

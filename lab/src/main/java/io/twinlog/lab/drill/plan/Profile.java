@@ -1,8 +1,12 @@
 package io.twinlog.lab.drill.plan;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.twinlog.core.Refusal;
+import io.twinlog.core.store.Json;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The size, load and scenario of a drill. The manual's page on drills explains each setting.
@@ -15,6 +19,7 @@ import java.util.Map;
  * @param librdkafkaPython a Python that has confluent_kafka, or empty for no librdkafka clients
  * @param sync whether the link is synchronous
  * @param assumeLossless whether every failover is held to P7, whatever it reports
+ * @param second null if the listener follows only one link
  * @param retentionS zero to keep every record, and scan both clusters at the end
  */
 public record Profile(
@@ -60,6 +65,7 @@ public record Profile(
         boolean assumeLossless,
         boolean neighbours,
         boolean changes,
+        @Nullable SecondLink second,
         List<String> jvmOptions,
         Map<String, String> kafkaSettings,
         Map<String, String> agentSettings) {
@@ -69,6 +75,19 @@ public record Profile(
     /** In the others, Kafka itself can fail a neighbour's transaction or lose its records. */
     private static final List<Step> STEPS_BESIDE_NEIGHBOURS = List.of(
             Step.SWITCHOVER, Step.FAILOVER, Step.FAILOVER_LATE, Step.FAILOVER_ISOLATED, Step.OUTAGE, Step.REJOIN);
+
+    /** The others need what only the first link's topics are given, or replace a region. */
+    private static final List<Step> STEPS_OF_TWO_LINKS = List.of(
+            Step.SWITCHOVER,
+            Step.FAILOVER,
+            Step.FAILOVER_LATE,
+            Step.FAILOVER_SILENT,
+            Step.FAILOVER_ISOLATED,
+            Step.FAILOVER_LAGGING,
+            Step.FAILOVER_DEGRADED,
+            Step.REJOIN,
+            Step.ELECTIONS,
+            Step.FAULT);
 
     public Profile {
         require(brokers >= 3, "brokers must be at least 3, for three replicas");
@@ -97,6 +116,9 @@ public record Profile(
         require(
                 !neighbours || (!faultsInFlips && STEPS_BESIDE_NEIGHBOURS.containsAll(steps)),
                 "neighbours needs faults_in_flips = false, and only the steps " + STEPS_BESIDE_NEIGHBOURS);
+        require(
+                second == null || (!neighbours && STEPS_OF_TWO_LINKS.containsAll(steps)),
+                "second_link needs neighbours = false, and only the steps " + STEPS_OF_TWO_LINKS);
         boolean away = false;
         for (Step step : steps) {
             require(
@@ -104,6 +126,18 @@ public record Profile(
                     "in steps, each failover needs a rejoin after it before anything else, and each rejoin a failover");
             away = step == Step.FAULT ? away : step.losesRegion();
         }
+    }
+
+    /** The same drill as the second link's clients see it. */
+    public Optional<Profile> ofSecondLink() {
+        return Optional.ofNullable(second)
+                .map(link -> Json.TEXT.convertValue(
+                        Json.TEXT
+                                .<ObjectNode>valueToTree(this)
+                                .put("prefix", SecondLink.NAME + "-" + prefix)
+                                .put("sync", link.sync())
+                                .put("changes", false),
+                        Profile.class));
     }
 
     /** So many producers, and as many groups and transactional producers. */

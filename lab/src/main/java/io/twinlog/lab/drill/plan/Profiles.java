@@ -15,10 +15,13 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Reads profiles: lines of {@code key = value} that change the profile named by {@code base}. */
 public final class Profiles {
@@ -34,6 +37,7 @@ public final class Profiles {
             "power-loss",
             "silent",
             "neighbours",
+            "two-links",
             "reference",
             "reference-wide",
             "wide",
@@ -49,6 +53,7 @@ public final class Profiles {
     private static final String MODE = "mode";
     private static final String KAFKA = "kafka.";
     private static final String AGENT = "agent.";
+    private static final String OF_SECOND = SecondLink.NAME + ":";
 
     private final Map<String, String> values;
 
@@ -208,6 +213,7 @@ public final class Profiles {
                 flag("assume_lossless"),
                 flag("neighbours"),
                 flag("changes"),
+                secondLink(),
                 Arrays.stream(values.getOrDefault("jvm_options", "").split("\\s+"))
                         .filter(option -> !option.isEmpty())
                         .toList(),
@@ -215,9 +221,26 @@ public final class Profiles {
                 prefixed(AGENT));
     }
 
+    private @Nullable SecondLink secondLink() {
+        String mode = choose("second_link value", word("second_link"), List.of("none", "sync", "async"));
+        List<String> words = stepWords().toList();
+        Set<Integer> its = IntStream.range(0, words.size())
+                .filter(place -> words.get(place).startsWith(OF_SECOND))
+                .boxed()
+                .collect(Collectors.toSet());
+        if (mode.equals("none") && !its.isEmpty()) {
+            throw new Refusal("The profile has a step of a second link; add second_link = sync or async.");
+        }
+        return mode.equals("none") ? null : new SecondLink(mode.equals("sync"), its);
+    }
+
+    private Stream<String> stepWords() {
+        return Collections.nCopies(number("rounds"), "steps").stream().flatMap(this::words);
+    }
+
     private List<Step> steps() {
-        return Collections.nCopies(number("rounds"), "steps").stream()
-                .flatMap(this::words)
+        return stepWords()
+                .map(word -> word.startsWith(OF_SECOND) ? word.substring(OF_SECOND.length()) : word)
                 .map(choices -> Arrays.stream(choices.split("\\|", -1))
                         .map(Profiles::step)
                         .toList())

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param endUs when the last step was over; what was acknowledged by then must be read by the end
  * @param problems steps that did not get done
  * @param periods by when they began, further periods to time apart. Unlike a fault, one excuses nothing
+ * @param besides the flips of the other link on the listener
  */
 public record Timeline(
         long startUs,
@@ -23,10 +24,12 @@ public record Timeline(
         List<Rejoin> rejoins,
         List<Fault> faults,
         List<String> problems,
-        Map<Long, String> periods) {
+        Map<Long, String> periods,
+        List<Flip> besides) {
     public Timeline {
         // An earlier release's timeline lacks them.
         periods = Objects.requireNonNullElse(periods, Map.of());
+        besides = Objects.requireNonNullElse(besides, List.of());
     }
 
     public Timeline(
@@ -36,7 +39,7 @@ public record Timeline(
             List<Rejoin> rejoins,
             List<Fault> faults,
             List<String> problems) {
-        this(startUs, endUs, flips, rejoins, faults, problems, Map.of());
+        this(startUs, endUs, flips, rejoins, faults, problems, Map.of(), List.of());
     }
 
     /**
@@ -148,6 +151,10 @@ public record Timeline(
         public boolean contains(long offset) {
             return offset >= start && offset < end;
         }
+    }
+
+    public Timeline beside(Timeline other) {
+        return new Timeline(startUs, endUs, flips, rejoins, faults, problems, periods, other.flips());
     }
 
     /** Whether every region that was lost has rejoined. */

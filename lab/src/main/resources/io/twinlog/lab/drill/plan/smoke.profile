@@ -43,3 +43,4 @@ mode = async
 assume_lossless = false
 neighbours = false
 changes = false
+second_link = none
