@@ -47,13 +47,13 @@ final class CloneMetadata {
             Pattern.compile("remote\\..*|local\\.retention\\..*|min\\.insync\\.replicas|.*\\.throttled\\.replicas");
 
     private final MetadataImage standby;
-    private final LinkSpec link;
+    private final List<LinkSpec> links;
     private final FinishClone plan;
     private final Set<String> topics = new HashSet<>();
     private final List<ApiMessageAndVersion> logs = new ArrayList<>();
 
-    CloneMetadata(MetadataImage standby, LinkSpec link, FinishClone plan) {
-        this.link = link;
+    CloneMetadata(MetadataImage standby, List<LinkSpec> links, FinishClone plan) {
+        this.links = links;
         this.standby = standby;
         this.plan = plan;
         plan.logs()
@@ -112,7 +112,7 @@ final class CloneMetadata {
             all.records().stream()
                     .filter(record -> isOfCluster(record.message()))
                     .forEach(file::append);
-            ImportedAcls.plain(standby, link)
+            ImportedAcls.plain(standby, links)
                     .forEach((id, acl) -> file.append(
                             new ApiMessageAndVersion(new StandardAclWithId(id, acl).toRecord(), (short) 0)));
             logs.forEach(file::append);

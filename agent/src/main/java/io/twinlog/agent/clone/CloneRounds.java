@@ -32,6 +32,8 @@ import io.twinlog.core.report.RehearsalReport;
 import io.twinlog.core.sync.Names;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -51,7 +53,7 @@ import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.utils.Utils;
 import org.apache.kafka.image.TopicImage;
 
-/** The driver's making of one clone: four rounds of calls to every broker, around one pinned recovery point. */
+/** The driver's making of one clone: four rounds of calls to every broker, around one pinned recovery point of each link. */
 final class CloneRounds {
     private static final int HIGHEST_PORT = 65_535;
 
@@ -61,6 +63,9 @@ final class CloneRounds {
     private final StartRehearsal order;
     private final Set<Integer> brokers;
 
+    /** @param needsPoint whether it is cut at a point, though a failover would keep all */
+    private record Round(Link link, List<TopicImage> topics, boolean needsPoint, Map<Integer, ClonedOffsets> offsets) {}
+
     CloneRounds(Broker broker, Link link, String id, StartRehearsal order) {
         this.broker = broker;
         this.link = link;
@@ -69,35 +74,31 @@ final class CloneRounds {
         brokers = broker.liveBrokers();
     }
 
-    RehearsalReport.Start run(String principal, LinkStatus status, long nowMs) throws InterruptedException {
-        long pointOffset = takePoint(status);
+    /** @param statuses of the links to clone: the one that was named, and its neighbours that could be promoted here */
+    RehearsalReport.Start run(String principal, Map<Link, LinkStatus> statuses, long nowMs)
+            throws InterruptedException {
+        long pointOffset = statuses.entrySet().stream()
+                .mapToLong(each -> takePoint(each.getKey(), each.getValue()))
+                .reduce(0, Math::max);
         long expiresMs = nowMs + order.expireAfterMs();
-        Map<Integer, Prepared> parts = askAll(new PrepareClone(id, link.name(), expiresMs, order.keepFreeBytes()));
+        List<String> neighbours = statuses.keySet().stream()
+                .filter(each -> !each.equals(link))
+                .map(Link::name)
+                .toList();
+        Map<Integer, Prepared> parts =
+                askAll(new PrepareClone(id, link.name(), expiresMs, order.keepFreeBytes(), neighbours));
         int controllerPort = controllerPort(parts.values());
         long newest =
                 parts.values().stream().mapToLong(Prepared::metadataOffset).reduce(pointOffset, Math::max);
         broker.awaitApplied(seen -> seen.image().offset() >= newest, RehearsalOrders.STEP_LIMIT.toNanos());
 
         LinkView view = broker.view();
-        List<TopicImage> topics = view.topics(link).stream()
-                .filter(topic -> !link.spec().isJoining(topic.name()))
+        List<Round> rounds = statuses.entrySet().stream()
+                .map(each -> cloneOffsets(view, each.getKey(), each.getValue()))
                 .toList();
-        boolean keepsAll = status.zeroLoss() && rehearsesLosslessFailover();
-
-        Map<Integer, ClonedOffsets> offsets = askAll(new CloneOffsets(id, point(view), keepsAll));
-        Map<Integer, Integer> coordinators = holders(
-                offsets,
-                ClonedOffsets::coordinators,
-                GroupCoordinators.all(view).keySet());
-        Set<PartitionId> partitions = topics.stream()
-                .flatMap(topic -> topic.partitions().keySet().stream()
-                        .map(index -> new PartitionId(LinkView.id(topic.id()), index)))
-                .collect(Collectors.toSet());
-        Map<Integer, ClonedLogs> logs = askAll(new CloneLogs(
-                id,
-                partitions.stream().map(PartitionId::topic).collect(Collectors.toSet()),
-                outcomes(offsets.values())));
-        holders(logs, cloned -> cloned.cuts().byPartition().keySet(), partitions);
+        Map<Integer, Integer> coordinators = coordinators(view, rounds);
+        Map<Integer, ClonedLogs> logs = new TreeMap<>();
+        rounds.forEach(round -> cloneLogs(round).forEach((from, its) -> logs.merge(from, its, ClonedLogs::and)));
 
         List<RehearsalReport.Node> nodes = nodes(parts);
         String clusterId = Uuid.randomUuid().toString();
@@ -110,7 +111,8 @@ final class CloneRounds {
                 controllerPort,
                 logs,
                 coordinators,
-                offsets.values().stream()
+                rounds.stream()
+                        .flatMap(round -> round.offsets().values().stream())
                         .flatMap(each -> each.shares().stream())
                         .toList()));
         Map<String, String> listeners = listeners(parts.values());
@@ -130,22 +132,60 @@ final class CloneRounds {
                 forApplications(listeners),
                 listeners,
                 nodes,
-                topics.size(),
-                partitions.size(),
-                failover(status, aborted),
-                leftOut(
-                        view,
-                        status.zeroLoss()
-                                && !keepsAll
-                                && !parts.values().stream().allMatch(Prepared::covered)));
+                rounds.stream().mapToInt(round -> round.topics().size()).sum(),
+                logs.values().stream()
+                        .mapToInt(each -> each.cuts().byPartition().size())
+                        .sum(),
+                failover(List.copyOf(statuses.values()), aborted),
+                leftOut(view, rounds, parts.values().stream().allMatch(Prepared::covered)));
+    }
+
+    private Round cloneOffsets(LinkView view, Link of, LinkStatus status) {
+        List<TopicImage> topics = view.topics(of).stream()
+                .filter(topic -> !of.spec().isJoining(topic.name()))
+                .toList();
+        boolean keepsAll = status.zeroLoss() && rehearsesLosslessFailover(of);
+        return new Round(
+                of,
+                topics,
+                status.zeroLoss() && !keepsAll,
+                askAll(new CloneOffsets(id, point(view, of), keepsAll, of.name())));
+    }
+
+    private static Map<Integer, Integer> coordinators(LinkView view, List<Round> rounds) {
+        List<Map<Integer, Integer>> seen = rounds.stream()
+                .map(round -> holders(
+                        round.offsets(),
+                        ClonedOffsets::coordinators,
+                        GroupCoordinators.all(view).keySet()))
+                .distinct()
+                .toList();
+        if (seen.size() > 1) {
+            throw new NoAnswer("a group coordinator moved meanwhile");
+        }
+        return seen.get(0);
+    }
+
+    private Map<Integer, ClonedLogs> cloneLogs(Round round) {
+        Set<PartitionId> partitions = round.topics().stream()
+                .flatMap(topic -> topic.partitions().keySet().stream()
+                        .map(index -> new PartitionId(LinkView.id(topic.id()), index)))
+                .collect(Collectors.toSet());
+        Map<Integer, ClonedLogs> logs = askAll(new CloneLogs(
+                id,
+                partitions.stream().map(PartitionId::topic).collect(Collectors.toSet()),
+                outcomes(round.link(), round.offsets().values()),
+                round.link().name()));
+        holders(logs, cloned -> cloned.cuts().byPartition().keySet(), partitions);
+        return logs;
     }
 
     /** A standby that is in order keeps none. Returns an offset of the metadata log that has it, or 0 if none was needed. */
-    private long takePoint(LinkStatus status) {
+    private long takePoint(Link of, LinkStatus status) {
         LinkView view = broker.view();
         // The order can begin at any time on a level link.
-        Link now = Objects.requireNonNullElse(view.link(link.name()), link);
-        if (view.bases(now).isEmpty() || (status.zeroLoss() && rehearsesLosslessFailover())) {
+        Link now = Objects.requireNonNullElse(view.link(of.name()), of);
+        if (view.bases(now).isEmpty() || (status.zeroLoss() && rehearsesLosslessFailover(of))) {
             return 0;
         }
         if (!now.state().inOrder()) {
@@ -160,19 +200,19 @@ final class CloneRounds {
     }
 
     /** A silent writer gives no point for its last commits, but its copies then stand still. */
-    private boolean rehearsesLosslessFailover() {
+    private boolean rehearsesLosslessFailover(Link of) {
         LinkStatus now =
-                broker.network().await(Address.DRIVER, new Operator.Status(link.name()), RehearsalOrders.STEP_LIMIT);
+                broker.network().await(Address.DRIVER, new Operator.Status(of.name()), RehearsalOrders.STEP_LIMIT);
         return now.zeroLoss() && now.peerRole() == null;
     }
 
-    private Outcomes outcomes(Collection<ClonedOffsets> parts) {
+    private Outcomes outcomes(Link of, Collection<ClonedOffsets> parts) {
         Set<AbortedTransaction> open =
                 parts.stream().flatMap(part -> part.open().stream()).collect(Collectors.toSet());
         return open.isEmpty()
                 ? Outcomes.NONE
                 : broker.network()
-                        .await(Address.DRIVER, new ForeseeOutcomes(link.at(), open), RehearsalOrders.STEP_LIMIT);
+                        .await(Address.DRIVER, new ForeseeOutcomes(of.at(), open), RehearsalOrders.STEP_LIMIT);
     }
 
     private <R> Map<Integer, R> askAll(Call<R> call) {
@@ -185,12 +225,12 @@ final class CloneRounds {
         return answers;
     }
 
-    private Map<String, StoredPoint.Piece> point(LinkView view) {
-        return view.attachmentNames(link.name()).stream()
+    private static Map<String, StoredPoint.Piece> point(LinkView view, Link of) {
+        return view.attachmentNames(of.name()).stream()
                 .filter(name -> name.startsWith(StoredPoint.KEY_PREFIX))
                 .collect(Collectors.toMap(
                         name -> name,
-                        name -> view.attachment(link.name(), name, StoredPoint.Piece.class)
+                        name -> view.attachment(of.name(), name, StoredPoint.Piece.class)
                                 .orElseThrow()));
     }
 
@@ -257,22 +297,44 @@ final class CloneRounds {
         return broker.server().config().interBrokerListenerName().value();
     }
 
-    private static RehearsalReport.Failover failover(LinkStatus status, long aborted) {
-        if (status.zeroLoss()) {
-            return new RehearsalReport.Failover(true, status.protection(), null, 0L, 0L, aborted);
+    /** Of several links, the longest loss, and the records of all. */
+    private static RehearsalReport.Failover failover(List<LinkStatus> statuses, long aborted) {
+        List<LinkStatus> lossy =
+                statuses.stream().filter(status -> !status.zeroLoss()).toList();
+        if (lossy.isEmpty()) {
+            return new RehearsalReport.Failover(true, statuses.get(0).protection(), null, 0L, 0L, aborted);
         }
-        Long behind = status.lagRecords();
-        Long lost =
-                behind == null ? null : Long.valueOf(behind + status.figures().getOrDefault("records_at_risk", 0L));
-        return new RehearsalReport.Failover(false, status.protection(), status.doubt(), status.lossMs(), lost, aborted);
+        LinkStatus worst = Collections.max(
+                lossy, Comparator.comparing(LinkStatus::lossMs, Comparator.nullsLast(Comparator.naturalOrder())));
+        Long lost = 0L;
+        for (LinkStatus status : lossy) {
+            Long behind = status.lagRecords();
+            lost = lost == null || behind == null
+                    ? null
+                    : Long.valueOf(lost + behind + status.figures().getOrDefault("records_at_risk", 0L));
+        }
+        return new RehearsalReport.Failover(false, worst.protection(), worst.doubt(), worst.lossMs(), lost, aborted);
     }
 
-    private List<String> leftOut(LinkView view, boolean lacksConfirmed) {
-        List<String> names = view.topics(link).stream().map(TopicImage::name).toList();
+    private List<String> leftOut(LinkView view, List<Round> rounds, boolean covered) {
+        List<Link> cloned = rounds.stream().map(Round::link).toList();
+        List<String> names = cloned.stream()
+                .flatMap(each -> view.topics(each).stream())
+                .map(TopicImage::name)
+                .toList();
         Map<String, List<String>> missing = new LinkedHashMap<>();
         missing.put(
+                "Links of its listener that this cluster writes, or could not be promoted for",
+                view.neighbours(link).stream()
+                        .map(Link::name)
+                        .filter(name -> cloned.stream().map(Link::name).noneMatch(name::equals))
+                        .toList());
+        missing.put(
                 "Topics in their first copy",
-                names.stream().filter(link.spec()::isJoining).toList());
+                names.stream()
+                        .filter(name ->
+                                cloned.stream().anyMatch(each -> each.spec().isJoining(name)))
+                        .toList());
         missing.put(
                 "What only the remote tier has of",
                 names.stream()
@@ -284,7 +346,7 @@ final class CloneRounds {
 
         List<String> lines =
                 new ArrayList<>(List.of("How running clients follow a flip, and replication within the cluster."));
-        if (lacksConfirmed) {
+        if (!covered && rounds.stream().anyMatch(Round::needsPoint)) {
             lines.add("The last confirmed commits of transactions and offsets, and the records after them, "
                     + "for which the writer gave no recovery point. A real failover keeps them.");
         }

@@ -67,11 +67,11 @@ final class CloneSettings {
 
     private final KafkaConfig broker;
     private final MetadataImage image;
-    private final LinkSpec link;
+    private final List<LinkSpec> links;
     private final FinishClone plan;
 
-    CloneSettings(KafkaConfig broker, MetadataImage image, LinkSpec link, FinishClone plan) {
-        this.link = link;
+    CloneSettings(KafkaConfig broker, MetadataImage image, List<LinkSpec> links, FinishClone plan) {
+        this.links = links;
         this.broker = broker;
         this.image = image;
         this.plan = plan;
@@ -104,7 +104,7 @@ final class CloneSettings {
                             Uuid.randomUuid().toString()));
         }
         if (hasController()) {
-            new CloneMetadata(image, link, plan).write(metadata);
+            new CloneMetadata(image, links, plan).write(metadata);
         }
         Map<String, String> settings = inherited();
         settings.putAll(FIXED);

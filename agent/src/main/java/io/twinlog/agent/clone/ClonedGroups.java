@@ -85,6 +85,14 @@ record ClonedGroups(
         return Optional.of(found);
     }
 
+    /** With another link's groups, once both are settled. */
+    ClonedGroups and(ClonedGroups other) {
+        Map<String, Map<Slot, Commit>> all = new TreeMap<>(offsets);
+        all.putAll(other.offsets);
+        return new ClonedGroups(
+                all, Stream.concat(shares.stream(), other.shares.stream()).toList(), List.of());
+    }
+
     /** @param index of this partition */
     Stream<AbortedTransaction> transactions(int index) {
         return open.stream().map(offset -> transaction(offset, index));

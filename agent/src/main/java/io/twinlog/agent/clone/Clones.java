@@ -60,11 +60,13 @@ public final class Clones implements Component {
         calls.serve(
                 CloneOffsets.class,
                 Access.NODE,
-                (call, caller) -> step(call.id(), its -> its.cloneOffsets(call.point(), call.keepsAll())));
+                (call, caller) ->
+                        step(call.id(), its -> its.of(call.link()).cloneOffsets(call.point(), call.keepsAll())));
         calls.serve(
                 CloneLogs.class,
                 Access.NODE,
-                (call, caller) -> step(call.id(), its -> its.cloneLogs(call.topics(), call.outcomes())));
+                (call, caller) ->
+                        step(call.id(), its -> its.cloneLogs(its.of(call.link()), call.topics(), call.outcomes())));
         calls.serve(FinishClone.class, Access.NODE, (call, caller) -> step(call.id(), its -> its.finish(call)));
         calls.serve(TallyClone.class, Access.NODE, (call, caller) -> tally(call));
         calls.serve(RemoveClone.class, Access.NODE, (call, caller) -> remove(call.id()));

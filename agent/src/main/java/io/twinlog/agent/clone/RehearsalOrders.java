@@ -2,6 +2,7 @@ package io.twinlog.agent.clone;
 
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.History;
+import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.call.Access;
 import io.twinlog.agent.call.CallServer;
 import io.twinlog.agent.call.Caller;
@@ -36,6 +37,7 @@ import java.time.Instant;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -69,7 +71,7 @@ final class RehearsalOrders {
     }
 
     private synchronized RehearsalReport start(StartRehearsal order, Caller caller) throws InterruptedException {
-        Link link = broker.view().chosen(order.link());
+        Link link = chosen(order.link());
         if (order.expireAfterMs() <= 0 || order.expireAfterMs() > LONGEST.toMillis()) {
             throw new Refusal(
                     "A rehearsal lasts %d hours at most; give a shorter --expire-after.".formatted(LONGEST.toHours()));
@@ -92,10 +94,17 @@ final class RehearsalOrders {
         if (status.phase() != Phase.FOLLOWING) {
             throw new Refusal("This standby is still rejoining after a switchover; wait until 'twinlog check' passes.");
         }
+        Map<Link, LinkStatus> statuses = new LinkedHashMap<>(Map.of(link, status));
+        for (Link other : broker.view().neighbours(link)) {
+            LinkStatus its = broker.network().await(Address.DRIVER, new Operator.Status(other.name()), STEP_LIMIT);
+            if (its.promotable() && its.phase() == Phase.FOLLOWING) {
+                statuses.put(other, its);
+            }
+        }
         long nowMs = clock.wallMillis();
         String id = CloneFolder.time(nowMs).replaceAll("[-:]", "");
         try {
-            var start = new CloneRounds(broker, link, id, order).run(caller.principal(), status, nowMs);
+            var start = new CloneRounds(broker, link, id, order).run(caller.principal(), statuses, nowMs);
             return record(new RehearsalReport(start, Activity.NONE, null, List.of()));
         } catch (NoAnswer | Refusal e) {
             askEach(broker.liveBrokers(), new RemoveClone(id));
@@ -104,6 +113,18 @@ final class RehearsalOrders {
                     : new Refusal(
                             "The clone could not be made (" + e.getMessage() + "); remove the cause and try again.");
         }
+    }
+
+    /** No name is needed where one clone would have all that this cluster copies. */
+    private Link chosen(@Nullable String name) {
+        LinkView view = broker.view();
+        List<Link> copied =
+                view.links().stream().filter(link -> !link.phase().writerSide()).toList();
+        return name == null
+                        && !copied.isEmpty()
+                        && view.neighbours(copied.get(0)).containsAll(copied.subList(1, copied.size()))
+                ? copied.get(0)
+                : view.chosen(name);
     }
 
     private synchronized RehearsalReport discard(DiscardRehearsal order, Caller caller) {

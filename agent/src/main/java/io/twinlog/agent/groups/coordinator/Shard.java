@@ -93,11 +93,7 @@ public final class Shard {
 
     /** This coordinator as each other link of this one's listeners sees it. */
     public List<Shard> neighbours() {
-        return view.shared().stream()
-                .filter(followed -> followed.includes(link))
-                .flatMap(followed -> followed.links().stream())
-                .filter(other -> !other.name().equals(link.name()))
-                .distinct()
+        return view.neighbours(link).stream()
                 .map(other -> new Shard(shard, view, other))
                 .toList();
     }
