@@ -3,6 +3,7 @@ package io.twinlog.agent.fence;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.core.link.Followed;
+import io.twinlog.core.link.Internal;
 import io.twinlog.core.link.Link;
 import java.util.List;
 import java.util.Optional;
@@ -101,15 +102,20 @@ final class ForeignNames {
 
     /** A direct listener's transactions too, since one link must carry all that an ID has done. */
     private void checkTransaction(Request request, String id, Stream<Name> names) {
+        // A replay writes one link at a time, at its writer, and ends its transactions before it returns.
+        if (id.equals(Internal.REPLAY_ID) && listeners.of(request) == null) {
+            return;
+        }
         LinkView view = broker.view();
         names.forEach(name -> view.shared().forEach(followed -> {
             Link its = name.link(view, followed);
             Link owner = followed.ofId(id);
             if (its != null && !its.name().equals(owner.name())) {
-                String reason =
-                        ("Transactional ID %s belongs to link %s, and %s to link %s; keep the transaction in one link, "
-                                        + "and name its ID there with 'twinlog link alter --transactional-ids'.")
-                                .formatted(id, owner.name(), name.name(), its.name());
+                String remedy = id.equals(Internal.REPLAY_ID)
+                        ? "give --writer a direct listener"
+                        : "keep the transaction in one link, and name its ID there with 'twinlog link alter --transactional-ids'";
+                String reason = "Transactional ID %s belongs to link %s, and %s to link %s; %s."
+                        .formatted(id, owner.name(), name.name(), its.name(), remedy);
                 // Most answers have no room for it.
                 LOG.warn("Refused a {} request. {}", request.header().apiKey(), reason);
                 throw new PolicyViolationException(reason);

@@ -9,6 +9,7 @@ import io.twinlog.core.call.Address;
 import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.core.link.ClosedListeners;
 import io.twinlog.core.link.Followed;
+import io.twinlog.core.link.Internal;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.LinkSpec;
 import io.twinlog.core.link.LinkState;
@@ -129,6 +130,7 @@ final class Sharing {
         Errors.forCode(listed.errorCode()).maybeThrow();
         return listed.transactionStates().stream()
                 .map(state -> state.transactionalId())
+                .filter(id -> !id.equals(Internal.REPLAY_ID))
                 .toList();
     }
 }

@@ -1,5 +1,6 @@
 package io.twinlog.cli.quarantine;
 
+import io.twinlog.core.link.Internal;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
@@ -10,7 +11,7 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 /** The headers by which a replay's copy of a record is known. */
 final class Copies {
     static final String MARK = "twinlog.replay";
-    static final String TRANSACTIONAL_ID = "twinlog-replay";
+    static final String TRANSACTIONAL_ID = Internal.REPLAY_ID;
 
     /** About what a copy's headers and framing add to each record. */
     static final int ADDED_BYTES = 200;

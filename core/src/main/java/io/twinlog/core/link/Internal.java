@@ -7,6 +7,9 @@ public final class Internal {
     /** Starts the name of each topic of Twinlog's own. */
     public static final String PREFIX = "__twinlog";
 
+    /** The transactional ID of every replay, whichever link it writes. */
+    public static final String REPLAY_ID = "twinlog-replay";
+
     private static final Set<String> KAFKAS = Set.of(
             "__consumer_offsets",
             "__transaction_state",
