@@ -1,12 +1,14 @@
 """Two links share a listener. Running clients of Java, Streams and librdkafka use both while their writers are apart, behind a
 cut line, and through a region's death, which stops only its own link. What cannot be safe is refused, and says why."""
 
+import json
 from pathlib import Path
 
 from confluent_kafka import Producer
 
-from lib import Short, attempt, comes_true, expect, main, need, pair, read, until
+from lib import Short, attempt, comes_true, expect, main, need, pair, read, twinlog, until
 from linking import await_ready
+from polling import stored
 from straddling import LINKS, Clients, follow, make_topics
 
 
@@ -64,6 +66,15 @@ def administers(clients):
         expect(comes_true(lambda o=order, w=wanted: clients.ask(o) == w), f"'{order}' gives {clients.ask(order)}")
 
 
+def rehearses_both(p):
+    until(lambda: stored(p.west, "main-rd", "cards.rd") > 0, "an offset in the other link's topic")
+    clone = json.loads(twinlog("sandbox", "rehearse", "--dir", p.folder))["bootstrap_servers"]
+    for name in LINKS:
+        expect(read(clone, f"{name}.txn"), f"the clone lacks the records of {name}")
+    expect(stored(clone, "main-rd", "cards.rd") > 0, "the clone lacks an offset in the other link's topic")
+    p.command("rehearsal discard", p.west)
+
+
 def writers(p):
     return {each["link"]: each["writer_name"] for each in p.command("status", p.east)["links"]}
 
@@ -75,6 +86,7 @@ def check():
         clients = Clients(p)
         clients.go_on("at first", *LINKS)
         keeps_links_apart(clients)
+        rehearses_both(p)
 
         p.command("switchover", p.west, "--link", "cards")
         clients.go_on("with the writers apart", *LINKS)

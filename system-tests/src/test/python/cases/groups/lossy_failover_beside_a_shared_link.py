@@ -1,7 +1,9 @@
-"""Four links share a listener, and "main" loses records with east. The groups of the other three read its topic: west writes "cards"
-already, "bulk" fails over with loss too, and "wire" without. None may skip a new record, whether its position has no epoch or it has
-no offset, and no commit from before the failover may pass the cut. That also holds once "cards" is written in the east."""
+"""Five links share a listener, and "main" loses records with east. The groups of the others read its topic: west writes "cards"
+already, "bulk" fails over with loss too, "wire" without, and "stay" is refused and goes on when east returns. None may skip a new
+record, whether its position has no epoch or it has no offset, and no commit from before the failover may pass the cut.
+That also holds once "cards" is written in the east."""
 
+import json
 from contextlib import suppress
 
 from confluent_kafka import Consumer, KafkaException, TopicPartition
@@ -19,6 +21,8 @@ CUT, OLD_END = 100, 200
 
 def member(p, group, *topics):
     settings = {"enable.auto.commit": False, "enable.partition.eof": True, "auto.offset.reset": "latest"}
+    # It must not join again merely because its coordinator was away.
+    settings["session.timeout.ms"] = 280_000
     return Polling(p.clients, group, lambda consumer: consumer.subscribe([TOPIC, *topics]), **settings)
 
 
@@ -50,21 +54,22 @@ def last_position(p):
 
 
 def set_up(p):
-    create_topics(p, TOPIC, "bulk.t", "wire.t")
+    create_topics(p, TOPIC, "bulk.t", "wire.t", "stay.t")
     follow(p, "main")
     follow(p, "bulk", "--transactional-ids", "")
     follow(p, "wire", "--transactional-ids", "", "--mode", "sync", "--degrade-after", "never")
+    follow(p, "stay", "--transactional-ids", "", "--mode", "sync")
     # West is never promoted for this link, which so has no cuts of its own.
     follow(p, "cards", "--transactional-ids", "", way=("west", "east"))
     write(p.west, OWN, ["made"])
     write(p.clients, TOPIC, named("kept", 0, CUT))
-    seekers = [f"{name}-seeker" for name in NEIGHBOURS]
+    seekers = [f"{name}-seeker" for name in (*NEIGHBOURS, "stay")]
     for group in seekers:
         commit(p.clients, group, TOPIC, CUT)
     members = {group: member(p, group) for group in (*seekers, "bulk-latest", "wire-latest", "cards-gone")}
     members["cards-latest"] = member(p, "cards-latest", OWN)
     until(lambda: all(each.ended for each in members.values()), "the members' positions")
-    await_ready(p.west, "main", "bulk", "wire")
+    await_ready(p.west, "main", "bulk", "wire", "stay")
     until(lambda: len(read(p.west, TOPIC)) == CUT, "the records on the standby")
     return members
 
@@ -75,6 +80,8 @@ def check():
         informed = connect(p, "cards-informed")
         p.lag()
         write(p.clients, TOPIC, named("lost", CUT, OLD_END))
+        write(p.clients, "bulk.t", ["replayed"])
+        write(p.clients, "stay.t", ["degraded"])
         until(lambda: all(f"lost{OLD_END - 1}" in each.seen for each in members.values()), "reads behind a cut line")
         old_position = last_position(p)
         for group, each in members.items():
@@ -85,7 +92,8 @@ def check():
 
         alone = attempt("failover", "--bootstrap-server", p.west, "--link", "main")
         need(alone.returncode == 1 and "groups of bulk" in alone.stderr, f"main may fail over alone: {alone.stderr}")
-        p.command("failover", p.west, "--all-links")
+        flips = json.loads(attempt("failover", "--bootstrap-server", p.west, "--all-links", "--json").stdout)["links"]
+        need([each["link"] for each in flips if "error" in each] == ["stay"], f"inconclusive: the failover gave {flips}")
         need(len(read(p.west, TOPIC)) == CUT, "inconclusive: nothing was lost")
         new, own = named("new", 0, 300), named("own", 0, 10)
         write(p.clients, TOPIC, new)
@@ -97,6 +105,7 @@ def check():
         for group in (f"{name}-seeker" for name in NEIGHBOURS):
             stays_below_cut(p, members[group].consumer, group, no_epoch, p.west)
         members.pop("cards-gone").consumer.close()
+        left = members.pop("stay-seeker")
         for each in members.values():
             each.busy = False
         reads_all(members, new)
@@ -104,7 +113,12 @@ def check():
 
         p.act("heal", "east")
         p.act("start", "east")
-        p.command("rejoin", p.east, "--link", "main")
+        for name in ("main", "bulk"):
+            p.command("rejoin", p.east, "--link", name)
+        p.command("quarantine replay", p.east, "--link", "bulk", "--all", "--producers-done", "--writer", p.west)
+        expect(read(p.west, "bulk.t") == ["replayed"], "a link that names its transactional IDs cannot be replayed")
+        left.busy = False
+        reads_all({"stay-seeker": left}, new)
         await_ready(p.east, "cards")
         p.command("switchover", p.east, "--link", "cards")
         stays_below_cut(p, connect(p, "cards-later"), "cards-later", old_position, p.east)

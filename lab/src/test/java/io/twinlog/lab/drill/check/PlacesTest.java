@@ -2,13 +2,18 @@ package io.twinlog.lab.drill.check;
 
 import static io.twinlog.lab.drill.check.Story.PLAIN;
 import static io.twinlog.lab.drill.check.Story.us;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.lab.drill.plan.Client;
 import io.twinlog.lab.drill.plan.Client.Role;
+import io.twinlog.lab.drill.plan.Layout;
+import io.twinlog.lab.drill.plan.Profiles;
+import io.twinlog.lab.drill.plan.Site;
 import io.twinlog.lab.drill.plan.Step;
 import io.twinlog.lab.drill.record.Event.Committed;
 import io.twinlog.lab.drill.record.Event.Read;
 import io.twinlog.lab.drill.record.Timeline.Fault;
+import io.twinlog.lab.drill.record.Timeline.Flip;
 import io.twinlog.lab.drill.record.Timeline.Tear;
 import java.io.IOException;
 import java.util.Map;
@@ -56,6 +61,29 @@ class PlacesTest {
         story.events.add(
                 new Read(PLAIN, INCREMENTAL, 4, 100, story.stored(PLAIN, 4).id(), 0, 0, us(51)));
         story.assertBroken(Rule.MEMBERS_KEEP_PLACE, "group-1");
+    }
+
+    @Test
+    void theOtherLinksFailoverSendsBackOnlyItsOwnGroupsAndOnlyIfItIsLossy() throws IOException {
+        story.step = Step.SWITCHOVER;
+        story.events.add(
+                new Read(PLAIN, INCREMENTAL, 4, 100, story.stored(PLAIN, 4).id(), 0, 0, us(50)));
+        story.besides.add(besideUs(false));
+        assertThat(wentBack()).isTrue();
+        story.layout = new Layout(Profiles.parse(Story.PROFILE + "second_link = async"));
+        assertThat(wentBack()).isFalse();
+        story.besides.set(0, besideUs(true));
+        assertThat(wentBack()).isTrue();
+    }
+
+    private static Flip besideUs(boolean lossless) {
+        return new Flip(
+                Step.FAILOVER, Site.WEST, us(47), us(47), us(49), Map.of(), Map.of(), Map.of(), lossless, false);
+    }
+
+    private boolean wentBack() throws IOException {
+        return story.check().violations().stream()
+                .anyMatch(broken -> broken.rule().equals("members-keep-place"));
     }
 
     @Test

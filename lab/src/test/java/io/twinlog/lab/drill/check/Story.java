@@ -59,7 +59,7 @@ final class Story implements Recording {
     private static final long LATER = TRANSACTOR.id(3);
     private static final Client PIPELINE = new Client(Role.PIPELINE, 0);
 
-    private static final String PROFILE = """
+    static final String PROFILE = """
       partitions = 6
       topics = 6
       groups = 3
@@ -75,6 +75,7 @@ final class Story implements Recording {
     final Map<Integer, Suffix> suffixes = new HashMap<>();
     final Map<Integer, Suffix> dropped = new HashMap<>();
     final List<Flip> laterFlips = new ArrayList<>();
+    final List<Flip> besides = new ArrayList<>();
     final List<Fault> faults = new ArrayList<>();
     final List<Path> logs = new ArrayList<>();
     long orderedUs = us(40);
@@ -279,7 +280,9 @@ final class Story implements Recording {
                         .toList(),
                 step == Step.SWITCHOVER ? List.of() : List.of(new Rejoin(Site.EAST, us(60), us(65), suffixes, undone)),
                 faults,
-                List.of());
+                List.of(),
+                Map.of(),
+                besides);
         return Checker.check(layout, timeline, this, logs);
     }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.twinlog.core.Refusal;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -37,6 +38,16 @@ class ProfilesTest {
     }
 
     @Test
+    void aSecondLinkHasItsOwnStepsNamesAndMode() {
+        Profile profile = Profiles.parse("base = two-links\nrounds = 2\nsteps = switchover, second:failover, rejoin");
+
+        assertThat(profile.second()).isEqualTo(new SecondLink(false, Set.of(1, 4)));
+        assertThat(profile.ofSecondLink().orElseThrow())
+                .extracting(Profile::prefix, Profile::sync, Profile::steps)
+                .containsExactly("second-drill", false, profile.steps());
+    }
+
+    @Test
     void theSeedChoosesAmongStepsAndRoundsRepeatThem() {
         assertThat(LongStream.range(0, 300)
                         .mapToObj(seed -> Profiles.load("chaos", seed).steps())
@@ -50,6 +61,7 @@ class ProfilesTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
       partitons = 60 | no key 'partitons'; did you mean 'partitions'?
+      steps = second:switchover | add second_link = sync or async
       steps = swichover | did you mean 'switchover'?
       base = kaos | did you mean 'chaos'?
       brokers = many | 'many' for brokers
