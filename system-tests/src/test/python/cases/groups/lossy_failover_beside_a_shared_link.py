@@ -90,6 +90,8 @@ def check():
                 each.consumer.seek(TopicPartition(TOPIC, 0, OLD_END))
         p.act("kill", "east")
 
+        unnamed = attempt("failover", "--bootstrap-server", p.west).stderr
+        expect("Or give --all-links" in unnamed, f"a failover that names no link is told: {unnamed}")
         alone = attempt("failover", "--bootstrap-server", p.west, "--link", "main")
         need(alone.returncode == 1 and "groups of bulk" in alone.stderr, f"main may fail over alone: {alone.stderr}")
         flips = json.loads(attempt("failover", "--bootstrap-server", p.west, "--all-links", "--json").stdout)["links"]

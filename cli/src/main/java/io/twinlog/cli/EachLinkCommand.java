@@ -27,6 +27,11 @@ abstract class EachLinkCommand extends ClusterCommand {
     void checkAllLinks() {}
 
     @Override
+    final boolean takesAllLinks() {
+        return true;
+    }
+
+    @Override
     protected final void run(Remote cluster) throws InterruptedException {
         if (!allLinks) {
             Result result = run(cluster, options.link());

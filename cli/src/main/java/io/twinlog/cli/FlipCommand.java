@@ -53,6 +53,11 @@ abstract class FlipCommand extends ClusterCommand {
     abstract String question(String cluster);
 
     @Override
+    final boolean takesAllLinks() {
+        return true;
+    }
+
+    @Override
     protected final void run(Remote cluster) throws InterruptedException {
         if (allLinks) {
             options.checkNoLink();

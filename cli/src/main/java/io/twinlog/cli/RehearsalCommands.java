@@ -104,7 +104,7 @@ final class RehearsalCommands {
         @Override
         protected void run(Remote cluster) {
             RehearsalReport report = cluster.ask(new ReportRehearsal(options.link(), id));
-            output.result(RehearsalText.json(report), () -> RehearsalText.report(report));
+            output.result(RehearsalText.json(report), () -> RehearsalText.report(report, cluster));
         }
     }
 
@@ -116,7 +116,7 @@ final class RehearsalCommands {
         @Override
         protected void run(Remote cluster) {
             RehearsalReport report = cluster.order(new DiscardRehearsal(options.link()));
-            output.result(RehearsalText.json(report), () -> RehearsalText.report(report));
+            output.result(RehearsalText.json(report), () -> RehearsalText.report(report, cluster));
         }
     }
 }

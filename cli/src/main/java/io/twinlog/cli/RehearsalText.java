@@ -41,18 +41,23 @@ final class RehearsalText {
                         start.bootstrapServers());
     }
 
-    static String report(RehearsalReport report) {
+    static String report(RehearsalReport report, Remote cluster) {
         Start start = report.start();
         Ending ending = report.ending();
         return String.join(
                 "\n",
-                "Rehearsal %s of link '%s', in generation %d: %s."
-                        .formatted(start.id(), start.link(), start.generation(), report.state()),
+                "Rehearsal %s of link '%s', in generation %d%s: %s."
+                        .formatted(
+                                start.id(),
+                                start.link(),
+                                start.generation(),
+                                start.neighbours().isEmpty() ? "" : ", with " + String.join(", ", start.neighbours()),
+                                report.state()),
                 "Started at %s by %s, on a clone of cluster %s with %s and %s."
                         .formatted(
                                 start.startedAt(),
                                 start.orderedBy(),
-                                start.standbyClusterId(),
+                                cluster.nameOf(start.standbyClusterId()),
                                 Text.count(start.topics(), "topic"),
                                 Text.count(start.partitions(), "partition")),
                 ending == null

@@ -137,7 +137,8 @@ final class CloneRounds {
                         .mapToInt(each -> each.cuts().byPartition().size())
                         .sum(),
                 failover(List.copyOf(statuses.values()), aborted),
-                leftOut(view, rounds, parts.values().stream().allMatch(Prepared::covered)));
+                leftOut(view, rounds, parts.values().stream().allMatch(Prepared::covered)),
+                neighbours);
     }
 
     private Round cloneOffsets(LinkView view, Link of, LinkStatus status) {

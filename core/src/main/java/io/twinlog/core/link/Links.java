@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Picks one of a cluster's links. */
 public final class Links {
+    /** How the refusal begins that asks for a link's name. */
+    public static final String SEVERAL = "This cluster has several links";
+
     private Links() {}
 
     /** Of several links that match a group, only the first by name has it. */
@@ -73,7 +76,7 @@ public final class Links {
         if (matching.size() != 1) {
             throw new Refusal(
                     name == null ? ErrorCode.REFUSED : ErrorCode.NO_SUCH_LINK,
-                    (name == null ? "This cluster has several links" : "This cluster has no link named '" + name + "'")
+                    (name == null ? SEVERAL : "This cluster has no link named '" + name + "'")
                             + "; choose with --link from: "
                             + links.stream().map(Link::name).collect(Collectors.joining(", ")) + ".");
         }

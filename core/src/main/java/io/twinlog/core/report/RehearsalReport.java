@@ -2,6 +2,7 @@ package io.twinlog.core.report;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +17,7 @@ public record RehearsalReport(
      * @param clusterId the clone's own
      * @param listeners the clone's bootstrap addresses by listener
      * @param leftOut what a real failover has, and the clone does not
+     * @param neighbours the other links of its listeners that the clone has
      */
     public record Start(
             String id,
@@ -32,7 +34,12 @@ public record RehearsalReport(
             int topics,
             int partitions,
             Failover failover,
-            List<String> leftOut) {}
+            List<String> leftOut,
+            List<String> neighbours) {
+        public Start {
+            neighbours = Objects.requireNonNullElse(neighbours, List.of());
+        }
+    }
 
     /** One broker's part of the clone. The first has the controller. */
     public record Node(int broker, String host, String folder) {}

@@ -191,7 +191,6 @@ public record Drill(Profile profile, long seed, Path dir, int basePort, boolean 
         List<String> flags = new ArrayList<>(selection(second.layout, first.layout));
         flags.addAll(List.of(
                 "--transactional-ids=" + its.prefix() + "-.*",
-                "--principals=",
                 "--follow-listener=" + Node.CLIENTS,
                 "--mode=" + (its.sync() ? "sync" : "async")));
         sandbox.createLink(SecondLink.NAME, Sandbox.EAST, flags.toArray(String[]::new));

@@ -250,7 +250,7 @@ public final class Sandbox implements AutoCloseable {
 
     /** Starts a rehearsal on whichever cluster is the standby, and returns once its clone serves. */
     public JsonNode rehearse() {
-        String standby = run(WEST, "status").json().path("role").asText().equals("standby") ? WEST : EAST;
+        String standby = run(WEST, "status").json().findValuesAsText("role").contains("standby") ? WEST : EAST;
         Layout layout = processes.layout();
         twinlog(
                 standby,
