@@ -31,7 +31,6 @@ def fill(p, each, size):
     need(producer.flush(300) == 0, "inconclusive: the writes did not end")
 
 
-def await_copies(p, standby=None):
-    standby = standby or p.west
-    until(lambda: p.command("status", standby)["lag_records"] == 0, "the copies", 300)
-    until(lambda: attempt("check", "--bootstrap-server", standby).returncode == 0, "a ready standby", 300)
+def await_copies(p):
+    until(lambda: p.command("status", p.west)["lag_records"] == 0, "the copies", 300)
+    until(lambda: attempt("check", "--bootstrap-server", p.west).returncode == 0, "a ready standby", 300)
