@@ -25,7 +25,8 @@ def check():
         until(commit(p, "pay", 0), "the first commit")
         for cluster, servers in (("east", p.east), ("west", p.west)):
             need(OWN in threads(p, cluster), f"the coordinators' logs of {cluster} share the others' fetcher")
-            configure(servers, "", {"num.replica.fetchers": "2"}, "broker")
+            for node in nodes(p, cluster):
+                configure(servers, str(node["id"]), {"num.replica.fetchers": "2"}, "broker")
             until(lambda cluster=cluster: SECOND in threads(p, cluster), "a second fetcher")
         need(comes_true(commit(p, "pay", 1)), "no commit is replicated since the fetchers changed")
         await_zero_loss(p)
