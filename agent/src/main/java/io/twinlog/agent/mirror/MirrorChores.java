@@ -57,6 +57,7 @@ final class MirrorChores {
         broker.threads().repeat("homecoming", Homecoming.EVERY, new Homecoming(broker)::claim);
         broker.threads().repeat("resting-copies", Duration.ofSeconds(30), () -> {
             mirror.resting.tidy();
+            mirror.hot.tidy();
             mirror.epochs.tidy();
         });
         broker.threads().repeat("absences", Duration.ofSeconds(5), mirror.absences::tidy);

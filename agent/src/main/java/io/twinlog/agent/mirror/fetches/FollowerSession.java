@@ -136,19 +136,9 @@ public final class FollowerSession {
             return log.isDefined() && log.get().logEndOffset() == asked.fetchOffset;
         }
 
-        /** Lets a hot copy use the room in an answer that others leave. A follower appends a segment's size at most. */
+        /** Lets a hot copy use the room in an answer that others leave. */
         private Tuple2<TopicIdPartition, PartitionData> withRoom(int bytes) {
-            var log = copy.log();
-            int room = log.isDefined() ? Math.min(bytes, log.get().config().segmentSize()) : 0;
-            return new Tuple2<>(
-                    name,
-                    new PartitionData(
-                            asked.topicId,
-                            asked.fetchOffset,
-                            asked.logStartOffset,
-                            Math.max(asked.maxBytes, room),
-                            asked.currentLeaderEpoch,
-                            asked.lastFetchedEpoch));
+            return HotLogs.withRoom(copy, name, asked, bytes);
         }
 
         private boolean staysOutOf(Fetch fetch, PartitionData wanted) {
