@@ -54,12 +54,16 @@ public record Bypasses(List<Bypass> brokers) {
         return inSync >= Math.max(FEWEST_IN_SYNC, minInSync);
     }
 
-    /** Whether a broker may be taken out of ISRs now. That moves leaders, which a flip counts on. */
+    /**
+     * Whether a broker may be taken out of ISRs now. That moves leaders, which a flip counts on. A rejoin after a failover
+     * does not: nobody waits for it, and a broker that cannot copy faster than the writer writes would never let it end.
+     */
     public static boolean mayMove(Link link) {
         LinkState state = link.state();
         return link.spec().synchronous()
-                && state.phase() == Phase.FOLLOWING
-                && state.order() == null
+                && (state.phase() == Phase.FOLLOWING
+                        ? state.order() == null
+                        : state.phase() == Phase.REJOINING && state.hasRejoinOrder())
                 && state.hold() == null
                 && state.change() == null;
     }
