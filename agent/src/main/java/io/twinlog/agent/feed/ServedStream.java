@@ -2,6 +2,7 @@ package io.twinlog.agent.feed;
 
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.network.Pipelining;
+import io.twinlog.core.gray.OwnStrain;
 import io.twinlog.core.mirror.Pace;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -40,6 +41,7 @@ final class ServedStream {
 
     private final Broker broker;
     private final ScheduledExecutorService timers;
+    private final OwnStrain strain;
     private final StreamedLogs logs;
     private final long sendBufferBytes;
     private final Pace pace = new Pace(System.nanoTime());
@@ -58,7 +60,8 @@ final class ServedStream {
     private long takenNanos = System.nanoTime();
     private boolean closed;
 
-    ServedStream(Broker broker, ScheduledExecutorService timers) {
+    ServedStream(Broker broker, ScheduledExecutorService timers, OwnStrain strain) {
+        this.strain = strain;
         this.broker = broker;
         this.timers = timers;
         logs = new StreamedLogs(broker, this::wake);
@@ -188,6 +191,9 @@ final class ServedStream {
         StreamField.SEND_BUFFER.put(response.data(), sendBufferBytes);
         StreamField.AHEAD.put(response.data(), held.size() - 1L - changes.size());
         Vouchers.put(response.data(), broker.view());
+        if (strain.isStrained(beganNanos)) {
+            StreamField.STRAINED.put(response.data(), 1);
+        }
         held.remove();
         reading = false;
         broker.requests().respond(request, response);

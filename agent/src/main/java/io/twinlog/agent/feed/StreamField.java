@@ -19,6 +19,8 @@ public enum StreamField {
     SEND_BUFFER(0x7479),
     /** In an answer: how many later requests had changed the stream when it was read. */
     AHEAD(0x747a),
+    /** In an answer: the writer's broker is slow even within its own cluster. */
+    STRAINED(0x747c),
     /** In an answer's partition: the bytes of the batch that waits. */
     WITHHELD(0x7478),
     /** In the request of a follower that is pushed to: how many pushes it has taken. It may ask again before the next. */

@@ -4,11 +4,14 @@ import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Component;
 import io.twinlog.agent.call.Threads;
 import io.twinlog.agent.network.Express;
+import io.twinlog.core.gray.OwnStrain;
+import io.twinlog.core.waits.Stage;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -37,6 +40,7 @@ public final class Streams implements Component {
 
     private final Broker broker;
     private final Map<String, ServedStream> byConnection = new ConcurrentHashMap<>();
+    private final OwnStrain strain = new OwnStrain(System.nanoTime());
     private final ScheduledThreadPoolExecutor timers =
             new ScheduledThreadPoolExecutor(THREADS, Threads.factory("stream"), new ThreadPoolExecutor.DiscardPolicy());
 
@@ -57,6 +61,15 @@ public final class Streams implements Component {
                         this::continues)
                 .start();
         broker.threads().repeat("streams", ABANDONED.dividedBy(2), this::tidy);
+        timers.scheduleWithFixedDelay(this::lookAtStrain, 0, OwnStrain.EVERY.toNanos(), TimeUnit.NANOSECONDS);
+    }
+
+    private void lookAtStrain() {
+        strain.look(
+                broker.waits().byLink().values().stream()
+                        .map(waits -> waits.of(Stage.REPLICATION))
+                        .toList(),
+                System.nanoTime());
     }
 
     @Override
@@ -85,7 +98,7 @@ public final class Streams implements Component {
             if (!peer) {
                 return refuse(request, Errors.CLUSTER_AUTHORIZATION_FAILED);
             }
-            ServedStream old = byConnection.put(connection, new ServedStream(broker, timers));
+            ServedStream old = byConnection.put(connection, new ServedStream(broker, timers, strain));
             if (old != null) {
                 old.close();
             }

@@ -14,6 +14,7 @@ import io.twinlog.core.call.Address;
 import io.twinlog.core.call.Loop;
 import io.twinlog.core.call.ProtocolVersion;
 import io.twinlog.core.gray.Bypasses;
+import io.twinlog.core.gray.Intake;
 import io.twinlog.core.gray.Paces;
 import io.twinlog.core.gray.ReportPaces;
 import io.twinlog.core.link.Link;
@@ -98,12 +99,11 @@ public final class PaceWatch implements Component {
 
     private final class Watch {
         private final Paces paces = new Paces();
+        private final Intake intake = new Intake();
         private Map<Leader, Paces.Log> logs = Map.of();
         private @Nullable LinkView listedIn;
         private Map<Copy, Long> sourceEnds = Map.of();
         private long reportedNanos = loop.nanos();
-        private long reportedBytes = Long.MAX_VALUE;
-        private double bytesPerSecond;
 
         /** Returns whether any log moves. */
         boolean look(Link link) {
@@ -165,15 +165,10 @@ public final class PaceWatch implements Component {
         }
 
         private void report(Link link, Bypasses bypasses) {
-            long now = loop.nanos();
-            long bytes = mirror.fetchedBytes(link);
-            // Smoothed, since a late broker's answers come seconds apart.
-            bytesPerSecond += (Math.max(0, bytes - reportedBytes) * 1e9 / (now - reportedNanos) - bytesPerSecond) / 5;
-            reportedNanos = now;
-            reportedBytes = bytes;
+            reportedNanos = loop.nanos();
             Map<Integer, Boolean> followers = paces.slowFollowers();
-            ReportPaces.Leading leading =
-                    paces.leading(Math.round(bytesPerSecond)).orElse(null);
+            ReportPaces.Leading leading = paces.leading(intake.bytesPerSecond(mirror.arrivedBytes(link), reportedNanos))
+                    .orElse(null);
             boolean knows = !bypasses.brokers().isEmpty();
             if (knows || leading != null || !followers.isEmpty()) {
                 boolean unsynced = bypasses.has(broker.brokerId()) && owesSyncs.test(link);

@@ -128,7 +128,7 @@ public final class BypassRule {
         long quicker = timely.stream()
                 .filter(each -> each.bytesPerSecond() > 1.25 * own.bytesPerSecond())
                 .count();
-        return 2 * timely.size() > all.size() && 2 * quicker >= timely.size();
+        return 2 * timely.size() > all.size() && 2 * quicker > timely.size();
     }
 
     private Optional<ReportPaces> reportOf(int broker) {

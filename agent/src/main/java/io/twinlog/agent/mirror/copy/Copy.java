@@ -367,12 +367,13 @@ public final class Copy {
         return log.isDefined() ? lagClock.lagNanos(log.get().logEndOffset(), nowNanos) : 0;
     }
 
-    /** How old its newest records were on arriving, or its backlog is. Empty unless the writer answers and nothing throttles it. */
+    /** How old its newest records were on arriving, or its backlog is. Empty unless the writer answers and is well, and nothing throttles it. */
     public Optional<Duration> trails(long nowNanos) {
         Tap current = tap;
         return current == null
                         || !(current.feed().isAnswering() || current.feed().isReceiving())
                         || current.feed().parked() > 0
+                        || current.feed().sourceIsStrained()
                 ? Optional.empty()
                 : Optional.of(
                         Duration.ofNanos(lagNanos(nowNanos) + current.feed().delayNanos()));

@@ -74,6 +74,7 @@ public final class LinkMirror {
     private final SyncClock clock = new SyncClock("mirror", System::nanoTime);
     private final FirstCopies firstCopies = new FirstCopies();
     private final LongAdder fetchedBytes = new LongAdder();
+    private final LongAdder arrivedBytes = new LongAdder();
     private final AtomicBoolean leadersChanged = new AtomicBoolean(true);
     private final AtomicBoolean bumping = new AtomicBoolean();
     private final AtomicBoolean relocating = new AtomicBoolean();
@@ -431,6 +432,15 @@ public final class LinkMirror {
             throttle.spend(throttledBytes, System.nanoTime());
             firstCopies.fetched(bytes);
         }
+    }
+
+    void arrived(long bytes) {
+        arrivedBytes.add(bytes);
+    }
+
+    /** All that its feeds have read from the line. */
+    public long arrivedBytes() {
+        return arrivedBytes.sum();
     }
 
     public FirstCopies firstCopies() {
