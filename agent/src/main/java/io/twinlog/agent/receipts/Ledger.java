@@ -81,6 +81,20 @@ final class Ledger {
         return receipt;
     }
 
+    /** The offsets that wait for this cluster's own followers. */
+    long unreplicated() {
+        var log = partition.log();
+        return log.isDefined() ? log.get().logEndOffset() - LocalMarks.of(log.get()) : 0;
+    }
+
+    /** Those that then wait for the standby. */
+    long uncopied() {
+        var log = partition.log();
+        return log.isDefined()
+                ? LocalMarks.of(log.get()) - (receipt == Lateness.NO_RECEIPT ? log.get().highWatermark() : receipt)
+                : 0;
+    }
+
     /** A new leader on the standby may know less than its predecessor did, but holds as much. */
     synchronized void receive(long end, Progress.Sender from, long nowNanos) {
         if (end > receipt || !from.equals(sender)) {

@@ -75,6 +75,7 @@ public final class PacedWrites {
     private static final class OfLink {
         final Pushback<TopicPartition, Write> pushback = new Pushback<>(System.nanoTime());
         volatile long slowUntilNanos = System.nanoTime();
+        volatile boolean forOwnFollowers;
         volatile boolean letGo;
         final AtomicReference<@Nullable Inherited> inherited = new AtomicReference<>();
         long toldNanos = System.nanoTime();
@@ -308,8 +309,16 @@ public final class PacedWrites {
     }
 
     private void noteSlowing(String link, OfLink known) {
+        known.forOwnFollowers = ledgers.all().stream()
+                        .filter(ledger -> ledger.linkName().equals(link))
+                        .mapToLong(ledger -> ledger.unreplicated() - ledger.uncopied())
+                        .sum()
+                > 0;
         if (!known.slows()) {
-            LOG.warn("Link {} slows its producers on this broker, since they write more than the standby copies", link);
+            LOG.warn(
+                    "Link {} slows its producers on this broker, since they write more than {}",
+                    link,
+                    known.forOwnFollowers ? "its own followers copy" : "the standby copies");
         }
         known.slowUntilNanos = System.nanoTime() + REPORTED_FOR.toNanos();
     }
@@ -325,6 +334,13 @@ public final class PacedWrites {
                                     "The standby's backlog did not shrink while producers were held back, so they no longer are."
                                             + " The link stays degraded, and tries again every five minutes.",
                                     "Find the partitions that are behind with 'twinlog status', and mend their brokers or the line."));
+        } else if (known != null && known.slows() && known.forOwnFollowers) {
+            report.problems()
+                    .add(new Problem(
+                            SLOWED,
+                            false,
+                            "Producers are held back, since the writer's own followers are seconds behind.",
+                            "Find the writer's slow broker with 'twinlog status --by broker'."));
         } else if (known != null && known.slows()) {
             report.problems()
                     .add(
