@@ -1,5 +1,6 @@
 """One of the standby's brokers is frozen most of the time, but answers. The link must go round it, unless a partition
 needs it. No acknowledged record may be lost through an election, a failover and a loss of power meanwhile.
+Before that, a throttle for moves must hold back no follower that is in sync.
 
 Kafka's session is too long to notice anything, and the link never degrades, so a wrong wait is a hang.
 """
@@ -7,12 +8,15 @@ Kafka's session is too long to notice anything, and the link never degrades, so 
 import re
 from pathlib import Path
 
+from confluent_kafka.admin import NewPartitions
+
 from lib import admin, main, named, need, pair, read, until, write
+from logs import configure as alter
 from logs import create
 from nodes import Writer, checked, configure, nodes, stuttering
 from synchronous import await_zero_loss
 
-PARTITIONS, SLOW = 3, 203
+PARTITIONS, LOADED, SLOW = 3, 6, 203
 
 
 def in_sync(p, topic):
@@ -40,11 +44,28 @@ def excuses(p):
     return logged(p, r"A broker that was slow|does not answer, so .*broker=20[12]", 291)
 
 
+def write_past_a_throttle(p):
+    """As after an election, the new partition's followers are in sync, but have had no answer yet."""
+
+    def throttle(rate, replicas):
+        for node in nodes(p, "west"):
+            alter(p.west, str(node["id"]), {"follower.replication.throttled.rate": rate}, "broker")
+        alter(p.west, "load", {"follower.replication.throttled.replicas": replicas})
+
+    throttle("1", "*")
+    write(p.east, "load", named("spends the quota", 0, 10))
+    east = admin(p.east)
+    east.create_partitions([NewPartitions("load", LOADED + 1)])["load"].result(60)
+    until(lambda: LOADED in east.list_topics("load", 20).topics["load"].partitions, "the new partition")
+    write(p.east, "load", ["new"], LOADED)
+    throttle("1000000000", "")
+
+
 def check():
     with pair("--set", "broker.session.timeout.ms=600000", brokers=3) as p:
         create(p, "t", {"min.insync.replicas": "2"}, PARTITIONS)
         create(p, "all", {"min.insync.replicas": "3"}, PARTITIONS)
-        create(p, "load", {"min.insync.replicas": "2"}, 6)
+        create(p, "load", {"min.insync.replicas": "2"}, LOADED)
         p.command("link alter", p.east, "--degrade-after", "never")
         await_zero_loss(p)
         steady, written = Writer(p.east, "load"), []
@@ -54,6 +75,7 @@ def check():
             for partition in range(PARTITIONS):
                 write(p.east, "t", written[-10:], partition)
 
+        write_past_a_throttle(p)
         with stuttering(nodes(p, "west")[2]):
             await_bypass(p)
             until(lambda: all(SLOW in each for each in in_sync(p, "all")), "min.insync.replicas is kept")

@@ -110,9 +110,10 @@ public final class PaceWatch implements Component {
             list(link);
             Bypasses bypasses = Bypasses.of(broker, link);
             Set<Integer> live = broker.liveBrokers();
+            boolean degraded = link.state().protection().degraded();
             boolean busy = false;
             for (Map.Entry<Leader, Paces.Log> each : logs.entrySet()) {
-                busy |= each.getValue().followed(ends(each.getKey(), bypasses, live));
+                busy |= each.getValue().followed(ends(each.getKey(), bypasses, live), id -> degraded && !bypasses.has(id));
             }
             // Otherwise a copy may trail because it has yet to catch up.
             if (link.state().protection().stage() == Stage.LEVEL) {

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 
 /**
  * One broker's judgement of the followers of the logs that it leads, and of itself. It judges brokers, not partitions, since a
@@ -16,6 +17,9 @@ public final class Paces {
 
     /** A follower is late if it lacks what another had so many looks ago. */
     private static final int LATE_LOOKS = 3;
+
+    /** No write waits while a backlog is copied, and followers that are all as busy as can be drift apart by chance. */
+    private static final int LATE_LOOKS_IN_A_BACKLOG = 15;
 
     /** One that has stood still for so many is silent, which is another fault with another cure. */
     private static final int SILENT_LOOKS = 10;
@@ -33,7 +37,7 @@ public final class Paces {
     /** One log, under one leader. */
     public final class Log {
         /** The end of the quickest follower at this look and the last ones. */
-        private final long[] quickest = new long[LATE_LOOKS + 2];
+        private final long[] quickest = new long[LATE_LOOKS_IN_A_BACKLOG + 2];
 
         private final Map<Integer, Long> lastEnds = new HashMap<>();
         private int looks;
@@ -42,13 +46,12 @@ public final class Paces {
          * Returns whether the log could show any follower's pace.
          *
          * @param ends of the followers that are in sync or bypassed. Others may be throttled, or catching up
+         * @param unawaited the followers that are in sync, but that no write waits for
          */
-        public boolean followed(Map<Integer, Long> ends) {
+        public boolean followed(Map<Integer, Long> ends, IntPredicate unawaited) {
             System.arraycopy(quickest, 0, quickest, 1, quickest.length - 1);
             quickest[0] = ends.values().stream().reduce(0L, Math::max);
             looks = Math.min(looks + 1, quickest.length);
-            long due = quickest[LATE_LOOKS];
-            boolean moved = due > quickest[LATE_LOOKS + 1];
             boolean shows = false;
             for (Map.Entry<Integer, Long> each : ends.entrySet()) {
                 Follower follower = followers.computeIfAbsent(each.getKey(), id -> new Follower());
@@ -56,7 +59,10 @@ public final class Paces {
                 if (!each.getValue().equals(lastEnds.put(each.getKey(), end))) {
                     follower.stillLooks = 0;
                 }
-                if (looks == quickest.length && ends.size() > 1 && (moved || end < due)) {
+                int lateLooks = unawaited.test(each.getKey()) ? LATE_LOOKS_IN_A_BACKLOG : LATE_LOOKS;
+                long due = quickest[lateLooks];
+                boolean moved = due > quickest[lateLooks + 1];
+                if (looks >= lateLooks + 2 && ends.size() > 1 && (moved || end < due)) {
                     follower.strain.count(end < due);
                     shows = true;
                 }

@@ -4,7 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.core.gray.Bypasses.Cause;
 import io.twinlog.core.link.LinkMode;
+import io.twinlog.core.link.Link;
+import io.twinlog.core.link.LinkState;
+import io.twinlog.core.link.Order;
 import io.twinlog.core.link.Phase;
+import io.twinlog.core.waits.Histogram;
+import java.util.ArrayList;
+import java.util.UUID;
+import java.util.concurrent.TimeUnit;
+import io.twinlog.core.report.FlipReport;
+
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -104,6 +113,66 @@ class BypassRuleTest {
             standby.link = GrayStandby.link(phase, LinkMode.SYNC);
             assertThat(standby.run(10)).isEmpty();
         }
+    }
+
+    @Test
+    void aRejoinGoesRoundABrokerThatFallsBehindButNotOneThatHasDriftedALittle() {
+        standby.link = ordered(FlipReport.Kind.REJOIN);
+        standby.degraded = true;
+        standby.followerLag = broker -> broker == 2 ? (int) standby.look / 2 : broker % 2 * 10;
+        assertThat(standby.run(8)).containsExactly(2);
+        assertThat(standby.run(60)).containsExactly(2);
+    }
+
+    @Test
+    void theRejoinOfASwitchoverMovesNoLeader() {
+        standby.link = ordered(FlipReport.Kind.SWITCHOVER);
+        slowFollower();
+        assertThat(standby.run(10)).isEmpty();
+    }
+
+    private Link ordered(FlipReport.Kind kind) {
+        LinkState state = standby.link.state();
+        Order order = new Order(new UUID(2, 2), kind, "User:a", false, 0, Map.of());
+        return new Link(
+                standby.link.spec(),
+                new LinkState(1, Phase.REJOINING, 2, 0, state.arming(), state.agreement(), order, null));
+    }
+
+    @Test
+    void ofThreeBrokersBothOthersMustTakeInMore() {
+        standby = new GrayStandby(3, 1);
+        standby.leaderLag = broker -> broker == 2 ? 20 : 0;
+        standby.bytes = broker -> broker == 0 ? 2000 : 1000;
+        assertThat(standby.run(30)).isEmpty();
+        standby.bytes = broker -> broker == 2 ? 1000 : 2000;
+        assertThat(standby.run(2)).containsExactly(2);
+    }
+
+    @Test
+    void theRateFromBeforeALineFilledIsForgottenByTheTimeThatALeaderIsFoundSlow() {
+        Intake intake = new Intake();
+        long rate = 0;
+        for (int second = 0; second <= 13; second++) {
+            long bytes = 1_000_000L * Math.min(second, 10) + 1000L * Math.max(0, second - 10);
+            rate = intake.bytesPerSecond(bytes, TimeUnit.SECONDS.toNanos(second));
+        }
+        assertThat(rate).isEqualTo(1000);
+    }
+
+    @Test
+    void aWriterIsStrainedFromASecondOfSlowReplicationUntilItsBacklogHasCrossed() {
+        OwnStrain strain = new OwnStrain(0);
+        Histogram replication = new Histogram();
+        List<Integer> strained = new ArrayList<>();
+        for (int second = 0; second < 40; second++) {
+            replication.record(TimeUnit.MILLISECONDS.toNanos(second == 20 ? 780 : 50));
+            strain.look(List.of(replication), TimeUnit.SECONDS.toNanos(second));
+            if (strain.isStrained(TimeUnit.SECONDS.toNanos(second))) {
+                strained.add(second);
+            }
+        }
+        assertThat(strained).startsWith(20).endsWith(29);
     }
 
     @Test

@@ -34,6 +34,7 @@ final class GrayStandby {
     IntPredicate unsynced = broker -> false;
     IntPredicate canLeave = broker -> true;
     boolean off;
+    boolean degraded;
     Link link = link(Phase.FOLLOWING, LinkMode.SYNC);
     BypassRule rule = new BypassRule();
     Bypasses stored = Bypasses.NONE;
@@ -110,7 +111,7 @@ final class GrayStandby {
             logs.put(key, log);
             Map<Integer, Long> followers = new HashMap<>();
             holders.stream().filter(id -> id != leader).forEach(id -> followers.put(id, ends.get(id)));
-            log.followed(followers);
+            log.followed(followers, id -> degraded && !stored.has(id));
             int lag = leaderLag.applyAsInt(leader);
             // The later its answers are, the larger and rarer.
             paces.get(leader).led(Paces.LOOK.multipliedBy(lag), look % (lag + 1) == 0);

@@ -138,7 +138,7 @@ public final class FollowerSession {
 
         /** Lets a hot copy use the room in an answer that others leave. */
         private Tuple2<TopicIdPartition, PartitionData> withRoom(int bytes) {
-            return HotLogs.withRoom(copy, name, asked, bytes);
+            return HotLogs.withRoom(name, asked, Math.min(bytes, HotLogs.segmentBytes(copy)));
         }
 
         private boolean staysOutOf(Fetch fetch, PartitionData wanted) {
