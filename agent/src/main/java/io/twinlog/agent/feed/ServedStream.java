@@ -190,10 +190,10 @@ final class ServedStream {
         StreamField.CLOCK.put(response.data(), System.nanoTime());
         StreamField.SEND_BUFFER.put(response.data(), sendBufferBytes);
         StreamField.AHEAD.put(response.data(), held.size() - 1L - changes.size());
-        Vouchers.put(response.data(), broker.view());
         if (strain.isStrained(beganNanos)) {
             StreamField.STRAINED.put(response.data(), 1);
         }
+        Vouchers.put(response.data(), broker.view());
         held.remove();
         reading = false;
         broker.requests().respond(request, response);

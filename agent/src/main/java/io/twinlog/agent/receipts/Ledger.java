@@ -91,7 +91,8 @@ final class Ledger {
     long uncopied() {
         var log = partition.log();
         return log.isDefined()
-                ? LocalMarks.of(log.get()) - (receipt == Lateness.NO_RECEIPT ? log.get().highWatermark() : receipt)
+                ? LocalMarks.of(log.get())
+                        - (receipt == Lateness.NO_RECEIPT ? log.get().highWatermark() : receipt)
                 : 0;
     }
 

@@ -113,7 +113,8 @@ public final class PaceWatch implements Component {
             boolean degraded = link.state().protection().degraded();
             boolean busy = false;
             for (Map.Entry<Leader, Paces.Log> each : logs.entrySet()) {
-                busy |= each.getValue().followed(ends(each.getKey(), bypasses, live), id -> degraded && !bypasses.has(id));
+                busy |= each.getValue()
+                        .followed(ends(each.getKey(), bypasses, live), id -> degraded && !bypasses.has(id));
             }
             // Otherwise a copy may trail because it has yet to catch up.
             if (link.state().protection().stage() == Stage.LEVEL) {

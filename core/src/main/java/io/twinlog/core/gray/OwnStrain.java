@@ -28,9 +28,11 @@ public final class OwnStrain {
 
     /** @param replications of each link, the times from an append until its followers had it */
     public synchronized void look(Collection<Histogram> replications, long nowNanos) {
-        long nextCount =
-                replications.stream().mapToLong(each -> each.countUpTo(Long.MAX_VALUE)).sum();
-        double nextTotalMs = replications.stream().mapToDouble(Histogram::totalMs).sum();
+        long nextCount = replications.stream()
+                .mapToLong(each -> each.countUpTo(Long.MAX_VALUE))
+                .sum();
+        double nextTotalMs =
+                replications.stream().mapToDouble(Histogram::totalMs).sum();
         if (nextCount > count && nextTotalMs - totalMs >= SLOW_MS * (nextCount - count)) {
             untilNanos = nowNanos + LASTS_NANOS;
         }

@@ -3,22 +3,21 @@ package io.twinlog.core.gray;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twinlog.core.gray.Bypasses.Cause;
-import io.twinlog.core.link.LinkMode;
 import io.twinlog.core.link.Link;
+import io.twinlog.core.link.LinkMode;
 import io.twinlog.core.link.LinkState;
 import io.twinlog.core.link.Order;
 import io.twinlog.core.link.Phase;
+import io.twinlog.core.report.FlipReport;
 import io.twinlog.core.waits.Histogram;
 import java.util.ArrayList;
-import java.util.UUID;
-import java.util.concurrent.TimeUnit;
-import io.twinlog.core.report.FlipReport;
-
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -120,7 +119,7 @@ class BypassRuleTest {
         standby.link = ordered(FlipReport.Kind.REJOIN);
         standby.degraded = true;
         standby.followerLag = broker -> broker == 2 ? (int) standby.look / 2 : broker % 2 * 10;
-        assertThat(standby.run(8)).containsExactly(2);
+        assertThat(standby.run(10)).containsExactly(2);
         assertThat(standby.run(60)).containsExactly(2);
     }
 

@@ -41,7 +41,8 @@ class HotLogsTest {
         var answer = new ArrayBuffer<Tuple2<TopicIdPartition, FetchPartitionData>>();
         read.forEach(part -> answer.addOne(new Tuple2<>(
                 part._1(),
-                records(Math.min(part._2().maxBytes, lacked.getOrDefault(part._1().topic(), 100))))));
+                records(Math.min(
+                        part._2().maxBytes, lacked.getOrDefault(part._1().topic(), 100))))));
         logs.noting(params, sent -> BoxedUnit.UNIT).apply(answer);
         return read.stream().map(part -> part._2().maxBytes / MIB).toList();
     }
