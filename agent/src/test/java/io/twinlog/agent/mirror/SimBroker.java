@@ -65,6 +65,7 @@ final class SimBroker {
             Private.get(Private.field(LocalMarks.class, "MARKS"), LocalMarks.class, Map.class);
 
     private static final Field WATERMARKS = Private.field(ReceiptHooks.class, "watermarks");
+    private static final Field RUNNING = Private.field(Broker.class, "running");
 
     final int id;
     final SimCluster cluster;
@@ -134,6 +135,7 @@ final class SimBroker {
         LOCAL_MARKS.putAll(broker == null ? Map.of() : broker.localMarks);
         Private.run(() -> {
             WATERMARKS.set(null, broker == null ? null : broker.watermarks);
+            RUNNING.set(null, broker == null ? null : broker.broker);
             return null;
         });
         SimEdges.running = broker;

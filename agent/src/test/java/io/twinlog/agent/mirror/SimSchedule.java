@@ -148,6 +148,7 @@ public final class SimSchedule implements BiFunction<Long, BitSet, List<String>>
             case SWITCH_OVER -> switchOver();
             case TURN_ROUND -> turnRound(random);
             case ANSWER_BEFORE_THE_RAISE -> world.lossless.checkAnsweredBeforeTheRaise();
+            case BYPASS_A_FOLLOWER -> SimBypass.stage(world, random);
             case LOSE_WHAT_WAS_DELETED -> loseWhatWasDeleted(random);
             case DELETE_A_TRANSACTION_AND_CUT_ITS_MARKER -> deleteATransactionAndCutItsMarker(random);
             case DELETE_UNHEARD -> deleteUnheard(random);

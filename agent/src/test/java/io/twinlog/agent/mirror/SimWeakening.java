@@ -58,6 +58,7 @@ enum SimWeakening {
     WATERMARK_IGNORES_THE_STANDBY("BOUND_WATERMARK"),
     FOLLOWER_SKIPS_UNTIL_THE_RAISE("MirrorHooks.highestCopiedEpoch"),
     SHRUNK_COPY_STAYS_LEVEL("IntactCopies.mayHaveShrunk"),
+    RECEIPT_RISES_BEFORE_THE_SHRINK("!SimBypass.leaderActsOnTheNote"),
     // These show only where leaders push.
     DROPPED_PUSH_COUNTS_AS_TOLD("PushedLog.forgetTold"),
     OVERTAKEN_PUSH_IS_TAKEN("PushWindow.isOvertaken"),
