@@ -20,8 +20,10 @@ final class SimBypass {
     static void stage(SimWorld world, RandomGenerator random) {
         SimCluster standby = world.standby;
         SimBroker leader = standby.leader();
-        SimBroker slow =
-                standby.brokers.stream().filter(each -> each != leader).findFirst().orElseThrow();
+        SimBroker slow = standby.brokers.stream()
+                .filter(each -> each != leader)
+                .findFirst()
+                .orElseThrow();
         Bypasses note = new Bypasses(List.of(new Bypasses.Bypass(slow.id, Bypasses.Cause.FOLLOWER, 0, 10_000)));
         // The controller takes one broker out in each batch, so another's note comes first.
         standby.commit(standby.link(), Map.of(Bypasses.KEY, Json.write(note)));
@@ -47,8 +49,8 @@ final class SimBypass {
 
     private static void dropUnheard(SimBroker leader, SimBroker slow) {
         PartitionRegistration stored = leader.cluster.state();
-        PartitionRegistration own =
-                stored.merge(new PartitionChangeRecord().setIsr(Replicas.toList(Replicas.copyWithout(stored.isr, slow.id))));
+        PartitionRegistration own = stored.merge(
+                new PartitionChangeRecord().setIsr(Replicas.toList(Replicas.copyWithout(stored.isr, slow.id))));
         leader.run(() -> leader.partition.makeLeader(
                 own, false, (folder, name) -> Optional.empty(), Option.apply(TOPIC_ID), Option.empty()));
     }
