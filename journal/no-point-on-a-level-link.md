@@ -1,6 +1,6 @@
 # No recovery point on a level link
 
-It is off. `-Dtwinlog.ordered=true` on the brokers turns it on (`Broker#ORDERS_LEVEL_LINKS`). The writer's driver decides for each period of holding, once every node speaks protocol 7.
+It is on for a link that has ended 100 transactions, once every node speaks protocol 7. `keep.recovery.point=true` turns it off. Tests set that number with `-Dtwinlog.order.after.transactions`.
 
 ## The problem
 
@@ -12,7 +12,7 @@ At 2 x 48 the rounds held every commit's markers for [1 to 3 s](faster-transacti
 While every broker holds, nothing is appended before its causes have their receipts: a decision follows its records, a marker its decision, a completion its markers, and an offset its results.
 So whatever such a standby holds is whole, once the decided commits are finished. It is *in order* (`LinkState#inOrder`).
 
-1. **The writer vouches.** Each answer of a stream says, after its records were read, that this broker still holds (`Vouchers`). From `LEVELLING` on, the standby takes no records without that.
+1. **The writer vouches.** Each answer of a stream says, after its records were read, that this broker still holds (`Vouchers`). A level standby first has each broker refuse records without that, and then makes sure that the writer has held throughout (`Levelling#enter`). It stays `LEVEL` meanwhile.
 2. **In order, every mark is infinite** (`Bases#EVERYTHING`). The finder and the rounds stop. Readers and compaction follow the log.
 3. **The writer stops before it passes.** It stores `DEGRADED` with `ordered` still set, and keeps no degraded lease until every live broker has seen that (`LinkState#stopping`).
 4. **The standby stands still before it goes on.** Once every live broker has seen that the order has ended, each leader gives its log's end, and the driver stores those *bases* with the commits that the transaction shadows show decided. A copy goes on when it has its own base (`Basing`, `BaseCalls`).
@@ -29,11 +29,12 @@ Every one goes through `Draft#because`, so none can be forgotten.
 | Exit | The writer | The standby |
 |---|---|---|
 | Degrading, `link pause`, `link disarm`, `continue-alone`, `--mode async`, a change that disarms | Stops first | Bases, then a point |
-| The writer begins a new period of holding, as when added topics join | Vouches for the new term only | Bases; then it levels, and is in order again |
+| The writer begins a new period of holding, as when added topics join | Vouches for the new term only | Bases; then it levels, and enters again |
 | A copy drops records, or may have shrunk | Goes on holding | Bases before the truncation; a note for a copy that may be short |
 | `link alter` adds topics | Goes on holding | Stays `LEVEL`. Its copies stand still for the bases, and a point takes the new topics in |
 | `link alter` drops topics; `link delete` | Stops first | The cuts wait for the bases and for every decision |
-| A switchover | Is in order from its handover. Its rejoin waits for the shadows and the safe offsets, and for no point | Uses the final point, as before |
+| `keep.recovery.point` on the standby's driver | Goes on vouching until it degrades | Stays `LEVEL`. Bases, then a point |
+| A switchover | Is in order from its handover, if it vouched. Its rejoin waits for the shadows and the safe offsets, and for no point | Uses the final point, as before |
 | A lossless failover | | Needs nothing |
 | A lossy failover | | Takes the missing bases first. A partition without one stays closed until it has |
 | An accepted restore | | The bases go with the point |
@@ -43,10 +44,14 @@ Every one goes through `Draft#because`, so none can be forgotten.
 
 | Question | Chosen | Not chosen |
 |---|---|---|
+| Which links? | Those with transactions. The others never hold a marker, and keep their point, so a loss of power closes no more of their partitions than before | All, as first built. Opening a short copy of a link without transactions is not safe either: an offset may outlive its results, and only the point's marks show that |
+| From when? | The 100th transaction, as the writer's coordinators count them since they started. The number is a guess: a busy link passes it in a second | The first. A link that is only tried out would pay the price, and each test with one transaction would change its rules at a random moment |
+| How does it enter? | From `LEVEL`, in two steps. That also takes in a link that was level throughout its upgrade | By levelling, as first built. A link would have had to degrade for its first transaction |
 | How do tainted records stay out? | The answer carries the writer's word | The plan: the writer stops shipping to copies without a base. It would have to know which have one, and requests are held and pipelined |
 | A stage `STOPPING`? | A flag beside `DEGRADED` | Each repeat of `late` would have stored the stage again, and restarted the job. The flag also covers `--mode async`, which `endsProtection` does not |
 | Who stores a base? | The driver, with a new version of the link each time | Each leader, in a note of its own. Notes have no compare-and-set, and a second base for a copy that has gone on would cover tainted records |
-| A follower that gets records before it hears of the base | It notes its own end when it confirms the standstill | A new leader epoch for every copy. That also covers a fenced follower, but costs 12,000 elections at each degrading |
+| A follower that gets records before it hears of the base | It notes its own end when it sees that the order has ended. A copy with a replica on a fenced broker also gets a new leader epoch | A new epoch for every copy: 12,000 elections at each degrading |
+| A fenced coordinator that lives on | The stop waits while a transaction log has no leader, until the standby has left the order | A lease on vouching, from the own controller. A writer without its controllers would then stall, and a stop after any fencing would wait the lease out |
 | Void the old point? | No. The join of two whole cuts is whole | Removing pieces races with those on their way |
 | Offsets and starts follow the log too | No | It would gain them a beat, and put share groups and the loss of power through the new rule |
 
@@ -54,37 +59,58 @@ Every one goes through `Draft#because`, so none can be forgotten.
 
 `ProtocolSimulationTest` runs the real transitions and jobs, and half of the synchronous seeds are ordered. `OrderSimulationTest` runs transactions of both versions over four logs, with the real `Bases`; its leaders, cuts and coordinators are models. 10,000 of its seeds passed.
 
-The protocol's 3,000 seeds ran once, with one failure. In seed 1757 a writer was told to continue alone beside a dead standby, and then dropped a topic. `LEAVES_ONLY_IF_CLOSED_OR_DISARMED` took that for a fault, although the operator had vouched.
-By reading, the order has no part in it, so any change of the seeds can meet it. `Promises` excuses just that case, and the seed then passes. **A second reader should check that change.**
+2,500 further seeds of the protocol, all synchronous and ordered, broke no promise. Once, seed 1757 told a writer to continue alone beside a dead standby, and then dropped a topic. `LEAVES_ONLY_IF_CLOSED_OR_DISARMED` took that for a fault, although the operator had vouched.
+By reading, the order has no part in it. `Promises` excuses just that case. **A second reader should check that change.**
+
+The first five rules are told as stories (`OrderTest`), each with and without its rule, since every change of a message made their seeds stale.
 
 | Weakened | Seed | Breaks |
 |---|---|---|
-| `PASSES_WHILE_STOPPING`; `ANY_VIEW_STOPS` | 19844; 8281 | A broker vouches after another has passed |
-| `ANY_VIEW_BEGINS_THE_ORDER` | 7819 | A leader of an ordered standby asks for no voucher |
-| `ANY_VIEW_STANDS_STILL` | 16105 | A base is stored while a leader takes the order to last |
-| `PASSES_BEFORE_ALL_HAVE_STOPPED`; `GOES_ON_BEFORE_ALL_STAND_STILL` | 0; 11 | A torn commit |
-| `TAKES_WITHOUT_A_VOUCHER` | 0 | A commit that nobody decided |
-| `BASE_IS_THE_HIGH_WATERMARK`; `OWED_COMMITS_ARE_ABORTED` | 0; 4 | A torn commit |
-| `OWED_WHATEVER_THE_EPOCH`; `OWED_WHEREVER_IT_BEGINS` | 4; 7 | The producer's next transaction is committed |
-| `FOLLOWER_SHOWS_ALL_UNTIL_IT_HAS_THE_BASE` | 2 | A reader saw what is cut |
-| `SHORT_COPY_OPENS`; `SHORT_SHADOW_ABORTS` | 0; 22 | A torn commit |
-| `SHORT_SHADOW_COMMITS` | 274 | A commit that nobody decided |
-| `MARKER_BESIDE_ITS_DECISION` | 6 | A torn commit. **So a commit in two round trips cannot simply be added** |
+| `PASSES_WHILE_STOPPING`; `ANY_VIEW_STOPS`; `STOPS_BESIDE_A_FENCED_COORDINATOR` | | A broker vouches after another has passed |
+| `ANY_VIEW_BEGINS_THE_ORDER` | | A leader of an ordered standby asks for no voucher |
+| `ANY_VIEW_STANDS_STILL` | | A base is stored while a leader takes the order to last |
+| `PASSES_BEFORE_ALL_HAVE_STOPPED`; `TAKES_WITHOUT_A_VOUCHER` | 0; 0 | A commit that nobody decided |
+| `GOES_ON_BEFORE_ALL_STAND_STILL`; `GOES_ON_BESIDE_A_FENCED_LEADER` | 9; 156 | A torn commit |
+| `BASE_IS_THE_HIGH_WATERMARK`; `OWED_COMMITS_ARE_ABORTED` | 0; 0 | A torn commit |
+| `OWED_WHATEVER_THE_EPOCH`; `OWED_WHEREVER_IT_BEGINS` | 10; 24 | The producer's next transaction is committed |
+| `FOLLOWER_SHOWS_ALL_UNTIL_IT_HAS_THE_BASE`; `FENCED_FOLLOWER_KEEPS_FETCHING` | 1; 20 | A reader saw what is cut |
+| `SHORT_COPY_OPENS`; `SHORT_SHADOW_ABORTS` | 7; 262 | A torn commit |
+| `SHORT_SHADOW_COMMITS` | 1886 | A commit that nobody decided |
+| `ENTERS_BESIDE_A_LOST_MARKER`; `ADDED_COPY_GOES_ON_AT_ONCE` | 7; 0 | A torn commit |
+| `MARKER_BESIDE_ITS_DECISION` | 3 | A torn commit. [A commit in two round trips](a-commit-in-two-round-trips.md) needs more rules |
 
 **My first form had `SHORT_SHADOW_COMMITS`.** I took a shadow that had lost its end to know less, but nothing wrong. Its last decision can be an old one, and under version 1 the producer's next transaction has the same epoch.
 
 Reading found three more before they ran. An infinite mark made each offsets shadow seem short of the point, so that a lossless failover would have sent all members back. A mark of 0 for "joined" would have had `Cutter` empty every partition that was idle since a switchover.
 And a coordinator, which reads its shadow from another broker, must not take "no base yet" for "all is covered".
 
+## The holes that the first form had
+
+| Hole | Closed by |
+|---|---|
+| A commit whose marker the writer has lost, and the standby never had, is complete and so not owed | A writer that vouches names no end for a log that awaits such a marker, so the standby does not enter (`LedExtents#written`) |
+| A fenced broker of the writer lives on and vouches. Only a coordinator's decision can do harm: live coordinators send it no marker, and plain offsets wait for whole beats | `Vouching#nobodyVouches`. If another broker has taken the log over, the fenced one can replicate nothing |
+| A fenced leader of the standby takes, in order, the effects of what other copies have gone on with | Some copies go on without the others only once the writer has stopped (`Basing#someMayGoOn`) |
+| A fenced follower of the standby shows its readers what lies beyond a base | `UnheardFollowers` |
+| A standby is restored from disks of different ages | `SuspectReplicas` already doubts copied files, a volume that was running, and an old image of a clean stop. It sees the last only with eligible leader replicas, so the order needs those |
+| An added topic joins while another copy has no base, and is taken to be in order | It stands still until all have one. A topic that leaves and returns keeps its old base, as it keeps its old mark in a point; by reading that is no worse |
+| A dry run lists owed commits as aborted, and short copies as opening | `DryRuns#leaveOutOwed`, `Cutter#wouldDoubtBases` |
+| **Found on processes:** [offsets that a transaction carried over a switchover](bugs/owed-offsets-in-a-stale-shadow.md) | Their pipelines are held |
+| Found by reading: a loss of power leaves a note for each of 12,000 copies, and the commit that ended the bases removed them all. The controller takes 8,000 records | Each note names its order, and is removed later. This has not run at that size |
+
 ## On processes
 
-| Run, with the switch on | Result |
+| Run | Result |
 |---|---|
-| `producers/ordered_standby.py`, and with `EXIT=line` | Commits of both versions that were stuck between their markers came out whole, with their offsets and their confirmation |
-| A drill on 2 x 3: three of the new `failover-degraded`, each with its rejoin, and a switchover. 40 transactional producers, deletions and compaction | Every promise held over 9,049 transactions. Bases with 11 and with 24 decided commits were stored. The stop took 0.07 and 0.18 s, and the bases 0.11 and 0.13, on a crowded machine |
-| 18 existing cases | 15 passed |
-| Of those, `logs/standby_keeps_what_nobody_gave_up.py` | **A livelock.** A copy that stood still for its base counted as one that no longer drops anything. So the standby became level and ordered again before it could truncate, twice a second. The mend in `IntactCopies#forgetAligned` has not run |
-| `flips/failover_after_a_switchover.py`, `flips/level_without_a_point.py` | Inconclusive. They hold a rejoin, or a log's start, back by stalling the point. Hide `TakeBeat` instead of `TakePoint` |
+| `producers/ordered_standby.py`, and with each `EXIT` | Commits of both versions that were stuck between their markers came out whole, with their offsets and their confirmation. With the transaction shadow or its coordinator offline, only the partition with the owed part stayed closed, and it opened by itself |
+| The same without `OwedParts`, `finishOwed`, `OwedCommits` and `leaveOutOwed` | Each failed as it should: a torn commit, lost offsets, commits called abortable, a wrong dry run |
+| `by-hand/exits_from_the_order.py`: a loss of power, and an old image of a volume | The partitions stayed closed, as the dry run said, and opened at the operator's word. The pipeline was held |
+| The same: a rehearsal, a dropped and an added topic, `link delete`; an absent follower and coordinator, and the setting by rolling restarts; an asynchronous link beside it | Whole commits, with their offsets |
+| The same: a lossy failover before the rejoin after a switchover | **Lost a commit's offsets,** as above. It passes now |
+| A drill on 2 x 3 with a fault in each command: a switchover, two failovers of which one was lossy, and their rejoins | Every promise held over 5,356 transactions. The first form had passed three of `failover-degraded`, where the stop took 0.07 and 0.18 s, and the bases 0.11 and 0.13 |
+| 17 cases with transactions, share groups or lossy failovers, in order from the start | 15 passed, and one showed its known issue. `check` failed the last for a link without topics, which has nothing to do with the order |
+
+In the first form, `logs/standby_keeps_what_nobody_gave_up.py` found a livelock. A copy that stood still for its base counted as one that no longer drops anything, so the standby became level again before it could truncate, twice a second.
 
 ## What it gains
 
@@ -105,43 +131,15 @@ Nobody has run that. Since [a large link raises its epochs late](prepared-switch
 
 ## The price
 
-- Degrading waits for one more round on the writer, and for its driver. A writer's broker that has died unnoticed delays it until Kafka fences that one.
-- From the order's end until the standby has caught up with a whole point, a lossy failover keeps no later commit. A stuck commit or a partition without a leader prolongs that for all topics; a point that had been kept would move on for the others.
-- A standby that loses power, and then its writer, opens none of the affected partitions by itself. That goes for links without transactions too.
+- Degrading waits for one more round on the writer, and for its driver. A writer's broker that has died unnoticed delays it until Kafka fences that one. A transaction log without a leader delays it until the standby has heard.
+- From the order's end until the standby has caught up with a whole point, a lossy failover keeps no later commit, and a rehearsal is refused. A stuck commit or a partition without a leader prolongs that for all topics; a point that had been kept would move on for the others.
+- A standby that loses power, and then its writer, opens none of the affected partitions by itself, also those without transactions in a link that has some.
+- If the standby leaves the order by itself while one of its partitions has no leader, all copies stand still until the link degrades. Under `--degrade-after never` that lasts until the leader is back.
 
-## Before it is merged
+## Untried
 
-All of the runs above came before the late raise of epochs and the shared listener were merged beneath it. Since then it has been compiled, and only `ArchitectureTest`, `TransitionsTest`, `GroupLedgerTest` and `OrderSimulationTest` have run.
-
-1. Run `ProtocolSimulationTest`. Other seeds are ordered than in its one run, and the four stored for the weakenings may be stale.
-2. Run the lint, and the whole suite with the switch off. **No system test has run that way.** The default path passes new code in `Copy#mayChange`, `Feed#receive`, `ReplicaCoverage` and `ShadowReader`.
-3. Run `producers/ordered_standby.py` three times, and see it fail without `OwedParts`, `finishOwed` and `OwedCommits`, each in turn. It has passed once in each form, at about 160 CPU s.
-4. Run `by-hand/exits_from_the_order.py`, which never has.
-
-It came with the drill's step `failover-degraded`, and better advice for [a standby that awaits a deleted link](bugs/standby-awaits-a-deleted-link.md).
-
-## Before it is turned on
-
-Known holes, by reading, worst first:
-
-1. **A commit whose marker the writer has lost and not yet written again,** and which the standby never had. Its coordinator shows it complete, so it is not owed, and a cut by the bases aborts that part. A point waits for such a marker (`LostMarkers#awaitsMarker`), and levelling does not. Have `ReachEnds` wait too, where the link is ordered.
-2. **Fenced brokers that live on.** Each barrier waits only until the live ones know who is fenced. Two fenced brokers of the writer that are a partition's whole ISR can still vouch for a write whose cause passed elsewhere. A fenced follower of the standby can show its readers what lies beyond a base. A lease would end the first, and a new leader epoch the second.
-3. **A standby that is restored** from disks of different ages gives their ends as bases, unless its logs count as having lost power.
-4. **Added topics that join while some other copy still has no base** are then taken to be in order. And a topic that leaves and returns before a whole point keeps its old base.
-5. A dry run of a lossy failover lists the owed commits as aborted while the standby is still in order.
-
-Written, and never run on processes:
-
-- A loss of power on the standby, then the writer's death: the closed partitions, `check`'s way on, and the held pipelines.
-- A lossy failover with a transaction shadow or a coordinator offline, and the bases that follow the opening.
-- A lossy failover before the rejoin after a switchover has ended, with some shadows stale.
-- `link delete` and dropped topics under transactions; added topics under load; a rehearsal.
-- Two links, of which one is asynchronous. Its rounds still hold every marker that has offsets.
-- Share groups through a lossy failover. Two cases with lossless ones passed.
-- A new driver, or a dead broker, at each step of the stop and of the bases. The `chaos` drills with `mode = sync`.
-- A mixed pair, and turning the switch on and off by a rolling restart. It takes effect at the next return or switchover.
-
-Then run every case with `TWINLOG_SANDBOX_JVM_OPTION=-Dtwinlog.ordered=true`. `status` has no `recovery_point_age_ms` in order, so look at the alerts and the console, and rewrite the manual's pages on reading the standby.
+- An unclean election of a transaction log while its fenced leader lives on. That one can still vouch.
+- On processes: a fenced broker that really lives on, where the cases stop theirs; a lost marker that is still awaited as the standby enters; a pair with a node of 0.5.1; `link move`.
 
 ## Not built
 

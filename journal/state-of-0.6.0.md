@@ -41,7 +41,6 @@ None has had an independent attack.
 |---|---|---|---|
 | [Calling clients out of a silent region](calling-clients-out-of-a-silent-region.md) | `silent.region.hold.ms` | Java's idempotent producers are back after 8.7 s, on 2 x 5 | `close()` takes 7 s. Exactly-once Streams and producers without idempotence miss their time |
 | [Pushing](push.md) | `push.standby`, `push.writer` | 15 ms of a write's 103, on one machine | No clear gain on separate machines, and none in CPU |
-| [A level link without a point](no-point-on-a-level-link.md) | `-Dtwinlog.ordered=true` | No marker is held, where the longest was 0.6 to 0.8 s | It has known holes, and its last form has run no system test |
 
 ## Left, worst first
 

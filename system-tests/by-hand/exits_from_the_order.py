@@ -164,7 +164,7 @@ def failback():
     with pair() as p:
         line = before_west(p)
         p.command("link alter", p.east, "--peer", f"127.0.0.1:{SPARE}")
-        for number, hidden in enumerate(({b"__transaction_state"}, {b"__consumer_offsets"}, {b"TakeBeat"})):
+        for number, hidden in enumerate(({b"__transaction_state"}, {b"__consumer_offsets"}, {b"TakeBeat", b"TakePoint"})):
             topics, name = (f"debit{number}", f"credit{number}"), f"teller{number}"
             p.topics(**dict.fromkeys(topics, 1))
             make_synchronous(p, "1s")
@@ -177,8 +177,8 @@ def failback():
             p.command("switchover", p.west)
             teller.may_commit.set()
             await_commits(p.west, topics[0])
-            say("with", hidden, "hidden, the new writer is", protection(p, p.west))
-            p.act("cut", "west", "--to", "east")
+            if protection(p, p.west) == "zero-loss":
+                p.command("link alter", p.west, "--mode", "async")
             await_commits(p.west, topics[0])
             need(p.command("status", p.east)["phase"].lower() == "rejoining", "inconclusive: it has rejoined")
             seen = len(read(p.east, topics[0]))
@@ -186,7 +186,6 @@ def failback():
             teller.join()
             p.act("kill", "west")
             line.hidden = frozenset()
-            p.act("heal", "west")
             report = p.command("failover", p.east, "--accept-loss")
             need(not report["lossless"], "inconclusive: it was lossless")
             need_whole(p.east, "the old writer", seen, topics, name, may_wait=b"__consumer_offsets" in hidden)
