@@ -9,8 +9,11 @@ import io.twinlog.agent.broker.Write;
 import io.twinlog.core.call.Loop;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -42,6 +45,7 @@ public final class Bells {
 
     private static final int REQUESTS_TO_BOOTSTRAP = 20;
     private static final Duration FETCHING_PAUSE = Duration.ofMillis(200);
+    private static final Duration LONGEST_LURE = Duration.ofSeconds(2);
     private static final Duration IDLE_PAUSE = Duration.ofSeconds(1);
 
     private final Broker broker;
@@ -79,6 +83,7 @@ public final class Bells {
         for (ApiKeys api : ApiKeys.values()) {
             broker.requests().before(api, this::intercept);
         }
+        broker.requests().hold(ApiKeys.METADATA, (request, response) -> prolong(request));
         broker.requests().after(ApiKeys.METADATA, this::describe);
         broker.requests().after(ApiKeys.PRODUCE, this::acknowledge);
         broker.requests().after(ApiKeys.API_VERSIONS, (request, response) -> {
@@ -318,6 +323,19 @@ public final class Bells {
             Lures.byWrite((ProduceResponseData) response.data(), grant);
         }
         return response;
+    }
+
+    /** A consumer heeds a lure only when it next fetches. One that is mostly at work on its records would miss it. */
+    private CompletableFuture<?> prolong(Request request) {
+        Sightings seen = sightings.get(listener(request));
+        Who who = on(request);
+        Grant grant = seen == null || who == null || who.kind() != Kind.CONSUMER ? null : seen.grant(who);
+        if (seen == null || grant == null || !isCalm(request) || !grant.prolongs()) {
+            return CompletableFuture.completedFuture(null);
+        }
+        CompletableFuture<Void> fetched = new CompletableFuture<>();
+        loop.schedule(Collections.min(List.of(seen.gapOn(request), LONGEST_LURE)), () -> fetched.complete(null));
+        return fetched;
     }
 
     private AbstractResponse describe(Request request, AbstractResponse response) {

@@ -11,6 +11,7 @@ final class Grant {
     final Node keeper;
     private final AtomicBoolean mayDisturb;
     private final AtomicBoolean mayLure;
+    private final AtomicBoolean mayProlong;
 
     /** @param before the last one for this client, which may be for the same attempt */
     Grant(Wanted wanted, Node keeper, @Nullable Grant before) {
@@ -22,6 +23,7 @@ final class Grant {
                 ? before.mayDisturb
                 : new AtomicBoolean(wanted.yours());
         mayLure = same != null ? same.mayLure : new AtomicBoolean(true);
+        mayProlong = same != null ? same.mayProlong : new AtomicBoolean(true);
     }
 
     /** True once, if the client has all of its sockets and only pushes its telemetry on the wrong one. */
@@ -32,6 +34,11 @@ final class Grant {
     /** True once, if a write or a fetch may be refused for it. */
     boolean disturbs() {
         return !wanted.nodes().isEmpty() && mayDisturb.getAndSet(false);
+    }
+
+    /** True once after {@link #lures}, for the answer that will undo it. */
+    boolean prolongs() {
+        return !wanted.nodes().isEmpty() && !mayLure.get() && mayProlong.getAndSet(false);
     }
 
     /** True once, for an answer to a request for metadata. */

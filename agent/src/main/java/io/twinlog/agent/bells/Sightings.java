@@ -51,6 +51,7 @@ final class Sightings {
         final @Nullable String transactionalId;
         volatile int correlation;
         volatile long seenNanos;
+        volatile long gapNanos;
         long reportedNanos;
         List<Node> chosenAmong = List.of();
         int keeper;
@@ -84,6 +85,7 @@ final class Sightings {
             visitors.put(connection, visitor);
         }
         visitor.correlation = request.header().correlationId();
+        visitor.gapNanos = Math.max(0, request.startTimeNanos() - visitor.seenNanos);
         visitor.seenNanos = request.startTimeNanos();
         return visitor.who;
     }
@@ -100,6 +102,12 @@ final class Sightings {
     Who on(Request request) {
         Visitor visitor = visitors.get(request.context().connectionId);
         return visitor == null ? null : visitor.who;
+    }
+
+    /** Between the last two writes or fetches on the request's connection. */
+    Duration gapOn(Request request) {
+        Visitor visitor = visitors.get(request.context().connectionId);
+        return Duration.ofNanos(visitor == null ? 0 : visitor.gapNanos);
     }
 
     @Nullable

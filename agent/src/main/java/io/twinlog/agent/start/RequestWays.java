@@ -44,7 +44,10 @@ final class RequestWays {
                     .before("OldPositions", "LateStarts")
                     .after("UncutPartitions", "StandbyReaders", "ClosedReads", "OldBuffers"),
             Way.of(ApiKeys.DESCRIBE_PRODUCERS).gate("ProducerDescriptions"),
-            Way.of(ApiKeys.METADATA).gate("ReadGate").after("Following", "LateAnswers", "Scope", "Groups", "Bells"),
+            Way.of(ApiKeys.METADATA)
+                    .hold("Bells")
+                    .gate("ReadGate")
+                    .after("Following", "LateAnswers", "Scope", "Groups", "Bells"),
 
             // Groups.
             Way.of(

@@ -41,6 +41,8 @@ final class Worker {
         CONSUMER,
         /** An idempotent producer that pauses for longer than a keeper holds a quiet client. */
         SELDOM,
+        /** A classic consumer that works on each poll's records for a second, with its sockets idle. */
+        SLOW,
         STREAMS,
         STREAMS_ONCE
     }
@@ -109,9 +111,9 @@ final class Worker {
 
     private void work(Map<String, Object> settings) {
         switch (kind) {
-            case CLASSIC, CONSUMER -> {
+            case CLASSIC, CONSUMER, SLOW -> {
                 settings.putIfAbsent("group.id", name);
-                settings.put("group.protocol", kind.name());
+                settings.put("group.protocol", kind == Kind.CONSUMER ? "consumer" : "classic");
                 read(settings);
                 return;
             }
@@ -197,7 +199,7 @@ final class Worker {
     private void read(Map<String, Object> settings) {
         try (var consumer = new KafkaConsumer<>(settings, new StringDeserializer(), new StringDeserializer())) {
             consumer.subscribe(topics);
-            while (!stopsWithin(Duration.ZERO)) {
+            while (!stopsWithin(Duration.ofSeconds(kind == Kind.SLOW ? 1 : 0))) {
                 if (!consumer.poll(Duration.ofMillis(100)).isEmpty()) {
                     stepped();
                 }
