@@ -7,6 +7,7 @@ import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Clients;
 import io.twinlog.agent.broker.Write;
 import io.twinlog.core.call.Loop;
+import io.twinlog.core.link.Phase;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Collections;
@@ -19,7 +20,6 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
-import org.apache.kafka.common.message.GetTelemetrySubscriptionsResponseData;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -70,7 +70,7 @@ public final class Bells {
         loop = broker.threads().loop("bells");
         arrivals = new Arrivals(broker);
         bootstrapSockets = new BootstrapSockets(loop);
-        subscriptions = new Subscriptions(broker, this::hold, this::pulse);
+        subscriptions = new Subscriptions(broker, this::hold, this::hushes, this::pulse);
         keepers = new Keepers(broker, sights, () -> quiet, this::newKeeper);
         this.setting = setting;
     }
@@ -90,10 +90,7 @@ public final class Bells {
             subscriptions.offer(request, (ApiVersionsResponseData) response.data());
             return response;
         });
-        broker.requests().after(ApiKeys.GET_TELEMETRY_SUBSCRIPTIONS, (request, response) -> {
-            subscriptions.subscribed(request, (GetTelemetrySubscriptionsResponseData) response.data());
-            return response;
-        });
+        broker.requests().after(ApiKeys.GET_TELEMETRY_SUBSCRIPTIONS, subscriptions::subscribed);
         keepers.register();
     }
 
@@ -105,6 +102,13 @@ public final class Bells {
     private Duration hold(Request request) {
         Duration hold = quiet;
         return hold.isZero() || sights.apply(listener(request)).links().isEmpty() ? Duration.ZERO : hold;
+    }
+
+    private boolean hushes(Request request) {
+        Sight now = sights.apply(listener(request));
+        return !now.peerAnswers()
+                && (keepers.isCalling(listener(request))
+                        || now.links().stream().anyMatch(link -> link.phase() == Phase.PROMOTING));
     }
 
     private void pulse(Request request, boolean closes) {
@@ -187,7 +191,8 @@ public final class Bells {
                 request,
                 name(request),
                 hello.nodeId(),
-                broker.clusterId().equals(hello.clusterId()));
+                // A listener of several links shows one ID for both clusters.
+                sights.apply(listener).links().size() == 1 && broker.clusterId().equals(hello.clusterId()));
         if (greeting.node() != broker.brokerId() && keepers.of(listener).seats.greet(greeting, System.nanoTime())) {
             return true;
         }
@@ -198,14 +203,14 @@ public final class Bells {
                 && !quiet.isZero()
                 && !Clients.isTool(request.context())
                 && !Clients.isFrameworkAdmin(request.context())) {
-            closeLater(listener, greeting);
+            // By then a client that is at work has been seen for long enough to be wanted.
+            closeLater(listener, greeting, quiet.plusSeconds(3));
         }
         return false;
     }
 
-    /** By then a client that is at work has been seen for long enough to be wanted. */
-    private void closeLater(String listener, Greeting greeting) {
-        bootstrapSockets.closeAfter(quiet.plusSeconds(3), greeting, () -> {
+    private void closeLater(String listener, Greeting greeting, Duration delay) {
+        bootstrapSockets.closeAfter(delay, greeting, () -> {
             Sight now = sights.apply(listener);
             return now.links().stream()
                     .allMatch(link ->
@@ -217,7 +222,7 @@ public final class Bells {
         return new Keeper(
                 broker, listener, () -> sights.apply(listener), () -> quiet, loop, (backDoor, coordinators) -> {
                     arrivals.opened(backDoor, coordinators);
-                    closeLater(listener, backDoor);
+                    closeLater(listener, backDoor, Seats.CALL.plusSeconds(3));
                 });
     }
 

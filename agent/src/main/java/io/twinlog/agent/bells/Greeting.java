@@ -12,7 +12,7 @@ interface Greeting {
     /** The ID that the client dialled; negative for a bootstrap server's, or while the client knows no cluster. */
     int node();
 
-    /** Whether the client's metadata is this cluster's. */
+    /** Whether the client's metadata is surely this cluster's. */
     boolean knowsThisCluster();
 
     /** Makes the client send it again at once. */

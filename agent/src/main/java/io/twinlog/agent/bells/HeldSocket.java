@@ -6,11 +6,19 @@ import org.jspecify.annotations.Nullable;
 /** A socket that never gets past its greeting, so that its client neither uses it nor lets it idle out. */
 final class HeldSocket {
     private static final long LONGEST_ROUND_NANOS = TimeUnit.MILLISECONDS.toNanos(1200);
+    /** Longer than {@code follow.WaitingRoom} keeps a request. */
+    private static final long STUCK_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+    private static final long FRESH_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
+    private static final long PROBE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
     private Greeting last;
     private boolean waits = true;
     private long greetedNanos;
     private long activeNanos;
+    private long lastRequestNanos;
+    private boolean otherGreets;
+    private boolean rung;
     /** The correlation ID that the last greeting would have, had the client only greeted since it was last active. */
     private int ifQuiet;
 
@@ -18,6 +26,7 @@ final class HeldSocket {
         last = first;
         greetedNanos = now;
         activeNanos = now;
+        lastRequestNanos = now;
         ifQuiet = first.correlation();
     }
 
@@ -27,10 +36,14 @@ final class HeldSocket {
 
     /** @param sockets how many held sockets its client may have here. Each greets once a round, in any order */
     void greeted(Greeting greeting, int sockets, long now) {
+        boolean alone = greeting.correlation() - last.correlation() <= (otherGreets ? 2 : 1);
+        otherGreets = false;
         last = greeting;
         waits = true;
         // A client that was held up, as by its garbage collector, had no chance to send anything else.
-        activeNanos += Math.max(0, now - greetedNanos - LONGEST_ROUND_NANOS);
+        long heldUpNanos = Math.max(0, now - greetedNanos - LONGEST_ROUND_NANOS);
+        activeNanos += heldUpNanos;
+        lastRequestNanos = alone ? lastRequestNanos + heldUpNanos : now;
         greetedNanos = now;
         ifQuiet += sockets;
         int others = greeting.correlation() - ifQuiet;
@@ -40,6 +53,37 @@ final class HeldSocket {
         if (Math.abs(others) >= sockets) {
             ifQuiet = greeting.correlation();
         }
+    }
+
+    /** Another of its client's held sockets will greet before this one does again. */
+    void expectOther() {
+        otherGreets = true;
+    }
+
+    /** Its client has just been given a reason to send a request. */
+    void expectRequest(long now) {
+        lastRequestNanos = now;
+    }
+
+    /**
+     * Rings once its client has sent no request at all for so long that none can be waiting at a live broker, and otherwise has
+     * it greet again. An answer that reaches Java together with a ring makes it throw, and forget every request that the ring
+     * cancels. Its transaction would then hang for good.
+     */
+    void ringIfStuck(long now) {
+        boolean fresh = now - greetedNanos <= FRESH_NANOS;
+        if (waits && fresh && greetedNanos - lastRequestNanos >= STUCK_NANOS) {
+            waits = false;
+            rung = true;
+            last.ring();
+        } else if (waits && now - greetedNanos >= PROBE_NANOS) {
+            waits = false;
+            last.repeat();
+        }
+    }
+
+    boolean wasRung() {
+        return rung;
     }
 
     /** The greeting that awaits an answer, which the caller must give; null if the next is still on its way. */

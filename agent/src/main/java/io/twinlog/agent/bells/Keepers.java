@@ -54,6 +54,11 @@ final class Keepers {
         return keepers.isEmpty();
     }
 
+    boolean isCalling(String listener) {
+        Keeper keeper = keepers.get(listener);
+        return keeper != null && keeper.seats.isCalling();
+    }
+
     boolean isDoor(Request request) {
         Keeper keeper = keepers.get(Bells.listener(request));
         return keeper != null && keeper.isDoor(request);

@@ -9,7 +9,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -28,8 +27,6 @@ final class Seat {
     private static final long SETTLED_NANOS = TimeUnit.MINUTES.toNanos(5);
 
     private static final long BACK_DOOR_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
-    /** Longer than a client backs off, if it is only waiting to dial a broker that has just opened. */
-    private static final long KNOCK_WAIT_NANOS = TimeUnit.SECONDS.toNanos(3);
 
     final Who who;
     final long seatedNanos;
@@ -44,7 +41,7 @@ final class Seat {
     @Nullable
     HeldSocket bell;
 
-    /** For a client that can have no back door. It is tried first, and the bell only if that fails. */
+    /** A consumer's. It is tried first, and the bell only if that fails. */
     @Nullable
     HeldSocket knocker;
 
@@ -65,7 +62,6 @@ final class Seat {
     boolean arrived;
 
     private int coordinator = -1;
-    private int checks;
     private boolean busy;
     private boolean seldom;
     private long windowNanos;
@@ -132,7 +128,7 @@ final class Seat {
     }
 
     private boolean lacksKnocker() {
-        return who.kind() != Kind.IDEMPOTENT && knocker == null;
+        return isConsumer() && knocker == null;
     }
 
     private boolean lacksDoor() {
@@ -226,38 +222,38 @@ final class Seat {
         }
     }
 
+    /** Returns whether a greeting was waiting there. */
+    boolean repeat(HeldSocket socket) {
+        Greeting waiting = socket.take();
+        if (waiting != null) {
+            waiting.repeat();
+            if (bell != null && socket != bell) {
+                bell.expectOther();
+            }
+        }
+        return waiting != null;
+    }
+
     /** For each turn of a call. */
     void call(long sinceNanos, long now) {
-        if (who.kind() == Kind.IDEMPOTENT) {
-            answer(backDoor, Greeting::repeat);
-            if (backDoor == null || sinceNanos > BACK_DOOR_WAIT_NANOS) {
-                answer(bell, Greeting::ring);
-            }
-            return;
+        if (backDoor != null) {
+            repeat(backDoor);
         }
-        if (knocker != null && isConsumer()) {
+        if (knocker != null) {
             // A ring would empty its metadata, and so start a rebalance.
             drop(knocker);
         }
-        answer(knocker, Greeting::ring);
-        if (bell == null || arrived || bell.last().knowsThisCluster()) {
+        if (bell == null || bell.wasRung()) {
             return;
         }
-        // The first greeting shows that it has heard the knock, and the second that it is asking at a dead socket.
-        if (checks == 2) {
-            answer(bell, Greeting::ring);
-        } else if ((checks == 0 || now - bell.greetedNanos() > KNOCK_WAIT_NANOS) && answer(bell, Greeting::repeat)) {
-            checks++;
+        if (isConsumer() && sinceNanos == 0) {
+            bell.expectRequest(now);
         }
-    }
-
-    /** Returns whether a greeting was waiting. */
-    private static boolean answer(@Nullable HeldSocket socket, Consumer<Greeting> answer) {
-        Greeting waiting = socket == null ? null : socket.take();
-        if (waiting != null) {
-            answer.accept(waiting);
+        if (arrived || bell.last().knowsThisCluster()) {
+            drop(bell);
+        } else if (backDoor == null || sinceNanos > BACK_DOOR_WAIT_NANOS) {
+            bell.ringIfStuck(now);
         }
-        return waiting != null;
     }
 
     /** It is lured again only once it has shown anew that it is at work. */

@@ -28,6 +28,9 @@ final class Seats {
     /** Each greeting is answered once in so many turns. */
     static final int TURNS = 20;
 
+    /** A slow producer takes a while to fill its dead sockets, and is rung only then. */
+    static final Duration CALL = Duration.ofSeconds(20);
+
     static final int MAX_SEATS = 50_000;
     /** Far from real IDs, and below the aliases of {@code follow.BrokerLists}. */
     private static final int FIRST_ID = 900_000_000;
@@ -45,9 +48,6 @@ final class Seats {
     private static final long LONGEST_SILENCE_NANOS = TimeUnit.MINUTES.toNanos(5);
     /** A client that has just started is not yet counted as left out. */
     private static final long NEW_NANOS = TimeUnit.SECONDS.toNanos(30);
-
-    /** A rung bell is closed only when its client has had time to read the answer. A consumer may need three heartbeats. */
-    private static final long CALL_NANOS = TimeUnit.SECONDS.toNanos(12);
 
     private final RandomGenerator random;
     private final BiConsumer<Greeting, List<Integer>> backDoorOpened;
@@ -298,8 +298,10 @@ final class Seats {
             return true;
         }
         for (Seat seat : byId.values()) {
-            if (Math.floorMod(seat.localName, TURNS) == turn) {
-                tend(seat, now);
+            // Half a round apart, so that a bell's correlation ID shows every other request.
+            int late = Math.floorMod(turn - seat.localName % TURNS, TURNS);
+            if (late == 0 || late == TURNS / 2) {
+                tend(seat, late == 0, now);
             }
         }
         if (turn == 0) {
@@ -308,18 +310,18 @@ final class Seats {
         return !byId.isEmpty();
     }
 
-    private void tend(Seat seat, long now) {
+    private void tend(Seat seat, boolean bell, long now) {
         for (HeldSocket socket : seat.held()) {
+            if ((socket == seat.bell) != bell) {
+                continue;
+            }
             // Up to its last greeting it is known to have been quiet, and no further.
             long watchedNanos = socket.greetedNanos() - aliveNanos < 0 ? socket.greetedNanos() : aliveNanos;
             if (watchedNanos - socket.activeNanos() >= quietNanos) {
                 seat.letGo(now);
                 return;
             }
-            Greeting waiting = socket.take();
-            if (waiting != null) {
-                waiting.repeat();
-            } else if (now - socket.greetedNanos() > GONE_NANOS) {
+            if (!seat.repeat(socket) && now - socket.greetedNanos() > GONE_NANOS) {
                 seat.drop(socket);
             }
         }
@@ -355,11 +357,15 @@ final class Seats {
     }
 
     private void goOnCalling(long sinceNanos, long now) {
-        if (sinceNanos > CALL_NANOS) {
+        if (sinceNanos > CALL.toNanos()) {
             clear();
         } else {
             byId.values().forEach(seat -> seat.call(sinceNanos, now));
         }
+    }
+
+    synchronized boolean isCalling() {
+        return calledNanos != null;
     }
 
     /** Lets every client go, without a call. */

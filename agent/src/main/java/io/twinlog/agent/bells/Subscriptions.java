@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.ConfigResource;
@@ -33,21 +34,29 @@ import org.apache.kafka.network.Request;
  */
 final class Subscriptions {
     private static final String NO_METRIC = "io.twinlog.no.metric";
+    private static final Duration KAFKAS_INTERVAL = Duration.ofMinutes(5);
     /** A keeper takes two or three requests for a sign of life. */
     private static final int PUSHES_A_HOLD = 5;
 
     private final Broker broker;
     private final Function<Request, Duration> holds;
+    private final Predicate<Request> hushes;
     private final BiConsumer<Request, Boolean> pulses;
     private volatile int id;
 
     /**
      * @param holds zero if no client of the request's listener is called
+     * @param hushes whether clients are about to be called. One whose pushes go on could never be rung
      * @param pulses hears of each sign from a client that has a subscription, and whether it may be closing
      */
-    Subscriptions(Broker broker, Function<Request, Duration> holds, BiConsumer<Request, Boolean> pulses) {
+    Subscriptions(
+            Broker broker,
+            Function<Request, Duration> holds,
+            Predicate<Request> hushes,
+            BiConsumer<Request, Boolean> pulses) {
         this.broker = broker;
         this.holds = holds;
+        this.hushes = hushes;
         this.pulses = pulses;
     }
 
@@ -96,9 +105,12 @@ final class Subscriptions {
         if (!Clients.heedsBells(request.context()) || !concerns(request)) {
             return false;
         }
-        Uuid instance =
-                request.body(GetTelemetrySubscriptionsRequest.class).data().clientInstanceId();
+        Uuid instance = instance(request);
         boolean first = instance.equals(Uuid.ZERO_UUID);
+        if (!first && hushes.test(request)) {
+            answer(request, nothingFor(instance, Seats.CALL));
+            return true;
+        }
         if (!first && !consumer) {
             // One that began to close between two subscriptions would not say so, and push for ever.
             pulses.accept(request, true);
@@ -106,30 +118,43 @@ final class Subscriptions {
         if (hasPlugIn()) {
             return false;
         }
-        answer(
-                request,
-                new GetTelemetrySubscriptionsResponse(new GetTelemetrySubscriptionsResponseData()
-                        .setClientInstanceId(first ? Uuid.randomUuid() : instance)));
+        answer(request, nothingFor(first ? Uuid.randomUuid() : instance, KAFKAS_INTERVAL));
         return true;
     }
 
+    private static AbstractResponse nothingFor(Uuid instance, Duration time) {
+        return new GetTelemetrySubscriptionsResponse(new GetTelemetrySubscriptionsResponseData()
+                .setClientInstanceId(instance)
+                .setPushIntervalMs((int) time.toMillis()));
+    }
+
     /** For Kafka's answer, or the blank one of {@link #subscribes}. */
-    void subscribed(Request request, GetTelemetrySubscriptionsResponseData answer) {
+    AbstractResponse subscribed(Request request, AbstractResponse response) {
+        var answer = (GetTelemetrySubscriptionsResponseData) response.data();
         Duration hold = holds.apply(request);
-        if (answer.errorCode() != Errors.NONE.code()
-                || hold.isZero()
-                || !Clients.heedsBells(request.context())
-                || !concerns(request)) {
-            return;
+        if (hold.isZero() || !Clients.heedsBells(request.context()) || !concerns(request)) {
+            return response;
         }
-        if (answer.requestedMetrics().isEmpty()) {
+        if (answer.errorCode() == Errors.THROTTLING_QUOTA_EXCEEDED.code()) {
+            // It would ask again at our short interval, for as long as Kafka's lasts.
+            return nothingFor(instance(request), KAFKAS_INTERVAL);
+        }
+        if (answer.errorCode() != Errors.NONE.code()) {
+            return response;
+        }
+        if (!answer.requestedMetrics().isEmpty()) {
+            pulses.accept(request, false);
+        } else if (answer.pushIntervalMs() != Seats.CALL.toMillis()) {
             answer.setSubscriptionId(id)
                     .setRequestedMetrics(List.of(NO_METRIC))
                     .setAcceptedCompressionTypes(List.of())
                     .setPushIntervalMs((int) hold.toMillis() / PUSHES_A_HOLD);
-        } else {
-            pulses.accept(request, false);
         }
+        return response;
+    }
+
+    private static Uuid instance(Request request) {
+        return request.body(GetTelemetrySubscriptionsRequest.class).data().clientInstanceId();
     }
 
     /**
@@ -146,8 +171,8 @@ final class Subscriptions {
         pulses.accept(request, push.terminating());
         if (ours) {
             int pauseMs = push.terminating() ? 0 : (int) pause.get().toMillis();
-            // At this error it subscribes again at once, and so finds the connection throttled.
-            Errors error = pauseMs == 0 ? Errors.NONE : Errors.UNKNOWN_SUBSCRIPTION_ID;
+            // At this error it subscribes again at once, and so finds the connection throttled or is told to wait.
+            Errors error = pauseMs == 0 && !hushes.test(request) ? Errors.NONE : Errors.UNKNOWN_SUBSCRIPTION_ID;
             answer(
                     request,
                     new PushTelemetryResponse(new PushTelemetryResponseData()

@@ -310,26 +310,50 @@ class SeatsTest {
         assertThat(client.sockets).isEmpty();
     }
 
+    private void loseWriter(int seconds) {
+        writerReports = false;
+        clients.values().forEach(client -> client.requestsASecond = 0);
+        pass(seconds);
+    }
+
     @Test
     void aCallOpensTheBackDoorAndThenRingsButOnlyKnocksForAConsumer() {
         Client producer = producer(1);
         Client consumer = new Client(2, -1, Kind.CONSUMER);
         pass(20);
-        writerReports = false;
-
         seats.committed(List.of(producer.who), COORDINATOR + 1);
+        loseWriter(4);
 
         assertThat(seats.call(now)).isEqualTo(2);
         seats.askedAtDoor(2);
-        pass(4);
+        pass(3);
 
         assertThat(producer.events).containsExactly("served " + BACK_DOOR, "rung");
         assertThat(lent).containsExactly(COORDINATOR, COORDINATOR + 1);
         assertThat(consumer.events).isEmpty();
-        assertThat(consumer.sockets).hasSize(1);
-        pass(9);
-        assertThat(producer.sockets).containsOnlyKeys(BACK_DOOR);
         assertThat(consumer.sockets).isEmpty();
+        pass(20);
+        assertThat(producer.sockets).containsOnlyKeys(BACK_DOOR);
+    }
+
+    @Test
+    void nobodyIsRungWhileOneOfItsRequestsMayBeWaitingAtALiveBroker() {
+        Client asking = producer(1);
+        Client moved = producer(2);
+        pass(20);
+        loseWriter(9);
+        asking.correlation++;
+        moved.moved = true;
+        pass(1);
+
+        seats.call(now);
+        pass(3);
+        assertThat(asking.events).doesNotContain("rung");
+        pass(3);
+
+        assertThat(asking.events).contains("rung");
+        assertThat(moved.events).doesNotContain("rung");
+        assertThat(moved.sockets).containsOnlyKeys(BACK_DOOR);
     }
 
     @Test
@@ -347,23 +371,20 @@ class SeatsTest {
     }
 
     @Test
-    void aClientWithoutABackDoorIsRungOnlyIfTheKnockDoesNotBringIt() {
+    void aConsumerIsRungOnlyIfTheKnockDoesNotBringIt() {
         Client stuck = new Client(1, -1, Kind.CONSUMER);
         Client moved = new Client(2, -1, Kind.CONSUMER);
-        Client plain = new Client(3, -1, Kind.PLAIN);
         pass(20);
-        writerReports = false;
+        loseWriter(9);
 
         seats.call(now);
-        pass(1);
+        pass(3);
         assertThat(stuck.events).isEmpty();
-        assertThat(plain.events).containsExactly("rung");
         moved.moved = true;
-        pass(4);
+        pass(3);
 
         assertThat(stuck.events).containsExactly("rung");
         assertThat(moved.events).isEmpty();
-        assertThat(plain.events).containsExactly("rung", "rung");
     }
 
     @Test
