@@ -17,7 +17,7 @@ final class HeldSocket {
     private long greetedNanos;
     private long activeNanos;
     private long lastRequestNanos;
-    private boolean otherGreets;
+    private int otherGreetings;
     private boolean rung;
     /** The correlation ID that the last greeting would have, had the client only greeted since it was last active. */
     private int ifQuiet;
@@ -36,8 +36,10 @@ final class HeldSocket {
 
     /** @param sockets how many held sockets its client may have here. Each greets once a round, in any order */
     void greeted(Greeting greeting, int sockets, long now) {
-        boolean alone = greeting.correlation() - last.correlation() <= (otherGreets ? 2 : 1);
-        otherGreets = false;
+        int between = greeting.correlation() - last.correlation() - 1;
+        boolean alone = between <= otherGreetings;
+        // One may still be on its way.
+        otherGreetings = alone ? Math.min(1, otherGreetings - between) : 0;
         last = greeting;
         waits = true;
         // A client that was held up, as by its garbage collector, had no chance to send anything else.
@@ -55,9 +57,9 @@ final class HeldSocket {
         }
     }
 
-    /** Another of its client's held sockets will greet before this one does again. */
+    /** Another of its client's held sockets is about to greet. */
     void expectOther() {
-        otherGreets = true;
+        otherGreetings++;
     }
 
     /** Its client has just been given a reason to send a request. */
