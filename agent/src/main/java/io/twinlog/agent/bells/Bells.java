@@ -8,6 +8,7 @@ import io.twinlog.agent.broker.Clients;
 import io.twinlog.agent.broker.Write;
 import io.twinlog.core.call.Loop;
 import io.twinlog.core.link.Phase;
+import io.twinlog.core.producers.Recent;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Collections;
@@ -43,6 +44,7 @@ public final class Bells {
     /** A batch that has waited longer may be near the end of its time. */
     private static final long PROMPT_NANOS = Duration.ofSeconds(1).toNanos();
 
+    private static final int MAX_CONNECTIONS = 100_000;
     private static final int REQUESTS_TO_BOOTSTRAP = 20;
     private static final Duration FETCHING_PAUSE = Duration.ofMillis(200);
     private static final Duration LONGEST_LURE = Duration.ofSeconds(2);
@@ -58,6 +60,9 @@ public final class Bells {
     private final Keepers keepers;
     private final Map<String, Pulses> pulses = new ConcurrentHashMap<>();
     private final Map<String, Sightings> sightings = new ConcurrentHashMap<>();
+    /** Their connections that may never carry a write. */
+    private final Recent<String, Boolean> producers = new Recent<>(MAX_CONNECTIONS);
+
     private volatile Duration quiet = Duration.ZERO;
 
     /**
@@ -160,9 +165,13 @@ public final class Bells {
                 return subscriptions.subscribes(request, isConsumer(request));
             }
             case PUSH_TELEMETRY -> {
+                if (subscriptions.isProducers(request)) {
+                    producers.put(request.context().connectionId, true);
+                }
                 return subscriptions.pushes(request, () -> pauseOfPushes(request));
             }
             case INIT_PRODUCER_ID -> {
+                producers.put(request.context().connectionId, true);
                 return arrivals.refuses(request);
             }
             case PRODUCE -> {
@@ -232,6 +241,10 @@ public final class Bells {
         return seen == null ? null : seen.on(request);
     }
 
+    private boolean isProducers(Request request) {
+        return producers.get(request.context().connectionId) != null;
+    }
+
     private boolean isConsumer(Request request) {
         Who who = on(request);
         return who == null ? isDoor(request) : who.kind() == Kind.CONSUMER;
@@ -244,7 +257,7 @@ public final class Bells {
         Who who = on(request);
         // Where both clusters write, each would send it to the other.
         if (grant == null
-                || (who != null && who.kind() != Kind.CONSUMER)
+                || (who == null ? isProducers(request) : who.kind() != Kind.CONSUMER)
                 || sights.apply(listener(request)).standsBy()
                 || !isCalm(request)
                 || !grant.movesPushes()) {
@@ -354,8 +367,10 @@ public final class Bells {
             return response;
         }
         Who who = seen.on(request);
-        if (who != null && who.kind() == Kind.IDEMPOTENT) {
-            if (seen.grant(who) != null) {
+        if (who == null ? isProducers(request) : who.kind() == Kind.IDEMPOTENT) {
+            // A busy producer asks on an idle socket, where nobody knows whether it is wanted.
+            boolean unknown = who == null || sights.apply(listener(request)).standsBy();
+            if (unknown ? isCalm(request) : seen.grant(who) != null) {
                 Lures.hideEpochs(data);
             }
         } else if (isCalm(request)) {

@@ -28,12 +28,14 @@ import org.apache.kafka.common.requests.PushTelemetryResponse;
 import org.apache.kafka.network.Request;
 
 /**
- * Has a Java client say when it closes, by a telemetry subscription that matches no metric. Its empty pushes show that it
+ * Has a Java client say when it closes, by a telemetry subscription of one metric. Its pushes show that it
  * lives while it has nothing to write, and the last one comes as {@code close()} begins. An operator's own subscription takes
  * precedence, and is only watched.
  */
 final class Subscriptions {
-    private static final String NO_METRIC = "io.twinlog.no.metric";
+    /** Only producers have it, so any other's pushes are empty. */
+    private static final String METRIC = "org.apache.kafka.producer.connection.creation.total";
+
     private static final Duration KAFKAS_INTERVAL = Duration.ofMinutes(5);
     /** A keeper takes two or three requests for a sign of life. */
     private static final int PUSHES_A_HOLD = 5;
@@ -62,7 +64,7 @@ final class Subscriptions {
 
     /** Our ID changes with the operator's subscriptions. Kafka then gets the next push, and has its client subscribe anew. */
     void refresh() {
-        int sum = NO_METRIC.hashCode();
+        int sum = METRIC.hashCode();
         if (hasPlugIn()) {
             for (String name : broker.server().clientMetricsManager().listClientMetricsResources()) {
                 sum += broker.server()
@@ -146,7 +148,7 @@ final class Subscriptions {
             pulses.accept(request, false);
         } else if (answer.pushIntervalMs() != Seats.CALL.toMillis()) {
             answer.setSubscriptionId(id)
-                    .setRequestedMetrics(List.of(NO_METRIC))
+                    .setRequestedMetrics(List.of(METRIC))
                     .setAcceptedCompressionTypes(List.of())
                     .setPushIntervalMs((int) hold.toMillis() / PUSHES_A_HOLD);
         }
@@ -180,6 +182,11 @@ final class Subscriptions {
                             .setThrottleTimeMs(pauseMs)));
         }
         return ours;
+    }
+
+    boolean isProducers(Request push) {
+        PushTelemetryRequestData data = push.body(PushTelemetryRequest.class).data();
+        return data.subscriptionId() == id && data.metrics().hasRemaining();
     }
 
     private void answer(Request request, AbstractResponse answer) {

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Properties;
 import java.util.Queue;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CountDownLatch;
@@ -41,6 +42,8 @@ final class Worker {
         CONSUMER,
         /** An idempotent producer that pauses for longer than a keeper holds a quiet client. */
         SELDOM,
+        /** An idempotent producer that does not await its answers, so that no socket to a leader is ever idle. */
+        BUSY,
         /** A classic consumer that works on each poll's records for a second, with its sockets idle. */
         SLOW,
         STREAMS,
@@ -123,10 +126,10 @@ final class Worker {
                 process(settings);
                 return;
             }
-            case IDEMPOTENT, SELDOM -> {}
+            case IDEMPOTENT, SELDOM, BUSY -> {}
         }
         // This paces it.
-        settings.put("linger.ms", "50");
+        settings.put("linger.ms", kind == Kind.BUSY ? "20" : "50");
         try (var producer = new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer())) {
             if (kind == Kind.TRANSACTIONAL) {
                 producer.initTransactions();
@@ -139,6 +142,17 @@ final class Worker {
     }
 
     private void write(KafkaProducer<String, String> producer) {
+        if (kind == Kind.BUSY) {
+            producer.send(new ProducerRecord<>(TOPIC, UUID.randomUUID().toString(), name), (stored, failure) -> {
+                if (failure == null) {
+                    stepped();
+                } else {
+                    errors.add(failure);
+                }
+            });
+            stopsWithin(Duration.ofMillis(5));
+            return;
+        }
         if (kind == Kind.TRANSACTIONAL) {
             producer.beginTransaction();
         }
