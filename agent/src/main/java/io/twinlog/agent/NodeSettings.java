@@ -34,6 +34,9 @@ public final class NodeSettings {
     private static final String POINT = "keep.recovery.point";
     private static final String LINK = "link.id";
     private static final String MOVES = "internal.moves";
+    private static final String TIERED = "internal.tiered.topics";
+    private static final String RESERVE = "internal.tiered.reserve.percent";
+    private static final int DEFAULT_RESERVE = 20;
     private static final String NO_LINK = "none";
     private static final Duration DEFAULT_KEPT = Duration.ofDays(7);
     private static final int DEFAULT_INTERVAL_MS = 20;
@@ -78,6 +81,7 @@ public final class NodeSettings {
         settings.deletedTopicsRetention();
         settings.readBypass();
         settings.push();
+        settings.readReserve();
         return settings;
     }
 
@@ -95,6 +99,8 @@ public final class NodeSettings {
                                         POINT,
                                         LINK,
                                         MOVES,
+                                        TIERED,
+                                        RESERVE,
                                         PushSettings.STANDBY,
                                         PushSettings.WRITER,
                                         PushSettings.WINDOW,
@@ -161,6 +167,35 @@ public final class NodeSettings {
      */
     public boolean movesNames() {
         return Boolean.parseBoolean(under("").get(MOVES));
+    }
+
+    /**
+     * Whether a link may cover tiered topics, so that months of records have a standby. It is read once, at the start. It is off
+     * because it has had no independent attack. Turn it on for trials, on every node of both clusters. See
+     * journal/tiered-topics.md.
+     */
+    static boolean linksTieredTopics(@Nullable String file) {
+        return file != null
+                && !file.isBlank()
+                && Boolean.parseBoolean(SettingsFile.read(Path.of(file)).get(TIERED));
+    }
+
+    /** With less than this much of a disk left, uploads wait neither for the standby nor for the recovery point. */
+    public int tieredReservePercent() {
+        try {
+            return readReserve();
+        } catch (Refusal unreadable) {
+            return DEFAULT_RESERVE;
+        }
+    }
+
+    private int readReserve() {
+        String percent = under("").getOrDefault(RESERVE, String.valueOf(DEFAULT_RESERVE));
+        if (!percent.matches("[0-9]{1,2}|100")) {
+            throw new Refusal("The settings file %s has '%s' for %s; give a whole number from 0 to 100."
+                    .formatted(file, percent, RESERVE));
+        }
+        return Integer.parseInt(percent);
     }
 
     /** For how long the standby keeps the sockets of a client that sends nothing. Zero, also in doubt, if it keeps none. */

@@ -36,6 +36,7 @@ public final class TopicGuard {
     private final MetadataLog log;
     private final PassedLeases leases;
     private final RefusedChanges refused;
+    private final TieringRules tiering;
 
     /** Of the operation that is being planned. */
     private @Nullable ApiError toBeRepeated;
@@ -44,6 +45,7 @@ public final class TopicGuard {
         this.refused = refused;
         this.log = log;
         this.leases = leases;
+        tiering = new TieringRules(log);
     }
 
     /**
@@ -85,7 +87,10 @@ public final class TopicGuard {
                 .topicName(id)
                 .flatMap(topic -> Internal.isInternal(topic) && !log.links().isEmpty()
                         ? refuse("Twinlog's links depend on " + topic + "; delete every link before this topic.")
-                        : readOnly(topic, "delete")));
+                        : readOnly(topic, "delete")
+                                .or(() -> tiering.refuseDeletion(topic)
+                                        .filter(any -> owner(topic).isPresent())
+                                        .flatMap(TopicGuard::refuse))));
     }
 
     Optional<ApiError> configure(
@@ -101,20 +106,15 @@ public final class TopicGuard {
             List<ConfigRecord> changes = Stream.concat(set.stream(), removed.stream())
                     .map(record -> (ConfigRecord) record.message())
                     .toList();
-            if (changes.stream().anyMatch(TopicGuard::enablesTiering)
-                    && owner(topic).isPresent()) {
-                return refuse("Tiered storage cannot be mirrored; exclude " + topic + " from its link first.");
+            Optional<String> ofTiering = tiering.refuseChange(topic, changes)
+                    .filter(any -> owner(topic).isPresent());
+            if (ofTiering.isPresent()) {
+                return refuse(ofTiering.get());
             }
             return creating || changes.stream().allMatch(change -> TopicSettings.isLocal(change.name()))
                     ? Optional.empty()
                     : readOnly(topic, "reconfigure");
         });
-    }
-
-    private static boolean enablesTiering(ConfigRecord change) {
-        return change.name().equals(TopicSettings.TIERED)
-                && change.value() != null
-                && Boolean.parseBoolean(change.value().trim());
     }
 
     /**

@@ -1,6 +1,7 @@
 package io.twinlog.agent.feed;
 
 import io.twinlog.agent.log.LocalMarks;
+import io.twinlog.agent.log.RemoteTier;
 import io.twinlog.agent.log.SmallReads;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
@@ -23,7 +24,7 @@ import org.apache.kafka.storage.internals.log.UnifiedLog;
 import org.jspecify.annotations.Nullable;
 
 /** On the writer: how far a stream has got in one partition, and what it was last told of it. */
-final class StreamedLog implements PartitionListener {
+final class StreamedLog implements PartitionListener, RemoteReads.Reader {
     /** Time enough for the standby to move the partition. If it does not, the batch goes after all. */
     private static final long WITHHOLD_NANOS = TimeUnit.SECONDS.toNanos(3);
 
@@ -32,6 +33,8 @@ final class StreamedLog implements PartitionListener {
     private final int leaderEpoch;
     private final int mostBytes;
     private final Consumer<StreamedLog> onStir;
+    private final RemoteReads remoteReads;
+    private final Object stream;
     private final AtomicBoolean stirred = new AtomicBoolean();
     private final Runnable onLocalMark = this::stir;
 
@@ -42,6 +45,8 @@ final class StreamedLog implements PartitionListener {
     private long toldEnd = -1;
     private long markBeforeRead = -1;
     private @Nullable Long withheldNanos;
+    private boolean remote;
+    private int roomBytes;
     private boolean closed;
 
     /** @param onStir runs under the log's or the partition's lock, and not again before {@link #settle} */
@@ -49,7 +54,11 @@ final class StreamedLog implements PartitionListener {
             ReplicaManager replicas,
             TopicIdPartition name,
             FetchRequestData.FetchPartition wanted,
-            Consumer<StreamedLog> onStir) {
+            Consumer<StreamedLog> onStir,
+            RemoteReads remoteReads,
+            Object stream) {
+        this.remoteReads = remoteReads;
+        this.stream = stream;
         this.replicas = replicas;
         this.name = name;
         this.onStir = onStir;
@@ -59,8 +68,14 @@ final class StreamedLog implements PartitionListener {
         lastEpoch = wanted.lastFetchedEpoch();
     }
 
-    TopicIdPartition name() {
+    @Override
+    public TopicIdPartition name() {
         return name;
+    }
+
+    @Override
+    public Object stream() {
+        return stream;
     }
 
     @Override
@@ -73,7 +88,8 @@ final class StreamedLog implements PartitionListener {
         stir();
     }
 
-    private void stir() {
+    @Override
+    public void stir() {
         if (!stirred.getAndSet(true)) {
             onStir.accept(this);
         }
@@ -91,7 +107,7 @@ final class StreamedLog implements PartitionListener {
     }
 
     boolean isBehind() {
-        return offset < toldEnd;
+        return offset < toldEnd && !(remote && remoteReads.isAwaitedBy(this));
     }
 
     private @Nullable UnifiedLog led() {
@@ -113,11 +129,20 @@ final class StreamedLog implements PartitionListener {
         }
         UnifiedLog log = led();
         markBeforeRead = log == null ? -1 : LocalMarks.of(log);
+        this.roomBytes = roomBytes;
+        boolean wasRemote = remote;
+        remote = log != null && RemoteTier.isOnlyRemote(log, offset);
+        if (remote) {
+            remoteReads.ask(this, offset);
+        } else if (wasRemote) {
+            remoteReads.forget(this);
+        }
+        // With no room, Kafka checks the epochs and leaves the store alone.
         return new FetchRequest.PartitionData(
                 name.topicId(),
                 offset,
                 Streams.STREAMED,
-                Math.min(mostBytes, roomBytes),
+                remote ? 0 : Math.min(mostBytes, roomBytes),
                 Optional.of(leaderEpoch),
                 lastEpoch < 0 ? Optional.empty() : Optional.of(lastEpoch));
     }
@@ -138,7 +163,7 @@ final class StreamedLog implements PartitionListener {
         toldStart = answer.logStartOffset();
         toldEnd = Math.max(markBeforeRead, answer.highWatermark());
         answer.setHighWatermark(toldEnd);
-        Records records = FetchResponse.recordsOrFail(answer);
+        Records records = remote ? remoteReads.take(this, offset, roomBytes) : FetchResponse.recordsOrFail(answer);
         RecordBatch last = null;
         int bytes = 0;
         try {
@@ -179,6 +204,9 @@ final class StreamedLog implements PartitionListener {
 
     void close() {
         closed = true;
+        if (remote) {
+            remoteReads.forget(this);
+        }
         if (partition != null) {
             partition.removeListener(this);
             LocalMarks.unlisten(name.topicPartition(), onLocalMark);

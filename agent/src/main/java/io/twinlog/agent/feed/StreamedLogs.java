@@ -34,6 +34,7 @@ final class StreamedLogs {
 
     private final Broker broker;
     private final Runnable wake;
+    private final RemoteReads remoteReads;
     private final Map<PartitionId, StreamedLog> all = new HashMap<>();
 
     /** Filled by any thread, with each log once at most. */
@@ -51,6 +52,7 @@ final class StreamedLogs {
     StreamedLogs(Broker broker, Runnable wake) {
         this.broker = broker;
         this.wake = wake;
+        remoteReads = broker.service(RemoteReads.class);
     }
 
     /** Takes in the partitions that a request adds, moves and forgets. */
@@ -63,7 +65,9 @@ final class StreamedLogs {
                         broker.server().replicaManager(),
                         new TopicIdPartition(topic.topicId(), wanted.partition(), name),
                         wanted,
-                        this::stir);
+                        this::stir,
+                        remoteReads,
+                        this);
                 all.put(id(topic.topicId(), wanted.partition()), log);
                 fresh.add(log);
             }

@@ -46,6 +46,7 @@ public final class Streams implements Component {
 
     public Streams(Broker broker) {
         this.broker = broker;
+        broker.provide(RemoteReads.class, new RemoteReads(broker.server().replicaManager()));
         timers.setRemoveOnCancelPolicy(true);
         timers.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
         broker.requests().before(ApiKeys.FETCH, this::serve);

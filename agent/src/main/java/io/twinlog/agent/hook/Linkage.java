@@ -45,7 +45,7 @@ final class Linkage {
         this.files = files;
     }
 
-    static Linkage with(KafkaRelease files) {
+    static Linkage with(KafkaRelease files, Predicate<String> used) {
         Linkage linkage = new Linkage(files);
         try (JarFile jar = new JarFile(Path.of(Linkage.class
                         .getProtectionDomain()
@@ -59,7 +59,7 @@ final class Linkage {
                             && KafkaRelease.isOurs(entry)
                             && !entry.startsWith("io/twinlog/core/"))
                     .map(entry -> entry.substring(0, entry.length() - ".class".length()))
-                    .filter(type -> !files.replaces(type))
+                    .filter(type -> !files.replaces(type) && used.test(type.replace('/', '.')))
                     .forEach(linkage::scan);
         } catch (IOException | URISyntaxException e) {
             throw new IllegalStateException(e);

@@ -35,7 +35,7 @@ public final class BatchHeaders {
         this.compacted = compacted;
     }
 
-    /** Reads from the batch that holds an offset, or else the next one. */
+    /** Reads from the local batch that holds an offset, or else the next one. */
     public static BatchHeaders from(UnifiedLog log, long offset) {
         // An append shows in the segment before it does in the log's end.
         synchronized (Internals.lock(log)) {
@@ -85,9 +85,15 @@ public final class BatchHeaders {
         return damaged || batches.stream().anyMatch(batch -> batch.partitionLeaderEpoch() > leaderEpoch);
     }
 
-    /** Null if no batch holds the offset, or if it has an old format, which compaction may convert. */
+    /** Null if no batch holds the offset, or if it has an old format, which compaction may convert. Blocks if it is only remote. */
     public static @Nullable BatchId idAt(UnifiedLog log, long offset) {
-        return from(log, offset).idAt(offset);
+        BatchId local = from(log, offset).idAt(offset);
+        if (local != null || !RemoteTier.isOnlyRemote(log, offset)) {
+            return local;
+        }
+        BatchHeaders remote = new BatchHeaders(offset, false);
+        Batches.read(log, offset, 1).batches().forEach(remote.batches::add);
+        return remote.idAt(offset);
     }
 
     /** The end of the last batch that compaction has left between two offsets; -1 if it has left none. */

@@ -115,6 +115,9 @@ public final class Internals {
 
     /** The first offset of each transaction that begins below an offset and is aborted from it on, by producer. */
     public static Map<Long, Long> abortedAcross(UnifiedLog log, long offset) {
+        if (RemoteTier.isOnlyRemote(log, offset)) {
+            return UndoneCommits.abortedAcross(log, offset);
+        }
         Map<Long, Long> firstOffsets = new TreeMap<>();
         List<?> aborted = log.collectAbortedTransactions(offset, log.logEndOffset());
         for (Object transaction : aborted) {

@@ -1,5 +1,6 @@
 package io.twinlog.agent.point;
 
+import io.twinlog.agent.log.RemoteTier;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Position;
 import io.twinlog.core.link.Shadow;
@@ -38,6 +39,10 @@ record MirroredLog(PartitionId partition, UnifiedLog log, CommitTrail trail) imp
 
     @Override
     public void read(long from, long to, Predicate<Batch> visitor) {
+        // The points of all partitions would wait for the store. A whole point passes such a stretch.
+        if (RemoteTier.isOnlyRemote(log, Math.max(from, log.logStartOffset()))) {
+            return;
+        }
         boolean offsets = Layout.isLog(partition, Shadow.OFFSETS);
         Logs.find(
                 log,

@@ -1,6 +1,7 @@
 package io.twinlog.agent.point;
 
 import io.twinlog.agent.broker.LinkView;
+import io.twinlog.agent.log.RemoteTier;
 import io.twinlog.core.link.Mark;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.point.Bases;
@@ -104,7 +105,8 @@ final class Replica {
      * The trail does not reach back past a restart, or past very many commits. The log is then read from the mark,
      * which is a few seconds back unless the point has stalled.
      *
-     * @param mayRead if false, a stretch that has not been read is taken to begin with a commit marker
+     * @param mayRead if false, a stretch that has not been read is taken to begin with a commit marker. So is one
+     *     that is only remote
      */
     Kept kept(Mark mark, boolean mayRead) {
         long from = Logs.uncoveredFrom(log, mark);
@@ -116,7 +118,9 @@ final class Replica {
         }
         Scan read = usableScan(from, knownFrom);
         if (read == null) {
-            read = mayRead ? read(from, knownFrom) : new Scan(0, from, from, true);
+            read = mayRead && !RemoteTier.isOnlyRemote(log, from)
+                    ? read(from, knownFrom)
+                    : new Scan(0, from, from, true);
         }
         return read.found()
                 ? new Kept(read.until(), Math.max(log.logStartOffset(), Math.min(mark.stableOffset(), from)))

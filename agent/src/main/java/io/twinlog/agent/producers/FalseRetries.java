@@ -2,6 +2,7 @@ package io.twinlog.agent.producers;
 
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
+import io.twinlog.agent.log.RemoteTier;
 import io.twinlog.core.link.EpochBands;
 import io.twinlog.core.link.Internal;
 import io.twinlog.core.sync.ProducerIdRanges;
@@ -75,7 +76,7 @@ public final class FalseRetries {
 
     /** Whether a batch repeats a stored one that has the same sequence numbers. */
     public static boolean isSame(UnifiedLog log, BatchMetadata stored, RecordBatch sent) throws IOException {
-        var read = log.read(Math.max(stored.lastOffset(), log.logStartOffset()), 1, FetchIsolation.LOG_END, true)
+        var read = log.read(Math.max(stored.lastOffset(), RemoteTier.localStart(log)), 1, FetchIsolation.LOG_END, true)
                 .records
                 .batches()
                 .iterator();

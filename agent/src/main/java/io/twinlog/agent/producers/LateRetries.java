@@ -2,17 +2,17 @@ package io.twinlog.agent.producers;
 
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Component;
+import io.twinlog.agent.log.Batches;
+import io.twinlog.agent.log.RemoteTier;
 import io.twinlog.core.producers.Recent;
 import io.twinlog.core.producers.Sequences.Place;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.NotLeaderOrFollowerException;
 import org.apache.kafka.common.record.internal.RecordBatch;
-import org.apache.kafka.server.storage.log.FetchIsolation;
 import org.apache.kafka.storage.internals.log.BatchMetadata;
 import org.apache.kafka.storage.internals.log.ProducerStateEntry;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
@@ -27,6 +27,8 @@ public final class LateRetries implements Component {
     private static final long FIRST_SPAN = 1 << 10;
     /** Together the spans reach about eight million records back from the producer's last one. */
     private static final long LAST_SPAN = 1 << 22;
+
+    private static final int REMOTE_BYTES = 1 << 20;
 
     private final Executor searcher;
     private final Recent<Retry, CompletableFuture<Optional<BatchMetadata>>> searches = new Recent<>(MAX_REMEMBERED);
@@ -99,32 +101,28 @@ public final class LateRetries implements Component {
     }
 
     private static Optional<BatchMetadata> search(UnifiedLog log, Retry retry, long before) {
-        try {
-            long end = before;
-            for (long span = FIRST_SPAN; span <= LAST_SPAN && end > log.logStartOffset(); end -= span, span *= 2) {
-                Optional<RecordBatch> last = lastUpTo(log, retry, Math.max(log.logStartOffset(), end - span), end);
-                if (last.isPresent()) {
-                    return last.filter(batch -> batch.baseSequence() == retry.firstSequence())
-                            .map(batch -> new BatchMetadata(
-                                    batch.lastSequence(),
-                                    batch.lastOffset(),
-                                    (int) (batch.lastOffset() - batch.baseOffset()),
-                                    batch.maxTimestamp()));
-                }
+        long end = before;
+        for (long span = FIRST_SPAN; span <= LAST_SPAN && end > log.logStartOffset(); end -= span, span *= 2) {
+            Optional<RecordBatch> last = lastUpTo(log, retry, Math.max(log.logStartOffset(), end - span), end);
+            if (last.isPresent()) {
+                return last.filter(batch -> batch.baseSequence() == retry.firstSequence())
+                        .map(batch -> new BatchMetadata(
+                                batch.lastSequence(),
+                                batch.lastOffset(),
+                                (int) (batch.lastOffset() - batch.baseOffset()),
+                                batch.maxTimestamp()));
             }
-            return Optional.empty();
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
         }
+        return Optional.empty();
     }
 
     /** The producer's last batch in a range that does not come after the retried one. Reads only headers. */
-    private static Optional<RecordBatch> lastUpTo(UnifiedLog log, Retry retry, long from, long end) throws IOException {
+    private static Optional<RecordBatch> lastUpTo(UnifiedLog log, Retry retry, long from, long end) {
         RecordBatch last = null;
         for (long next = from, before = -1; next < end && next > before; ) {
             before = next;
-            for (RecordBatch batch : log.read(next, Integer.MAX_VALUE, FetchIsolation.LOG_END, true)
-                    .records
+            for (RecordBatch batch : Batches.read(
+                            log, next, RemoteTier.isOnlyRemote(log, next) ? REMOTE_BYTES : Integer.MAX_VALUE)
                     .batches()) {
                 next = batch.nextOffset();
                 if (batch.baseOffset() >= end) {

@@ -2,6 +2,7 @@ package io.twinlog.agent.records;
 
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.log.Batches;
+import io.twinlog.agent.log.RemoteTier;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.link.PartitionId;
 import io.twinlog.core.link.Position;
@@ -94,7 +95,7 @@ final class DroppedTails {
         long end = log.logEndOffset();
         ByteArrayOutputStream batches = new ByteArrayOutputStream();
         long[] records = {0};
-        Batches.scan(log, from, end, batch -> {
+        Batches.scan(log, Math.max(from, RemoteTier.localStart(log)), end, batch -> {
             if (!batch.hasProducerId()) {
                 if (batches.size() + batch.sizeInBytes() > MOST_BYTES) {
                     throw new IllegalStateException("over " + MOST_BYTES + " bytes were never replicated");

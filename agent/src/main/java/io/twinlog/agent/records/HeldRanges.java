@@ -3,6 +3,7 @@ package io.twinlog.agent.records;
 import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.call.Access;
+import io.twinlog.agent.log.RemoteTier;
 import io.twinlog.core.Call;
 import io.twinlog.core.Futures;
 import io.twinlog.core.NoAnswer;
@@ -201,6 +202,7 @@ final class HeldRanges {
         if (log == null
                 || !LinkView.id(log).topic().equals(held.topicId())
                 || log.logEndOffset() < range.suffixEnd()
+                || RemoteTier.isOnlyRemote(log, range.suffixStart())
                 || epochBefore(log, range.suffixEnd()) != held.lastEpoch()) {
             throw new NoAnswer("broker " + broker.brokerId() + " does not have all of " + held.id());
         }

@@ -18,7 +18,9 @@ public record Alignment(long keepBelow, Restart restart) {
         /** The copy was compacted on the strength of its suffix, and older values may be gone. */
         COPY_CLEANED,
         /** A replica of the copy lacks the first records that the source needs. */
-        HEAD
+        HEAD,
+        /** The copy has uploaded records that it must drop, or has a hole between its tiers. */
+        UPLOADED
     }
 
     /**

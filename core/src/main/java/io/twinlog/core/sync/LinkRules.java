@@ -167,11 +167,35 @@ public final class LinkRules {
                 .anyMatch(name -> one.matches(name) && other.matches(name));
     }
 
-    public static void checkSupported(Catalog catalog) {
-        List<String> tiered = catalog.topics().stream()
+    public static List<String> tiered(Catalog catalog) {
+        return catalog.topics().stream()
                 .filter(TopicSettings::isTiered)
                 .map(TopicSpec::name)
                 .toList();
+    }
+
+    /** For a cluster that links tiered topics. */
+    public static void checkUploading(Catalog catalog) {
+        List<String> stopped = catalog.topics().stream()
+                .filter(topic -> TopicSettings.isTiered(topic)
+                        && TopicSettings.isOn(topic.settings().get(TopicSettings.COPY_DISABLED)))
+                .map(TopicSpec::name)
+                .toList();
+        if (!stopped.isEmpty()) {
+            throw new Refusal(
+                    "A standby could not tier " + Names.some(stopped) + ", which has " + TopicSettings.COPY_DISABLED
+                            + "=true; remove that setting, or exclude those topics from the link.");
+        }
+    }
+
+    public static Refusal standbyCannotTier(String topics) {
+        return new Refusal(
+                "The standby cannot tier " + topics
+                        + "; give it a remote store of its own and the writer's node setting for tiered topics, or exclude those topics from the link.");
+    }
+
+    public static void checkSupported(Catalog catalog) {
+        List<String> tiered = tiered(catalog);
         if (!tiered.isEmpty()) {
             throw new Refusal("Tiered storage is on for " + Names.some(tiered)
                     + " and cannot be mirrored; exclude those topics from the link.");

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 /** Which settings a standby's copy of a topic has. */
 public final class TopicSettings {
     public static final String TIERED = "remote.storage.enable";
+    public static final String COPY_DISABLED = "remote.log.copy.disable";
     static final String MIN_IN_SYNC = "min.insync.replicas";
     private static final String UNCLEAN = "unclean.leader.election.enable";
 
@@ -42,7 +43,11 @@ public final class TopicSettings {
     }
 
     public static boolean isTiered(TopicSpec topic) {
-        return Boolean.parseBoolean(topic.settings().getOrDefault(TIERED, "").trim());
+        return isOn(topic.settings().get(TIERED));
+    }
+
+    public static boolean isOn(@Nullable String value) {
+        return value != null && Boolean.parseBoolean(value.trim());
     }
 
     static Map<String, String> shared(Map<String, String> settings) {

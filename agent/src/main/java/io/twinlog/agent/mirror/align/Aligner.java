@@ -21,6 +21,8 @@ import io.twinlog.agent.mirror.replicas.IntactCopies;
 import io.twinlog.agent.mirror.replicas.Refills;
 import io.twinlog.agent.mirror.writer.Restores;
 import io.twinlog.agent.mirror.writer.SourceLogs;
+import io.twinlog.agent.tiered.Resets;
+import io.twinlog.agent.tiered.Tiers;
 import io.twinlog.core.NoAnswer;
 import io.twinlog.core.link.EpochBands;
 import io.twinlog.core.link.Link;
@@ -57,6 +59,7 @@ public final class Aligner {
     private final Attacher attacher;
     private final Truncator truncator;
     private final LastReplica lastReplica;
+    private final Resets resets;
 
     /** The copies that are compared and changed together, and so wait for each other. */
     private record Batch(int source, boolean awaitsNotes, boolean urgent) {}
@@ -65,9 +68,10 @@ public final class Aligner {
         this.broker = broker;
         this.owner = owner;
         InheritedGaps gaps = broker.service(InheritedGaps.class);
+        resets = broker.service(Tiers.class).resets;
         planner = new Planner(refills, gaps);
-        attacher = new Attacher(owner, planner, refills, gaps, broker.service(CleanerReach.class));
-        truncator = new Truncator(broker, planner, attacher, refills, new OldWriters(broker), repairs, saves);
+        attacher = new Attacher(owner, planner, refills, gaps, broker.service(CleanerReach.class), resets);
+        truncator = new Truncator(broker, planner, attacher, refills, new OldWriters(broker), resets, repairs, saves);
         lastReplica = new LastReplica(broker);
     }
 
@@ -157,7 +161,7 @@ public final class Aligner {
             if (!copy.leader.leads()) {
                 throw new NoAnswer("it has a new leader epoch");
             }
-            plans.add(plan);
+            plans.add(resets.review(link, plan));
         }));
         carryOut(link, described, plans, restored.get());
     }

@@ -13,6 +13,7 @@ import io.twinlog.agent.mirror.copy.LinkMirror;
 import io.twinlog.agent.mirror.copy.Plan;
 import io.twinlog.agent.mirror.copy.Tap;
 import io.twinlog.agent.mirror.replicas.Refills;
+import io.twinlog.agent.tiered.Resets;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.mirror.Lineage;
 import java.util.ArrayList;
@@ -30,19 +31,25 @@ final class Attacher {
     private final Refills refills;
     private final InheritedGaps gaps;
     private final CleanerReach reach;
+    private final Resets resets;
 
-    Attacher(LinkMirror owner, Planner planner, Refills refills, InheritedGaps gaps, CleanerReach reach) {
+    Attacher(
+            LinkMirror owner, Planner planner, Refills refills, InheritedGaps gaps, CleanerReach reach, Resets resets) {
         this.owner = owner;
         this.planner = planner;
         this.refills = refills;
         this.gaps = gaps;
         this.reach = reach;
+        this.resets = resets;
     }
 
     void attach(Link link, List<Plan> plans) {
         List<Tap> taps = new ArrayList<>();
+        Map<Boolean, List<Plan>> byReset =
+                plans.stream().collect(Collectors.partitioningBy(plan -> resets.isUnderWay(link, plan.copy().leader)));
+        byReset.getOrDefault(true, List.of()).forEach(plan -> plan.attempt().postpone(null));
         try {
-            tap(link, plans, taps);
+            tap(link, byReset.getOrDefault(false, List.of()), taps);
         } finally {
             taps.stream().collect(Collectors.groupingBy(Tap::feed)).forEach(Feed::add);
         }

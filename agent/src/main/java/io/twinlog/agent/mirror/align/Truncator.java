@@ -18,6 +18,7 @@ import io.twinlog.agent.mirror.replicas.Absences;
 import io.twinlog.agent.mirror.replicas.Refills;
 import io.twinlog.agent.mirror.writer.Acceptance;
 import io.twinlog.agent.mirror.writer.SourceLogs;
+import io.twinlog.agent.tiered.Resets;
 import io.twinlog.core.Futures;
 import io.twinlog.core.link.EpochBands;
 import io.twinlog.core.link.Link;
@@ -49,6 +50,7 @@ final class Truncator {
     private final Attacher attacher;
     private final Refills refills;
     private final OldWriters oldWriters;
+    private final Resets resets;
     private final Executor repairs;
     private final Executor saves;
     /** The logs that have dropped records whose epochs their source uses for others, until their followers have too. */
@@ -67,6 +69,7 @@ final class Truncator {
             Attacher attacher,
             Refills refills,
             OldWriters oldWriters,
+            Resets resets,
             Executor repairs,
             Executor saves) {
         this.broker = broker;
@@ -74,6 +77,7 @@ final class Truncator {
         this.attacher = attacher;
         this.refills = refills;
         this.oldWriters = oldWriters;
+        this.resets = resets;
         this.repairs = repairs;
         this.saves = saves;
     }
@@ -153,6 +157,7 @@ final class Truncator {
         broker.service(DroppedSuffixes.class).note(link, plans);
         broker.service(ReaderRewinds.class).note(link, plans);
         noteForFollowers(link, plans);
+        resets.note(link, plans);
     }
 
     /** Where readers go on in the logs that this cluster wrote before they joined the link. A rejoin lowers offsets by itself. */

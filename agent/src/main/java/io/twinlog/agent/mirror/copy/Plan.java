@@ -44,7 +44,7 @@ public record Plan(
 
     /** Whether it goes back for records that the source has too. */
     public boolean copiesAgain() {
-        return isCompactedAway() || lowersStart();
+        return isCompactedAway() || lowersStart() || alignment.restart() == Restart.UPLOADED;
     }
 
     /** Whether it starts from nothing, below where a replica began. Kafka lowers no follower's start by itself. */

@@ -4,6 +4,7 @@ import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.log.BatchHeaders;
 import io.twinlog.agent.log.Leader;
 import io.twinlog.agent.log.Logs;
+import io.twinlog.agent.log.RemoteTier;
 import io.twinlog.agent.mirror.writer.SourceLogs;
 import io.twinlog.agent.mirror.writer.SourceLogs.SourceLog;
 import io.twinlog.core.link.LinkSpec;
@@ -79,7 +80,10 @@ public final class SharedPrefixes {
         Lineage own = Logs.lineage(log);
         long last = own.sharedEnd(source.log().lineage()) - 1;
         BatchId theirs = source.lastShared();
-        BatchId ours = theirs != null && theirs.holds(last) ? BatchHeaders.idAt(log, last) : null;
+        // Only a restore is worth a wait for the remote store.
+        BatchId ours = theirs != null && theirs.holds(last) && (suspect || !RemoteTier.isOnlyRemote(log, last))
+                ? BatchHeaders.idAt(log, last)
+                : null;
         long start = Math.max(own.start(), source.log().lineage().start());
         if (theirs != null && ours != null) {
             if (!ours.matches(theirs)) {

@@ -14,6 +14,7 @@ import io.twinlog.agent.log.Leader;
 import io.twinlog.agent.log.Logs;
 import io.twinlog.agent.log.Losses;
 import io.twinlog.agent.log.OwedParts;
+import io.twinlog.agent.log.RemoteTier;
 import io.twinlog.agent.log.UndoneCommits;
 import io.twinlog.agent.mirror.align.AddedTopics;
 import io.twinlog.agent.mirror.copy.LostMarks;
@@ -25,6 +26,8 @@ import io.twinlog.agent.mirror.replicas.Refills;
 import io.twinlog.agent.mirror.replicas.ReplacedCopies;
 import io.twinlog.agent.mirror.writer.UncleanSettings;
 import io.twinlog.agent.records.ProducerNotes;
+import io.twinlog.agent.tiered.Tiers;
+import io.twinlog.agent.tiered.Uploads;
 import io.twinlog.core.Futures;
 import io.twinlog.core.NoAnswer;
 import io.twinlog.core.Refusal;
@@ -78,6 +81,7 @@ public final class Cutter {
     private final Refills refills;
     private final LostMarks marks;
     private final Rehearsal rehearsal;
+    private final Uploads uploads;
     private final Executor inspections;
     private final Executor saves;
     private final Executor repairs;
@@ -100,6 +104,7 @@ public final class Cutter {
             Executor saves,
             Executor repairs) {
         this.rehearsal = rehearsal;
+        uploads = broker.service(Tiers.class).uploads;
         this.marks = marks;
         this.refills = refills;
         this.broker = broker;
@@ -215,18 +220,25 @@ public final class Cutter {
             return leader.range(lineage.end(), lineage.end());
         }
         requireBases(link, leader);
-        shortfall(link, leader, lineage).ifPresent(reason -> {
-            // The order may have come since this attempt looked for an earlier copy.
-            if (!acceptsLoss(link, leader)
-                    || refills.replaced.needed(link, leader).isPresent()) {
-                throw new IllegalStateException(reason);
-            }
-            LOG.warn("{} is opened although {}", leader.name(), reason);
-            // Without a wait: the history may be out of reach, which must not keep it closed.
-            Losses.record(
-                    broker, link, Losses.Kind.SHORT, List.of(leader.range(lineage.start(), lineage.end())), List.of());
-        });
-        return leader.range(isCut ? lineage.end() : keepBelow(link, leader, lineage), lineage.end());
+        shortfall(link, leader, lineage)
+                .or(() -> uploadedEarly(link, leader, lineage))
+                .ifPresent(reason -> {
+                    // The order may have come since this attempt looked for an earlier copy.
+                    if (!acceptsLoss(link, leader)
+                            || refills.replaced.needed(link, leader).isPresent()) {
+                        throw new IllegalStateException(reason);
+                    }
+                    LOG.warn("{} is opened although {}", leader.name(), reason);
+                    // Without a wait: the history may be out of reach, which must not keep it closed.
+                    Losses.record(
+                            broker,
+                            link,
+                            Losses.Kind.SHORT,
+                            List.of(leader.range(lineage.start(), lineage.end())),
+                            List.of());
+                });
+        long cut = isCut ? lineage.end() : Math.max(keepBelow(link, leader, lineage), uploads.lowestCut(leader.log()));
+        return leader.range(cut, lineage.end());
     }
 
     /** They come by themselves, so a copy that leaves its link waits for them, although it accepts any other loss. */
@@ -271,6 +283,13 @@ public final class Cutter {
 
     private boolean isUncompared(Link link, Leader leader, Lineage lineage) {
         return !lineage.isEmpty() && AddedTopics.isUncompared(broker.view(), link, leader);
+    }
+
+    /** An operator who opens such a copy gets all that it has uploaded. */
+    private Optional<String> uploadedEarly(Link link, Leader leader, Lineage lineage) {
+        return RemoteTier.isTiered(leader.log())
+                ? uploads.forbidCut(leader.log(), keepBelow(link, leader, lineage))
+                : Optional.empty();
     }
 
     /** Why a log is not fit to be opened. */
@@ -439,10 +458,16 @@ public final class Cutter {
                 continue;
             }
             if (!acceptsLoss(link, leader)
-                    && (shortfall(link, leader, lineage).isPresent() || (byBases && wouldDoubtBases(link, leader)))) {
+                    && (shortfall(link, leader, lineage).isPresent()
+                            || (byBases
+                                    && (wouldDoubtBases(link, leader)
+                                            || uploadedEarly(link, leader, lineage)
+                                                    .isPresent())))) {
                 continue;
             }
-            long cut = lossless ? lineage.end() : keepBelow(link, leader, lineage);
+            long cut = lossless
+                    ? lineage.end()
+                    : Math.max(keepBelow(link, leader, lineage), uploads.lowestCut(leader.log()));
             List<AbortedTransaction> ended = new ArrayList<>(UndoneCommits.of(leader.log(), cut));
             Map<Long, Long> open = Internals.abortedAcross(leader.log(), cut);
             for (var producer : leader.log().activeProducers()) {

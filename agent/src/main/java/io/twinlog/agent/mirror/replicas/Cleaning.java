@@ -270,7 +270,10 @@ public final class Cleaning {
 
     /** Of the segments that retention would delete, those that may go. Any may whose records are deleted already. */
     public List<LogSegment> deletable(UnifiedLog log, List<LogSegment> expired) {
-        long below = Math.max(log.logStartOffset(), mayExpire(log) ? retainedFrom.applyAsLong(log) : 0);
+        return below(log, expired, Math.max(log.logStartOffset(), mayExpire(log) ? retainedFrom.applyAsLong(log) : 0));
+    }
+
+    public static List<LogSegment> below(UnifiedLog log, List<LogSegment> expired, long below) {
         if (below == Long.MAX_VALUE) {
             return expired;
         }

@@ -8,6 +8,7 @@ import io.twinlog.agent.log.InheritedGaps;
 import io.twinlog.agent.log.Internals;
 import io.twinlog.agent.log.Leader;
 import io.twinlog.agent.log.Logs;
+import io.twinlog.agent.log.RemoteTier;
 import io.twinlog.core.Call;
 import io.twinlog.core.Futures;
 import io.twinlog.core.NoAnswer;
@@ -132,7 +133,8 @@ public final class ReplacedCopies {
                 Lineage lineage = Logs.lineage(log);
                 Position end = lineage.position(lineage.end());
                 Kept kept = new Kept(lineage.start(), end);
-                if (!wanted.test(kept)) {
+                // The local segments of a tiered log would pass for all of it.
+                if (!wanted.test(kept) || RemoteTier.hasRemoteHead(log)) {
                     return Optional.empty();
                 }
                 if (log.activeSegment().size() > 0) {

@@ -6,6 +6,7 @@ import io.twinlog.agent.log.InheritedGaps;
 import io.twinlog.agent.log.Internals;
 import io.twinlog.agent.log.Logs;
 import io.twinlog.agent.log.Moves;
+import io.twinlog.agent.log.RemoteTier;
 import io.twinlog.agent.log.UndoneCommits;
 import io.twinlog.core.link.Link;
 import java.io.IOException;
@@ -102,6 +103,10 @@ public final class Truncations {
 
     /** Where a follower must truncate to. If it was compacted with what it now drops, it starts again. */
     public static long followerOffset(Broker broker, UnifiedLog log, long offset) {
+        // So does one that would keep no segment on its disk, since only the store has its producers' state there.
+        if (RemoteTier.isOnlyRemote(log, offset)) {
+            return log.logStartOffset();
+        }
         boolean spoilt = (offset < log.activeSegment().baseOffset()
                         || (log.config().compact && offset < log.logEndOffset()))
                 && UndoneCommits.spoil(

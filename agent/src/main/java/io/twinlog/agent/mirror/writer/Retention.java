@@ -1,5 +1,7 @@
 package io.twinlog.agent.mirror.writer;
 
+import io.twinlog.agent.log.RemoteRetention;
+import io.twinlog.agent.log.RemoteTier;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import org.apache.kafka.common.record.internal.RecordBatch;
@@ -15,10 +17,28 @@ final class Retention {
 
     static long expiredBelow(UnifiedLog log) {
         try {
+            if (RemoteTier.hasRemoteHead(log)) {
+                return tiered(log);
+            }
             return log.config().delete ? Math.max(byTime(log), bySize(log)) : 0;
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    /** Without a read of the store it goes by whole segments. What is lost below a hole is excused too. */
+    private static long tiered(UnifiedLog log) throws IOException {
+        RemoteTier tier = RemoteTier.of(log);
+        if (!tier.isKnown()) {
+            return SourceLogs.SourceLog.UNKNOWN;
+        }
+        long whole = tier.wholeFrom();
+        if (!RemoteRetention.isLimited(log.config())) {
+            return whole;
+        }
+        RemoteRetention remote = RemoteRetention.of(log);
+        long local = Math.max(remote.expiredBelow(), Math.max(byTime(log), bySize(log)));
+        return Math.max(whole, remote.excusedBelow().orElse(local));
     }
 
     private static long byTime(UnifiedLog log) throws IOException {

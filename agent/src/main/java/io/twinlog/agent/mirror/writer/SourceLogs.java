@@ -9,6 +9,7 @@ import io.twinlog.agent.log.CleanerReach;
 import io.twinlog.agent.log.Leader;
 import io.twinlog.agent.log.LocalMarks;
 import io.twinlog.agent.log.Logs;
+import io.twinlog.agent.log.RemoteTier;
 import io.twinlog.agent.log.ShortShadows;
 import io.twinlog.core.Call;
 import io.twinlog.core.NoAnswer;
@@ -115,6 +116,9 @@ public final class SourceLogs {
             long expiredBelow,
             @Nullable Integer cutEpoch,
             DoubtedLogs.@Nullable Claim claim) {
+        /** For {@code expiredBelow}, while a tiered log's leader has yet to load its remote metadata. */
+        public static final long UNKNOWN = Long.MAX_VALUE;
+
         /** Whether it has lost records of an earlier generation that its cut had kept. */
         public boolean lacksItsCut() {
             return log.lineage().lacks(new Position(cut, cutEpoch == null ? -1 : cutEpoch));
@@ -273,13 +277,23 @@ public final class SourceLogs {
         List<@Nullable BatchId> batches = new ArrayList<>();
         for (Probe probe : call.probes()) {
             if (leader(probe.id(), probe.sourceEpoch())
-                    .filter(leader -> leader.shared(
-                            () -> true, () -> batches.add(BatchHeaders.idAt(leader.log(), probe.offset()))))
+                    .filter(leader -> identify(leader, probe.offset(), batches))
                     .isEmpty()) {
                 throw new NoAnswer("a leader on the writer has changed");
             }
         }
         return new Identified(batches);
+    }
+
+    /** Returns whether it still leads. A slow remote store must not keep the partition locked. */
+    private static boolean identify(Leader leader, long offset, List<@Nullable BatchId> batches) {
+        Runnable read = () -> batches.add(BatchHeaders.idAt(leader.log(), offset));
+        if (!RemoteTier.isTiered(leader.log())) {
+            return leader.shared(() -> true, read);
+        }
+        boolean led = leader.leads();
+        read.run();
+        return led && leader.leads();
     }
 
     private Optional<Leader> leader(PartitionId id, int leaderEpoch) {
