@@ -52,7 +52,7 @@ class LogSimulationTest {
             SimWeakening.DELETED_RECORDS_STAY_UNCOMPARED,
             4000796L);
 
-    private record Failure(long seed, String story) {}
+    record Failure(long seed, String story) {}
 
     @Test
     void everyPromiseHolds() throws Exception {
@@ -265,7 +265,7 @@ class LogSimulationTest {
     }
 
     /** Ends at the first failure. One that is not expected is shrunk. */
-    private static List<Failure> search(SimWeakening weakening, long first, long seeds) throws Exception {
+    static List<Failure> search(SimWeakening weakening, long first, long seeds) throws Exception {
         AtomicLong next = new AtomicLong(first);
         Callable<Optional<Failure>> worker = () -> {
             try (LogSimulation simulation = new LogSimulation(weakening)) {

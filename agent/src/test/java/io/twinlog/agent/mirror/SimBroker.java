@@ -28,6 +28,7 @@ import io.twinlog.agent.mirror.writer.LostTails;
 import io.twinlog.agent.receipts.ReceiptHooks;
 import io.twinlog.agent.receipts.ReceiptKeeper;
 import io.twinlog.agent.records.ProducerNotes;
+import io.twinlog.agent.tiered.TierHooks;
 import io.twinlog.client.Endpoint;
 import io.twinlog.core.Call;
 import io.twinlog.core.Futures;
@@ -36,7 +37,6 @@ import io.twinlog.core.Refusal;
 import io.twinlog.core.call.Done;
 import io.twinlog.core.call.Loop;
 import io.twinlog.core.link.Link;
-import io.twinlog.core.link.Mark;
 import io.twinlog.core.receipts.Receipt;
 import io.twinlog.core.report.Event;
 import io.twinlog.core.report.Suffix;
@@ -65,6 +65,8 @@ final class SimBroker {
             Private.get(Private.field(LocalMarks.class, "MARKS"), LocalMarks.class, Map.class);
 
     private static final Field WATERMARKS = Private.field(ReceiptHooks.class, "watermarks");
+
+    private static final Field TIERS = Private.field(TierHooks.class, "tiers");
     private static final Field RUNNING = Private.field(Broker.class, "running");
 
     final int id;
@@ -136,6 +138,8 @@ final class SimBroker {
         Private.run(() -> {
             WATERMARKS.set(null, broker == null ? null : broker.watermarks);
             RUNNING.set(null, broker == null ? null : broker.broker);
+            boolean tiers = broker != null && broker.mirror != null && broker.cluster.world.tiered;
+            TIERS.set(null, tiers ? broker.mirror.tiers : null);
             return null;
         });
         SimEdges.running = broker;
@@ -157,6 +161,13 @@ final class SimBroker {
             watermarks = cluster.world.synchronous ? boundWatermarks() : null;
             TestBroker.apply(broker, image);
             mirror.start();
+            kafka.remote.start(cluster.store);
+            if (cluster.world.tiered) {
+                chores.add(() -> {
+                    kafka.remote.loaded = true;
+                    kafka.remote.runTasks();
+                });
+            }
             partition = kafka.open(cluster.world.topic);
             up = true;
         });
@@ -213,11 +224,11 @@ final class SimBroker {
         broker.provide(LostTails.class, new LostTails(broker));
         broker.provide(Leases.class, SimKafka.proxy(Leases.class, (method, all) -> cluster.holdsLease));
         broker.provide(Coverage.class, SimKafka.proxy(Coverage.class, (method, arguments) -> switch (method) {
-            case "keepBelow" -> ((UnifiedLog) arguments[1]).logEndOffset();
+            case "keepBelow" -> cluster.world.tiers.keepBelow(cluster, (UnifiedLog) arguments[1]);
             case "keepsAll" -> false;
             case "marked" -> cluster.world.point.mark(cluster);
             case "hasJoined" -> cluster.world.point.mark(cluster) != null;
-            case "mark" -> Mark.START;
+            case "mark" -> cluster.world.tiers.mark(cluster);
             default -> true;
         }));
         broker.provide(ProducerNotes.class, TestBroker.blank(ProducerNotes.class));
@@ -283,6 +294,7 @@ final class SimBroker {
                     fetcher = state.hasLeader() ? new SimFetcher(this, cluster.leader(), state.leaderEpoch) : null;
                 }
             }
+            kafka.remote.become(state.leader == id);
             mirror.afterMetadata(previous, broker.view(), delta);
             TestBroker.set(broker, "applied", broker.view());
         });

@@ -37,6 +37,8 @@ public final class SimDisk {
     /** Each folder's entries by name, with null for a folder. */
     private static final Map<String, TreeMap<String, SimFile>> FOLDERS = new HashMap<>(Map.of("/", new TreeMap<>()));
 
+    static boolean nearlyFull;
+
     private SimDisk() {}
 
     /** Stands in for a {@code RandomAccessFile}. */
@@ -127,6 +129,14 @@ public final class SimDisk {
 
     public static long lastModified(File name) {
         return isFile(name) ? find(name).modifiedMillis : 0;
+    }
+
+    public static long getUsableSpace(File name) {
+        return nearlyFull ? 1 : 100;
+    }
+
+    public static long getTotalSpace(File name) {
+        return 100;
     }
 
     public static String getCanonicalPath(File name) {
@@ -261,6 +271,10 @@ public final class SimDisk {
         file.resize(0);
         file.write(0, ByteBuffer.wrap(bytes));
         return name;
+    }
+
+    public static long copy(InputStream from, Path to, CopyOption... options) throws IOException {
+        return size(write(to, from.readAllBytes()));
     }
 
     public static Path writeString(Path name, CharSequence text, OpenOption... options) throws IOException {

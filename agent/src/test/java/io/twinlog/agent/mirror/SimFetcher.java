@@ -3,6 +3,8 @@ package io.twinlog.agent.mirror;
 import static io.twinlog.agent.broker.TestBroker.PARTITION;
 import static io.twinlog.agent.broker.TestBroker.TOPIC_ID;
 
+import io.twinlog.agent.log.RemoteTier;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.Optional;
@@ -12,6 +14,7 @@ import kafka.server.InitialFetchState;
 import kafka.server.ReplicaFetcherThread;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.ApiException;
+import org.apache.kafka.common.errors.OffsetOutOfRangeException;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderPartition;
 import org.apache.kafka.common.protocol.Errors;
@@ -23,6 +26,7 @@ import org.apache.kafka.server.PartitionFetchState;
 import org.apache.kafka.server.ReplicaFetch;
 import org.apache.kafka.server.ResultWithPartitions;
 import org.apache.kafka.server.common.OffsetAndEpoch;
+import org.apache.kafka.server.log.remote.storage.RemoteStorageException;
 import org.apache.kafka.server.network.BrokerEndPoint;
 import org.apache.kafka.server.storage.log.FetchIsolation;
 import org.apache.kafka.server.storage.log.FetchParams;
@@ -101,6 +105,12 @@ final class SimFetcher {
                         ? follower.pushFrom(leader).exchange(wanted)
                         : Map.of(PARTITION, read(leader, follower.id, FetchIsolation.LOG_END, wanted));
             case "fetchEarliestOffset" -> new OffsetAndEpoch(leader.log().logStartOffset(), leaderEpoch);
+            case "fetchEarliestLocalOffset" -> {
+                long start = leader.log().localLogStartOffset();
+                yield new OffsetAndEpoch(
+                        start,
+                        leader.log().leaderEpochCache().epochForOffset(start).orElse(-1));
+            }
             case "fetchLatestOffset" -> new OffsetAndEpoch(leader.log().logEndOffset(), leaderEpoch);
             case "fetchEpochEndOffsets" -> {
                 int last = ((Map<TopicPartition, OffsetForLeaderPartition>) arguments[0])
@@ -165,7 +175,30 @@ final class SimFetcher {
                 return answer.setHighWatermark(read.highWatermark()).setLogStartOffset(read.logStartOffset());
             });
         } catch (ApiException e) {
+            UnifiedLog log = leader.log();
+            if (e instanceof OffsetOutOfRangeException
+                    && wanted.fetchOffset >= log.logStartOffset()
+                    && wanted.fetchOffset < log.localLogStartOffset()) {
+                answer.setHighWatermark(log.highWatermark()).setLogStartOffset(log.logStartOffset());
+                return replica >= 0
+                        ? answer.setErrorCode(Errors.OFFSET_MOVED_TO_TIERED_STORAGE.code())
+                        : answer.setRecords(
+                                leader.call(() -> readRemote(leader, wanted.fetchOffset, Math.min(bytes, 4096))));
+            }
             return answer.setErrorCode(Errors.forException(e).code());
+        }
+    }
+
+    /** As the writer's stream does, it sends nothing while the store fails. */
+    static MemoryRecords readRemote(SimBroker broker, long offset, int bytes) throws IOException {
+        try {
+            return broker.kafka.remote.loaded
+                    ? (MemoryRecords)
+                            broker.kafka.remote.manager.read(RemoteTier.fetch(SimRemoteLogs.NAME, offset, bytes))
+                                    .records
+                    : MemoryRecords.EMPTY;
+        } catch (RemoteStorageException | OffsetOutOfRangeException e) {
+            return MemoryRecords.EMPTY;
         }
     }
 }

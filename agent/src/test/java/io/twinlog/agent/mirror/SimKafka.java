@@ -58,6 +58,7 @@ final class SimKafka {
     final KafkaConfig config;
     final ReplicaManager replicas;
     final LogManager logs;
+    final SimRemoteLogs remote = new SimRemoteLogs(this::log);
     final QuotaFactory.QuotaManagers quotas;
 
     private final Path folder;
@@ -85,6 +86,7 @@ final class SimKafka {
                 .setInitialDefaultConfig(new LogConfig(Map.of()))
                 .setCleanerConfig(new CleanerConfig(false))
                 .setScheduler(scheduler)
+                .setRemoteStorageSystemEnable(true)
                 .setTime(SimEdges.TIME)
                 .setBrokerTopicStats(new BrokerTopicStats())
                 .setLogDirFailureChannel(failures)
@@ -97,6 +99,7 @@ final class SimKafka {
         replicas = new ReplicaManagerBuilder()
                 .setConfig(config)
                 .setMetrics(metrics)
+                .setBrokerTopicStats(new BrokerTopicStats(true))
                 .setTime(SimEdges.TIME)
                 .setScheduler(scheduler)
                 .setLogManager(logs)
@@ -105,6 +108,7 @@ final class SimKafka {
                 .setLogDirFailureChannel(failures)
                 .setAlterPartitionManager(proxy(AlterPartitionManager.class, (name, all) -> new CompletableFuture<>()))
                 .build();
+        TestBroker.set(replicas, "remoteLogManager", scala.Option.apply(remote.manager));
     }
 
     interface Answers {
@@ -153,6 +157,7 @@ final class SimKafka {
                 new ConcurrentHashMap<>(),
                 any -> false);
         log.assignTopicId(TestBroker.TOPIC_ID);
+        SimLedger.STORES.put(log.parentDir(), remote.store);
         // What recovery leaves to the background is done long before a broker serves.
         flush();
         return replicas.createPartition(PARTITION);

@@ -26,6 +26,9 @@ import org.apache.kafka.storage.internals.log.UnifiedLog;
  * replica must hold, whatever has been compacted or truncated. It uses none of mirroring's code.
  */
 final class SimLedger {
+    /** By each broker's folder. */
+    static final Map<String, SimStore> STORES = new HashMap<>();
+
     private final Map<Key, Entry> entries = new LinkedHashMap<>();
 
     /** A retry has its first copy's timestamp. */
@@ -73,6 +76,10 @@ final class SimLedger {
     /** The batches from the log's start on. */
     static List<RecordBatch> batches(UnifiedLog log) {
         List<RecordBatch> batches = new ArrayList<>();
+        if (log.remoteLogEnabled()) {
+            batches.addAll(STORES.get(log.parentDir())
+                    .below(log, log.logSegments().get(0).baseOffset()));
+        }
         for (LogSegment segment : log.logSegments()) {
             ByteBuffer bytes = ByteBuffer.allocate(segment.size());
             try {
@@ -140,6 +147,13 @@ final class SimLedger {
                 .orElse(lastHeld);
     }
 
+    List<Entry> known(List<RecordBatch> batches) {
+        return batches.stream()
+                .map(batch ->
+                        entries.get(new Key(batch.maxTimestamp(), batch.baseOffset(), batch.partitionLeaderEpoch())))
+                .toList();
+    }
+
     List<Entry> all() {
         return List.copyOf(entries.values());
     }
@@ -179,12 +193,20 @@ final class SimLedger {
         for (RecordBatch batch : batches(log)) {
             Set<Long> aborted = new TreeSet<>();
             if (batch.isTransactional()) {
-                log.collectAbortedTransactions(batch.baseOffset(), batch.nextOffset()).stream()
+                log
+                        .collectAbortedTransactions(
+                                Math.max(
+                                        batch.baseOffset(),
+                                        log.logSegments().get(0).baseOffset()),
+                                batch.nextOffset())
+                        .stream()
                         .filter(abort ->
                                 abort.firstOffset() <= batch.baseOffset() && batch.baseOffset() <= abort.lastOffset())
                         .forEach(abort -> aborted.add(abort.producerId()));
             }
-            if (!aborted.contains(batch.producerId())) {
+            boolean remote = batch.baseOffset() < log.logSegments().get(0).baseOffset();
+            if (!aborted.contains(batch.producerId())
+                    && !(remote && STORES.get(log.parentDir()).showsAborted(log, batch))) {
                 consumed.putAll(records(batch));
             }
         }

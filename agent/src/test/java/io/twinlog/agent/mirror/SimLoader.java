@@ -45,6 +45,11 @@ final class SimLoader extends ClassLoader {
             "Homecoming.claim",
             "ProducerNotes.testify",
             "SentPages.detach",
+            "Utils.sleep",
+            "RLMQuotaManager.getThrottleTimeMs",
+            "RLMQuotaManager.record",
+            "RemoteLogManager.lookupPositionForOffset",
+            "RemoteLogManager$RLMExpirationTask.registerMetrics",
             // The simulation decides what a loss of power takes.
             "Utils.flushDir",
             "Utils.flushDirIfExists",

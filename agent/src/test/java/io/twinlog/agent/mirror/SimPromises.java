@@ -340,6 +340,7 @@ final class SimPromises {
         List<Entry> lacking = ledger.read(writer.log()).stream()
                 .filter(entry -> Math.max(entry.base, writer.log().logStartOffset())
                         < replica.log().logStartOffset())
+                .filter(entry -> entry.base >= writer.cluster.world.tiers.excusedBelow(writer))
                 .filter(entry ->
                         writer.log().config().compact || SimEdges.wallMillis - entry.timestamp <= SimWorld.HOUR_MILLIS)
                 .toList();

@@ -22,7 +22,6 @@ import java.util.SplittableRandom;
 import java.util.function.BiFunction;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
-import org.apache.kafka.storage.internals.log.LogStartOffsetIncrementReason;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
 
 /**
@@ -37,6 +36,9 @@ public final class SimSchedule implements BiFunction<Long, BitSet, List<String>>
     static final long SYNCHRONOUS = 2_000_000_000;
     /** Added to any of those, leaders push to their followers. */
     static final long PUSHED = 10_000_000_000L;
+
+    /** Added to any of the first three, the topic is tiered. */
+    static final long TIERED = 20_000_000_000L;
 
     private final List<SimKafka> kafkas = new ArrayList<>();
     /** Brokers that only {@link SimStep#RETURN} starts. */
@@ -80,6 +82,11 @@ public final class SimSchedule implements BiFunction<Long, BitSet, List<String>>
             bag.replaceAll(step -> step == SimStep.BACK_UP || step == SimStep.RESTORE ? SimStep.FAIL_OVER : step);
             bag.addAll(Collections.nCopies(6, SimStep.RECEIPT));
             bag.addAll(Collections.nCopies(4, SimStep.TURN_ROUND));
+        }
+        if (world.tiered) {
+            bag.replaceAll(step -> step == SimStep.SETTLE_AND_COMPACT ? SimStep.SETTLE_AND_TIER : step);
+            bag.addAll(SimTiers.STEPS);
+            SimTiers.FAULTS.forEach(fault -> bag.addAll(Collections.nCopies(random.nextInt(3), fault)));
         }
         List<String> story = new ArrayList<>();
         try {
@@ -186,6 +193,18 @@ public final class SimSchedule implements BiFunction<Long, BitSet, List<String>>
             case LONG_OUTAGE -> longOutage(random);
             case CRASH_ALL -> broker.cluster.live().forEach(each -> each.cluster.crash(each, powerLoss(random)));
             case START, WIPE -> start(broker.cluster, step == SimStep.WIPE, random);
+            case TIER,
+                    UPLOAD,
+                    SETTLE_AND_TIER,
+                    STORE_FAILS,
+                    FILL_DISKS,
+                    LOSE_A_SEGMENT,
+                    FAIL_OVER_AFTER_UPLOADS,
+                    FAIL_OVER_WITH_FULL_DISKS,
+                    UPLOAD_BEYOND_THE_POINT,
+                    BRING_AN_UPLOAD_BACK,
+                    UNDO_A_REMOTE_DELETION,
+                    NO_TRANSACTIONS -> world.tiers.take(step, broker, random);
             default -> {
                 if (broker.up) {
                     take(step, broker, random);
@@ -209,7 +228,7 @@ public final class SimSchedule implements BiFunction<Long, BitSet, List<String>>
                     broker.kafka.flush();
                     broker.kafka.checkpoint();
                 });
-            case DELETE -> deleteRecords(random.nextInt(6));
+            case DELETE -> world.deleteRecords(random.nextInt(6));
             case CRASH ->
                 cluster.crash(
                         random.nextBoolean() || cluster.leader() == null ? broker : cluster.leader(),
@@ -279,7 +298,7 @@ public final class SimSchedule implements BiFunction<Long, BitSet, List<String>>
         SimEdges.lineIsCut = true;
         burst(random);
         rounds(3);
-        deleteRecords(random.nextInt(3) * 8);
+        world.deleteRecords(random.nextInt(3) * 8);
         rounds(1);
         world.beginFailover();
         world.drive();
@@ -298,7 +317,7 @@ public final class SimSchedule implements BiFunction<Long, BitSet, List<String>>
         switchOver();
         burst(random);
         rounds(3);
-        deleteRecords(0);
+        world.deleteRecords(0);
         cluster.start(absent);
         rounds(4);
         if (cluster.isInSync(absent)) {
@@ -314,7 +333,7 @@ public final class SimSchedule implements BiFunction<Long, BitSet, List<String>>
         burst(random);
         rounds(5);
         loseForLong(absent);
-        deleteRecords(0);
+        world.deleteRecords(0);
         rounds(3);
         if (away.remove(behind) && !behind.up) {
             behind.cluster.start(behind);
@@ -346,7 +365,7 @@ public final class SimSchedule implements BiFunction<Long, BitSet, List<String>>
         for (int i = 0; i < 3; i++) {
             world.writer.brokers.forEach(SimBroker::follow);
         }
-        deleteRecords((int) (world.writer.leader().log().logEndOffset()
+        world.deleteRecords((int) (world.writer.leader().log().logEndOffset()
                 - world.standby.leader().log().logEndOffset()));
         world.answerBytes = 1;
         world.mirror();
@@ -452,6 +471,8 @@ public final class SimSchedule implements BiFunction<Long, BitSet, List<String>>
                 Set<Long> expired = SimLedger.expired(broker.log());
                 broker.kafka.compact(random.nextInt(3) == 0 ? 3 + random.nextInt(3) : 64, random.nextInt(4) > 0);
                 world.promises.compacted(broker, records, expired);
+            } else if (world.tiered) {
+                world.tiers.free(broker);
             } else if (!broker.cluster.holdsLease
                     || broker.cluster.live().stream().noneMatch(SimSchedule::hasOpenTransaction)) {
                 broker.log().deleteOldSegments();
@@ -465,15 +486,6 @@ public final class SimSchedule implements BiFunction<Long, BitSet, List<String>>
     /** A transaction's timeout is far shorter than any retention. */
     private static boolean hasOpenTransaction(SimBroker broker) {
         return broker.log().firstUnstableOffset().isPresent();
-    }
-
-    private void deleteRecords(int left) {
-        SimBroker leader = world.writer.leader();
-        if (leader != null && !world.topic.compact && leader.takesWrites(world.writer.link())) {
-            long offset = Math.max(0, leader.log().lastStableOffset() - left);
-            leader.run(() -> leader.log()
-                    .maybeIncrementLogStartOffset(offset, LogStartOffsetIncrementReason.ClientRecordDeletion));
-        }
     }
 
     /** Never the last replica of the ISR, whose empty disk Kafka would refuse to elect. */

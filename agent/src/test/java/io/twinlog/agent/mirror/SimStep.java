@@ -48,6 +48,20 @@ enum SimStep {
     LOSE_A_RECEIPTED_TAIL(0),
     HAND_A_DOUBT_ON(0),
     TURN_ROUND(0),
+    // Only for a tiered topic.
+    TIER(0),
+    UPLOAD(0),
+    SETTLE_AND_TIER(0),
+    STORE_FAILS(0),
+    FILL_DISKS(0),
+    LOSE_A_SEGMENT(0),
+    FAIL_OVER_AFTER_UPLOADS(0),
+    FAIL_OVER_WITH_FULL_DISKS(0),
+    UPLOAD_BEYOND_THE_POINT(0),
+    BRING_AN_UPLOAD_BACK(0),
+    UNDO_A_REMOTE_DELETION(0),
+    NO_TRANSACTIONS(0),
+
     // Only for scenes.
     WAKE_A_DEPOSED_LEADER(0),
     ANSWER_BEFORE_THE_RAISE(0),

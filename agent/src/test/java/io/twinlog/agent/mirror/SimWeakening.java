@@ -64,6 +64,20 @@ enum SimWeakening {
     OVERTAKEN_PUSH_IS_TAKEN("PushWindow.isOvertaken"),
     PUSH_IS_NOT_AWAITED("PushedLog.isUnderWay", "PushWindow.isOvertaken"),
     REST_OF_A_FULL_PUSH_IS_NOT_OWED("PushedLog.owe"),
+    // These show only on a tiered topic.
+    WRITER_UPLOADS_WHAT_THE_STANDBY_LACKS("!Allowances$Allowance.below"),
+    COPY_UPLOADS_BEYOND_THE_POINT("!Allowances.kept"),
+    UPLOADS_ARE_TRUNCATED_WITHOUT_A_RESET("Resets.dropsUploads"),
+    KAFKA_COUNTS_DELETED_SEGMENTS("UPLOAD_PASS", "!Tiers.freeBelow"),
+    SEGMENT_IS_FREED_DURING_ITS_UPLOAD("Resets.dropsUploads", "!Uploads.endOfGap", "!TierHooks.lastUploaded"),
+    UNDONE_DELETION_LEAVES_A_HOLE("!Expiry.standbysStart", "EpochCheckpoints.recoverStart", "Holes.look"),
+    CRASH_TURNS_A_DELETION_INTO_A_HOLE("Tiers.keepStart"),
+    HOLE_IS_NOT_MENDED("Holes.look"),
+    SEGMENTS_OUTLIVE_A_RESET("Resets.isUnderWay"),
+    SHORTER_SEGMENT_HIDES_A_LONGER("RemoteCover.misleads"),
+    NEW_FOLLOWER_FORGETS_ITS_PRODUCERS("REMOTE_JOIN"),
+    REMOTE_READ_GIVES_ANOTHER_HISTORY("REMOTE_READ"),
+
     // These take out no fix, but the waiver for one of Kafka's own faults.
     KEPT_TAIL_COUNTS("SimPromises.noteReturn"),
     KEPT_TAIL_COUNTS_WITHOUT_HOOKS("SimPromises.noteReturn", MirroringHooks.ALL),
