@@ -3,6 +3,7 @@ package io.twinlog.cli;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.twinlog.core.Refusal;
 import io.twinlog.lab.sandbox.Node;
+import io.twinlog.lab.sandbox.RemoteStore;
 import io.twinlog.lab.sandbox.Sandbox;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -127,6 +128,17 @@ final class SandboxCommands {
             @Option(names = "--to", required = true, paramLabel = "SITE") String to,
             @Option(names = "--rate", required = true, paramLabel = "BYTES", converter = Units.Bytes.class) long rate) {
         target.apply((sandbox, site) -> sandbox.slow(site, to, rate), "line to " + to + " slowed");
+    }
+
+    @Command(description = "Make the target cluster's remote store slow or failing. Without options it is well again.")
+    void store(
+            @Mixin Target target,
+            @Option(names = "--delay-ms", paramLabel = "MS", description = "Added to each call.") int delayMs,
+            @Option(names = "--fail-percent", paramLabel = "N", description = "Of the calls.") int failPercent) {
+        var condition = new RemoteStore.Condition(delayMs, failPercent);
+        target.apply(
+                (sandbox, cluster) -> RemoteStore.of(sandbox.cluster(cluster)).set(condition),
+                "its store takes %d ms, and fails %d%% of calls".formatted(delayMs, failPercent));
     }
 
     @Command(description = "End the target's isolation, cuts and limits.")

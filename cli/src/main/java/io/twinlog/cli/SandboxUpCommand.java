@@ -3,7 +3,9 @@ package io.twinlog.cli;
 import io.twinlog.core.link.LinkMode;
 import io.twinlog.lab.sandbox.Sandbox;
 import io.twinlog.lab.sandbox.SandboxOptions;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -80,6 +82,15 @@ final class SandboxUpCommand extends BaseCommand {
     boolean secured;
 
     @Option(
+            names = "--tiered",
+            arity = "0..1",
+            split = ",",
+            fallbackValue = "east,west",
+            paramLabel = "CLUSTER",
+            description = "Give both clusters, or one, tiered storage in DIR/CLUSTER/store.")
+    List<String> tiered = new ArrayList<>();
+
+    @Option(
             names = "--light",
             negatable = true,
             defaultValue = "true",
@@ -90,6 +101,7 @@ final class SandboxUpCommand extends BaseCommand {
     @Override
     protected void run() {
         settings.forEach(options::setting);
+        tiered.forEach(options::tiered);
         options.fullSpeed(!light).mode(mode);
         when(noLink, SandboxOptions::withoutLink);
         when(noAgent, SandboxOptions::withoutAgent);

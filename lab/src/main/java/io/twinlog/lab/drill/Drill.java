@@ -122,13 +122,17 @@ public record Drill(Profile profile, long seed, Path dir, int basePort, boolean 
             TimeUnit.SECONDS.sleep(profile.warmupS());
             long startUs = Clock.nowUs();
             TimeUnit.SECONDS.sleep(profile.steadyS());
-            play(strands, sandbox);
+            try (StoreFaults unused = new StoreFaults(profile, sandbox, seed)) {
+                play(strands, sandbox);
+            }
             long endUs = Clock.nowUs();
             strands.forEach(
                     strand -> strand.shards().forEach(shard -> strand.workspace.saveSpan(shard, startUs, endUs)));
             narrator.accept("Stopping the load and reading both clusters to the end.");
             try {
-                strands.parallelStream().forEach(strand -> strand.load().finish());
+                strands.parallelStream()
+                        .forEach(strand ->
+                                strand.load().finish(() -> StoreFaults.awaitOnlyRemote(strand.layout, sandbox)));
                 if (strands.stream()
                         .allMatch(strand -> strand.workspace.operations().bothRunning())) {
                     if (profile.neighbours()) {
@@ -260,6 +264,9 @@ public record Drill(Profile profile, long seed, Path dir, int basePort, boolean 
         if (!profile.kafkaLibs().isEmpty()) {
             Path libs = Path.of(profile.kafkaLibs());
             options.kafkaLibs(Sandbox.EAST, libs).kafkaLibs(Sandbox.WEST, libs);
+        }
+        if (profile.tiered()) {
+            options.tiered(Sandbox.EAST).tiered(Sandbox.WEST);
         }
         if (profile.compacted()) {
             options.setting("log.cleaner.backoff.ms", "3000");

@@ -49,6 +49,9 @@ final class KafkaSettings {
             // The interval is also a heartbeat's timeout, and after a missed one a TLS handshake must fit into it.
             settings.remove(HEARTBEAT);
         }
+        if (options.tiered.contains(cluster.name())) {
+            settings.putAll(RemoteStore.of(node).kafkaSettings(settings));
+        }
         settings.putAll(options.settings);
         settings.putAll(options.clusterSettings.getOrDefault(cluster.name(), Map.of()));
         return settings;

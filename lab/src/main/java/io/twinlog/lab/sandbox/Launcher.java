@@ -149,11 +149,12 @@ final class Launcher {
         return node.process().launch(arguments, environment(node));
     }
 
-    /** An added option may be another agent, or one that a prepared archive does not fit. */
+    /** An added option may be another agent, or one that a prepared archive does not fit. Tiered topics need more hooks. */
     private Optional<List<String>> woven(Node node) {
         return Preparation.of(release)
                 .filter(unused -> Files.exists(agentSettings(node))
                         && hasOurKafka(node)
+                        && options.tiered.isEmpty()
                         && addedOptions().isEmpty())
                 .flatMap(prepared -> prepared.node(release, agentSettings(node)));
     }

@@ -42,6 +42,7 @@ public final class SandboxOptions {
     final Map<String, String> witnessSettings = new TreeMap<>();
     final Map<String, String> kafkaLibs = new TreeMap<>();
     final List<String> jvmOptions = new ArrayList<>();
+    final List<String> tiered = new ArrayList<>();
 
     /** For a sandbox whose links do not wait for the standby. */
     public static SandboxOptions asynchronous() {
@@ -137,6 +138,16 @@ public final class SandboxOptions {
     /** TLS, logins and ACLs everywhere; see {@link Security}. */
     public SandboxOptions secured() {
         secured = true;
+        return this;
+    }
+
+    /** Gives a cluster tiered storage, in a {@link RemoteStore} of its own, and lets links cover tiered topics. */
+    public SandboxOptions tiered(String cluster) {
+        if (!List.of(Sandbox.EAST, Sandbox.WEST).contains(cluster)) {
+            throw new Refusal("A sandbox has no cluster '" + cluster + "' to tier; choose east or west.");
+        }
+        tiered.add(cluster);
+        agentSettings.putIfAbsent("internal.tiered.topics", "true");
         return this;
     }
 

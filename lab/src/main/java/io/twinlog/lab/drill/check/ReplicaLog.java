@@ -27,10 +27,12 @@ import org.apache.kafka.common.record.internal.FileRecords;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.utils.Utils;
 
-/** One replica's batches, from the segment files of a broker that is not running. */
+/** One replica's batches, from the segment files of a broker that is not running, and from its remote store. */
 public final class ReplicaLog implements AutoCloseable {
     final Path folder;
     final List<RecordBatch> batches = new ArrayList<>();
+
+    final List<Path> abortIndexes = new ArrayList<>();
 
     /** The broker was killed while its cleaner replaced segments, so some are missing until it starts again. */
     final boolean midSwap;
@@ -42,8 +44,18 @@ public final class ReplicaLog implements AutoCloseable {
         try (Stream<Path> listing = Files.list(folder)) {
             List<Path> files = listing.sorted().toList();
             midSwap = files.stream().anyMatch(f -> f.toString().endsWith(".swap"));
-            for (Path file :
-                    files.stream().filter(f -> f.toString().endsWith(".log")).toList()) {
+            List<Path> logs =
+                    files.stream().filter(f -> f.toString().endsWith(".log")).toList();
+            RemotePart remote = new RemotePart(
+                    folder,
+                    epochs(),
+                    logs.isEmpty()
+                            ? 0
+                            : Long.parseLong(logs.get(0).toFile().getName().replace(".log", "")));
+            batches.addAll(remote.batches.values());
+            abortIndexes.addAll(remote.abortIndexes);
+            files.stream().filter(f -> f.toString().endsWith(".txnindex")).forEach(abortIndexes::add);
+            for (Path file : logs) {
                 FileRecords segment = FileRecords.open(file.toFile(), false);
                 segments.add(segment);
                 segment.batches().forEach(batches::add);

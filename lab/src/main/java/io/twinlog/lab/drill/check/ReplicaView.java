@@ -55,13 +55,13 @@ final class ReplicaView {
         }
     }
 
-    private final Path folder;
+    private final List<Path> abortIndexes;
 
     /** The latest first. */
     private final List<Data> data = new ArrayList<>();
 
     ReplicaView(ReplicaLog log) {
-        folder = log.folder;
+        abortIndexes = log.abortIndexes;
         Map<Long, Fate> nextMarker = new HashMap<>();
         for (int i = log.batches.size() - 1; i >= 0; i--) {
             RecordBatch batch = log.batches.get(i);
@@ -129,9 +129,8 @@ final class ReplicaView {
     /** By producer and by the marker's offset, where each aborted transaction began. */
     private Map<Long, TreeMap<Long, Long>> aborts() {
         Map<Long, TreeMap<Long, Long>> aborts = new HashMap<>();
-        try (Stream<Path> files = Files.list(folder)) {
-            for (Path file :
-                    files.filter(f -> f.toString().endsWith(".txnindex")).toList()) {
+        try {
+            for (Path file : abortIndexes) {
                 ByteBuffer index = ByteBuffer.wrap(Files.readAllBytes(file));
                 for (int at = 0; at + ABORT_ENTRY_BYTES <= index.limit(); at += ABORT_ENTRY_BYTES) {
                     index.position(at + Short.BYTES);

@@ -72,10 +72,15 @@ public final class Load implements Closeable {
 
     /** Stops the writers, lets every reader reach the end, and then reads both clusters afresh. */
     public void finish() {
+        finish(() -> {});
+    }
+
+    public void finish(Runnable beforeReading) {
         for (Order stop : List.of(Order.STOP_SOURCES, Order.STOP_PIPELINE)) {
             order(stop);
             meeting.after(stop, addresses);
         }
+        beforeReading.run();
         order(Order.READ_TO_END);
     }
 

@@ -7,6 +7,7 @@ import io.twinlog.lab.drill.record.Event.Made;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -36,10 +37,10 @@ final class Pipeline extends TransactionalWorker {
                         "read_committed",
                         "max.poll.records",
                         5_000))) {
-            consumer.subscribe(List.of(layout.topicName(Layout.INPUT_TOPIC)));
             Drain drain = new Drain(layout, consumer, stage.inputEnds);
+            Supplier<ConsumerRecords<byte[], byte[]>> poll = subscribe(consumer, drain);
             while (!drain.over()) {
-                var inputs = drain.poll();
+                var inputs = poll.get();
                 ready |= !consumer.assignment().isEmpty();
                 if (!inputs.isEmpty()
                         && !transact(producer, true, transaction -> process(producer, consumer, inputs, transaction))) {
@@ -50,6 +51,17 @@ final class Pipeline extends TransactionalWorker {
         } finally {
             producer.close(CLOSE_LIMIT);
         }
+    }
+
+    private Supplier<ConsumerRecords<byte[], byte[]>> subscribe(KafkaConsumer<byte[], byte[]> consumer, Drain drain) {
+        List<String> topics = List.of(stage.layout.topicName(Layout.INPUT_TOPIC));
+        if (!stage.layout.profile().tiered()) {
+            consumer.subscribe(topics);
+            return drain::poll;
+        }
+        Gathering gathering = new Gathering(consumer, drain::poll, () -> retryTimeouts(() -> rewind(consumer)));
+        consumer.subscribe(topics, gathering);
+        return gathering::poll;
     }
 
     private void process(

@@ -79,6 +79,11 @@ public final class Topics {
                             "retention.ms",
                             String.valueOf(Layout.EXPIRING_MS))));
         }
+        if (layout.profile().tiered()) {
+            topics.stream()
+                    .filter(topic -> !topic.configs().equals(COMPACTED))
+                    .forEach(topic -> tier(topic, layout.profile().tieredSegmentMs()));
+        }
         create(addresses, Site.EAST, topics, Math.max(1, PARTITIONS_A_REQUEST / layout.width()));
         Arrays.stream(Site.values()).forEach(site -> awaitInSync(layout, addresses, site));
     }
@@ -97,6 +102,18 @@ public final class Topics {
             throw new Refusal("The drill's topics could not be created on " + site + " (" + e.getCause()
                     + "); check the address, or choose another prefix in the profile.");
         }
+    }
+
+    private static void tier(NewTopic topic, int segmentMs) {
+        Map<String, String> settings = new HashMap<>(topic.configs());
+        settings.putAll(Map.of(
+                "remote.storage.enable",
+                "true",
+                "segment.ms",
+                String.valueOf(segmentMs),
+                "local.retention.ms",
+                "1000"));
+        topic.configs(settings);
     }
 
     /** Waits until one more broker of this cluster can be lost. */

@@ -59,6 +59,8 @@ public record Profile(
         boolean deletions,
         boolean replay,
         boolean compacted,
+        boolean tiered,
+        int tieredSegmentMs,
         boolean watchGrowth,
         boolean shortTimeouts,
         boolean sync,
