@@ -19,11 +19,13 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiPredicate;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
+import org.jspecify.annotations.Nullable;
 
 /** What the standby keeps of each tiered partition whatever happens, and how the writer hears of it. */
 final class Allowances {
@@ -33,6 +35,8 @@ final class Allowances {
     private final Tiers.Copies copies;
     private final BiPredicate<Link, Leader> isRefilled;
     private final Map<PartitionId, Allowance> heard = new ConcurrentHashMap<>();
+
+    private volatile @Nullable Coverage coverage;
 
     /** To a broker of the writer, for the partitions that it leads. */
     record AllowUploads(List<Allowance> partitions) implements Call<Done> {}
@@ -47,6 +51,14 @@ final class Allowances {
         this.broker = broker;
         this.copies = copies;
         this.isRefilled = isRefilled;
+    }
+
+    void follow(Coverage point) {
+        coverage = point;
+    }
+
+    Coverage coverage() {
+        return Objects.requireNonNull(coverage);
     }
 
     void serve() {
@@ -87,7 +99,7 @@ final class Allowances {
      */
     long kept(Link link, Leader leader) {
         UnifiedLog log = leader.log();
-        Mark mark = broker.service(Coverage.class).mark(link, leader.id());
+        Mark mark = coverage().mark(link, leader.id());
         long covered = Math.min(mark.offset(), Logs.lineage(log).endOf(mark.leaderEpoch()));
         return Math.min(Math.min(covered, mark.stableOffset()), log.lastStableOffset());
     }
@@ -95,7 +107,7 @@ final class Allowances {
     /** Whether a copy catches up with no point, so that no failover counts on it yet. It may be larger than the disks. */
     boolean isFirstCopy(Link link, Copy copy) {
         boolean unpointed = !link.state().mayFailOver()
-                && !broker.service(Coverage.class).hasJoined(link, copy.leader.id())
+                && !coverage().hasJoined(link, copy.leader.id())
                 && (!link.state().hasRejoinOrder() || isRefilled.test(link, copy.leader));
         return copy.isBehind()
                 && (unpointed || link.spec().isJoining(copy.leader.name().topic()));

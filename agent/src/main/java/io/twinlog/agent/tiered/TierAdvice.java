@@ -86,8 +86,31 @@ final class TierAdvice {
 
     static final class Join {
         @Advice.OnMethodEnter
+        static long enter(@Advice.Argument(5) UnifiedLog log) throws IOException {
+            return TierHooks.beforeJoining(log);
+        }
+
+        @Advice.OnMethodExit(onThrowable = Throwable.class)
+        static void exit(
+                @Advice.Argument(5) UnifiedLog log,
+                @Advice.Enter long endBefore,
+                @Advice.Thrown @Nullable Throwable failure)
+                throws IOException {
+            TierHooks.afterJoining(log, endBefore, failure != null);
+        }
+    }
+
+    static final class Load {
+        @Advice.OnMethodExit
+        static void exit(@Advice.This UnifiedLog log) throws IOException {
+            TierHooks.loaded(log);
+        }
+    }
+
+    static final class Producers {
+        @Advice.OnMethodEnter
         static void enter(@Advice.Argument(0) UnifiedLog log) throws IOException {
-            TierHooks.beforeJoining(log);
+            TierHooks.beforeTakingProducers(log);
         }
     }
 }

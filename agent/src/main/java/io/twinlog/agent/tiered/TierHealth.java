@@ -24,12 +24,19 @@ final class TierHealth {
     private static final long LONG_WAIT_MS = 60_000;
 
     private final Tiers tiers;
+    private final Allowances allowances;
     private final Tiers.Copies copies;
     private final Holes holes;
     private final BiPredicate<Link, Leader> isRefilled;
 
-    TierHealth(Tiers tiers, Tiers.Copies copies, Holes holes, BiPredicate<Link, Leader> isRefilled) {
+    TierHealth(
+            Tiers tiers,
+            Allowances allowances,
+            Tiers.Copies copies,
+            Holes holes,
+            BiPredicate<Link, Leader> isRefilled) {
         this.tiers = tiers;
+        this.allowances = allowances;
         this.copies = copies;
         this.holes = holes;
         this.isRefilled = isRefilled;
@@ -146,7 +153,7 @@ final class TierHealth {
 
     private Optional<String> beyondThePoint(Link link, Leader leader) {
         UnifiedLog log = leader.log();
-        Coverage coverage = tiers.broker.service(Coverage.class);
+        Coverage coverage = allowances.coverage();
         return coverage.hasJoined(link, leader.id())
                         && tiers.uploads.lowestCut(log) > tiers.uploads.allowed(link, leader)
                 ? tiers.uploads.forbidCut(log, coverage.keepBelow(link, log)).map(reason -> ", since " + reason)

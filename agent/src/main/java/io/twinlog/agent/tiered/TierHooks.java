@@ -150,10 +150,30 @@ public final class TierHooks {
         return true;
     }
 
-    /** Kafka would delete the producer snapshot that a new follower fetches, with the empty one of the same name. */
-    public static void beforeJoining(UnifiedLog log) throws IOException {
+    /** Returns where the log ends, or -1 for one that is left to Kafka. */
+    public static long beforeJoining(UnifiedLog log) throws IOException {
+        if (!tends(log)) {
+            return -1;
+        }
+        Joins.begin(log);
+        return log.logEndOffset();
+    }
+
+    public static void loaded(UnifiedLog log) throws IOException {
         if (RemoteTier.isTiered(log)) {
-            log.producerStateManager().truncateFullyAndReloadSnapshots();
+            Joins.loaded(log);
+        }
+    }
+
+    public static void beforeTakingProducers(UnifiedLog log) throws IOException {
+        if (tends(log)) {
+            Joins.forgetEmptySnapshot(log);
+        }
+    }
+
+    public static void afterJoining(UnifiedLog log, long endBefore, boolean failed) throws IOException {
+        if (endBefore >= 0) {
+            Joins.end(log, failed && log.logEndOffset() != endBefore);
         }
     }
 }

@@ -1,18 +1,14 @@
 package io.twinlog.agent.tiered;
 
-import io.twinlog.agent.broker.Broker;
 import io.twinlog.agent.broker.Private;
 import io.twinlog.agent.log.Internals;
-import io.twinlog.agent.log.Logs;
 import io.twinlog.agent.log.RemoteTier;
 import java.lang.reflect.Field;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import kafka.cluster.Partition;
 import org.apache.kafka.storage.internals.log.EpochEntry;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
-import scala.jdk.javaapi.CollectionConverters;
 
 /** Keeps a tiered replica's two starts true. Kafka takes neither to go back, nor a truncation to pass the local one. */
 public final class TieredReplicas {
@@ -55,21 +51,5 @@ public final class TieredReplicas {
             UPLOADED.setLong(log, offset);
             return log;
         });
-    }
-
-    /**
-     * Empties a follower that may have been stopped as it took its epochs and producers from the store. It has no record of its
-     * own, and takes them again.
-     */
-    public static void rejoinIfBare(Broker broker, Partition partition) {
-        UnifiedLog log = partition.localLogOrException();
-        if (RemoteTier.hasRemoteHead(log) && log.size() == 0 && !Logs.mayBeElected(broker, log.topicPartition())) {
-            // Kafka stops the last epoch's fetcher only later.
-            broker.server()
-                    .replicaManager()
-                    .replicaFetcherManager()
-                    .removeFetcherForPartitions(CollectionConverters.asScala(Set.of(log.topicPartition())));
-            partition.truncateFullyAndStartAt(0, false, Optional.empty());
-        }
     }
 }

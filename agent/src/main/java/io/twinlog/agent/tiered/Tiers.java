@@ -2,6 +2,7 @@ package io.twinlog.agent.tiered;
 
 import io.twinlog.agent.Agent;
 import io.twinlog.agent.broker.Broker;
+import io.twinlog.agent.broker.Coverage;
 import io.twinlog.agent.broker.LinkView;
 import io.twinlog.agent.log.Internals;
 import io.twinlog.agent.log.Leader;
@@ -40,18 +41,29 @@ public final class Tiers {
     public interface Copies extends BiFunction<Link, PartitionId, Optional<Copy>> {}
 
     /**
+     * @param writes whether a leader holds its lease, and is cut and in no doubt
      * @param mayExpire whether a log follows its own retention now
      * @param isRefilled whether a log is being copied again
      */
-    public Tiers(Broker broker, Copies copies, Predicate<UnifiedLog> mayExpire, BiPredicate<Link, Leader> isRefilled) {
+    public Tiers(
+            Broker broker,
+            Copies copies,
+            BiPredicate<Link, Leader> writes,
+            Predicate<UnifiedLog> mayExpire,
+            BiPredicate<Link, Leader> isRefilled) {
         this.broker = broker;
         allowances = new Allowances(broker, copies, isRefilled);
-        uploads = new Uploads(broker, copies, allowances);
+        uploads = new Uploads(broker, copies, writes, allowances);
         Holes holes = new Holes(copies, allowances);
         resets = new Resets(broker, uploads, holes, store);
         expiry = new Expiry(uploads, allowances, resets, holes, store, mayExpire);
-        health = new TierHealth(this, copies, holes, isRefilled);
+        health = new TierHealth(this, allowances, copies, holes, isRefilled);
         broker.provide(Tiers.class, this);
+    }
+
+    /** Before the start. The recovery point is made after mirroring. */
+    public void follow(Coverage coverage) {
+        allowances.follow(coverage);
     }
 
     public void start() {

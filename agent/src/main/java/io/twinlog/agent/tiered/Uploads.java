@@ -2,15 +2,13 @@ package io.twinlog.agent.tiered;
 
 import io.twinlog.agent.Agent;
 import io.twinlog.agent.broker.Broker;
-import io.twinlog.agent.broker.History;
-import io.twinlog.agent.broker.Leases;
-import io.twinlog.agent.broker.Openings;
 import io.twinlog.agent.log.Leader;
+import io.twinlog.agent.log.Losses;
 import io.twinlog.agent.log.RemoteTier;
 import io.twinlog.agent.mirror.copy.Copy;
 import io.twinlog.core.link.Link;
 import io.twinlog.core.mirror.RemoteCover;
-import io.twinlog.core.report.Event;
+import io.twinlog.core.report.Suffix;
 import java.io.File;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +17,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiPredicate;
 import org.apache.kafka.storage.internals.log.LogSegment;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
 
@@ -28,6 +27,7 @@ public final class Uploads {
 
     private final Broker broker;
     private final Tiers.Copies copies;
+    private final BiPredicate<Link, Leader> writes;
     private final Allowances allowances;
 
     /** Kafka's passes that are under way. It may begin a new leader's before the last one's has ended. */
@@ -54,9 +54,10 @@ public final class Uploads {
         }
     }
 
-    Uploads(Broker broker, Tiers.Copies copies, Allowances allowances) {
+    Uploads(Broker broker, Tiers.Copies copies, BiPredicate<Link, Leader> writes, Allowances allowances) {
         this.broker = broker;
         this.copies = copies;
+        this.writes = writes;
         this.allowances = allowances;
     }
 
@@ -107,7 +108,7 @@ public final class Uploads {
             return new Pass(log, from, 0);
         }
         if (below > allowed) {
-            tellEarly(link, leader);
+            tellEarly(link, leader.range(Math.max(from, allowed), below));
         }
         return pass;
     }
@@ -142,9 +143,7 @@ public final class Uploads {
     /** A log that has yet to be cut or compared, or whose writer may be deposed, may be about to lose its end. */
     private boolean mayUpload(Link link, Leader leader) {
         if (link.phase().writerSide()) {
-            return link.state().inOffice()
-                    && broker.service(Leases.class).holds(link)
-                    && broker.service(Openings.class).isOpen(link, leader.partition());
+            return writes.test(link, leader);
         }
         return copies.apply(link, leader.id())
                 .filter(copy -> copy.leader.equals(leader) && copy.mayChange())
@@ -165,23 +164,14 @@ public final class Uploads {
                 .reduce(0, Math::max);
     }
 
-    private void tellEarly(Link link, Leader leader) {
+    /** One event an hour stands for all of this broker's. */
+    private void tellEarly(Link link, Suffix range) {
         long now = System.currentTimeMillis();
         if (now - toldMs.getOrDefault(link.spec().id(), 0L) < EVENT_EVERY_MS) {
             return;
         }
         toldMs.put(link.spec().id(), now);
-        String summary = "Broker %d has under %d%% of a disk left, and uploads %s, first of %s."
-                .formatted(
-                        broker.brokerId(),
-                        reservePercent,
-                        link.phase().writerSide()
-                                ? "records that the standby may lack"
-                                : "records beyond the recovery point",
-                        leader.name());
-        String id = "early-upload-" + broker.brokerId() + "-" + now;
-        broker.service(History.class)
-                .record(new Event(id, now, link.name(), link.generation(), "early-upload", summary, List.of(), null))
+        Losses.record(broker, link, Losses.Kind.EARLY_UPLOAD, List.of(range), List.of())
                 .exceptionally(lost -> {
                     toldMs.remove(link.spec().id());
                     return null;

@@ -158,6 +158,7 @@ final class SimBroker {
             provideTheRest();
             mirror = new Mirror(broker);
             broker.provide(Mirror.class, mirror);
+            mirror.tiers.follow(broker.service(Coverage.class));
             watermarks = cluster.world.synchronous ? boundWatermarks() : null;
             TestBroker.apply(broker, image);
             mirror.start();

@@ -75,7 +75,8 @@ enum SimWeakening {
     HOLE_IS_NOT_MENDED("Holes.look"),
     SEGMENTS_OUTLIVE_A_RESET("Resets.isUnderWay"),
     SHORTER_SEGMENT_HIDES_A_LONGER("RemoteCover.misleads"),
-    NEW_FOLLOWER_FORGETS_ITS_PRODUCERS("REMOTE_JOIN"),
+    NEW_FOLLOWER_FORGETS_ITS_PRODUCERS("REMOTE_PRODUCERS"),
+    HALF_JOINED_FOLLOWER_GOES_ON("REMOTE_JOIN"),
     REMOTE_READ_GIVES_ANOTHER_HISTORY("REMOTE_READ"),
 
     // These take out no fix, but the waiver for one of Kafka's own faults.

@@ -253,7 +253,7 @@ public final class Cleaning {
     }
 
     /** Without a lease it may have been deposed unawares, and then holds the only copy of its suffix. */
-    private boolean isSurelyWriter(Link link) {
+    public boolean isSurelyWriter(Link link) {
         return link.state().inOffice() && broker.service(Leases.class).holds(link);
     }
 
