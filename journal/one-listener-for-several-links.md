@@ -32,6 +32,14 @@ None of the rejected options was run, unless it says so.
 
 `cases/clients/one_listener_for_two_links.py` runs Java, Streams and librdkafka through a switchover of one link, a cut line, and a region's death with the writers apart. It has passed with one broker a side, and once with three.
 `cases/groups/lossy_failover_beside_a_shared_link.py` left a group at offset 200 with the cut at 100, when commits were judged only by the group's link.
+Before other links' groups were dismissed, it showed three more such commits, and two groups that skipped 100 and 300 of 300 records. The two cases took 194 and about 150 CPU seconds.
+
+**The drill,** `two-links`, gives each link the whole load and the whole check, on 2 x 3 brokers. Every other group is in the link that does not have its topics.
+
+| Run | Result |
+|---|---|
+| The profile, seed 1 | Every promise held through both switchovers, the loss of west under each link, and of east under both. **The replay failed:** its transactional ID belonged to the home link. It is now no link's |
+| Secured, with a lossy failover beside the other link | It hung at first, since the second link had `--principals ''` and so no grant reached its topics on the standby. With the default, every promise held |
 
 **Pauses.** `by-hand/flips_on_a_shared_listener.py`, on 2 x 3 brokers 60 ms apart, on a busy machine, one run. Each figure is the longest that any client of that kind stood still, in seconds.
 
@@ -45,11 +53,18 @@ None of the rejected options was run, unless it says so.
 | Both fail over from a dead east, with the lease | 4.1; 4.6 | |
 | `cards` fails over from a frozen east | Over 10 | 1.1, as its link degrades; 1.1; 1.3 |
 
-The other link's writes did not pause at a switchover, but **its transactions did, for up to 1.5 s more than usual.** That is not traced. The links share the coordinators' logs, which a promotion may load again.
+A second run went to its end, and lost, doubled and skipped nothing. It also deposed a live writer of one link: that link stood still for 4.9 s, and the other's writes for 0.1 s and its transactions for 0.4 s.
+After the failover from a frozen region, the last client took 114 s to go on. Nothing called them out of it yet.
 
-That run failed at its last step. After the failover from a frozen region every client went on but Streams, which stood still for the 120 s that it was given. Its restore consumer and its admin client were dialling the frozen brokers in turn, at a
-request timeout each. That looks like [the limit of a silent region](../docs/clients.md), but no control ran on a listener of one link. The script now waits for Streams only once the region has woken.
-It has not run to its end since, and **its steps that depose a live writer of one link have never run.** A second run, on a far busier machine, was stopped after three switchovers. There the other link's writes stood still for up to 0.7 s, and its transactions for 2.1 s against 1.0 s with no flip.
+**The other link's transactions** stood still for up to 1.5 s more than usual in the first run. In the second, four switchovers gave 0.7 to 1.0 s, against 0.8 to 1.4 s with no flip. In a drill at a load of about 100, the longest commit took 2.8 s against 0.6 s.
+The logs show one cause. Both links have one `__transaction_state`, whose leader epochs are the coordinator epochs in markers, and so must pass the other cluster's before a promotion.
+A switchover of the link with the highest generation raises them on the old writer, which still writes the other link. Kafka then drops the markers under way, loads every coordinator again, and restarts the followers' fetches.
+The loading took 14 to 68 ms, with nearly empty logs. The rest was not timed, and no run was on an idle machine. A switchover of the lower link loaded nothing there.
+
+| Cure, by reasoning | Why not |
+|---|---|
+| Raise them only at the next promotion | That moves the reload into the flipping link's pause, and the other link still feels it once for each round trip |
+| Give the loaded coordinator its new epoch, with no reload | Kafka compares that epoch in every pending append and marker, and drops those that differ. Only its reload sends them again |
 
 **By hand,** once: `link alter` gave an existing link the listener, and equal node IDs were refused. With the writers apart, librdkafka listed both links' groups, and its producers had 6 of 6 topics created. Of its 20 requests to create a topic, 8 ended in a transport error.
 
@@ -66,13 +81,13 @@ It has not run to its end since, and **its steps that depose a live writer of on
 
 ## Left, worst first
 
-1. [Groups of a neighbouring link](bugs/groups-of-a-neighbouring-link.md) after a lossy failover.
-2. The drill has no profile with two links, and `CoordinatorSimulationTest` no opposite writers. Not run: secured clusters, old clients, franz-go and Sarama, Connect, calling clients out of a silent region, the refusal of an automatic failover, a replaced region, and a pair of mixed releases.
-3. A clone for a rehearsal has one link's topics, so an application that uses two cannot be rehearsed.
+1. Nobody else has tried to break it. `CoordinatorSimulationTest` has no opposite writers. Not run: old clients, franz-go and Sarama, Connect, the refusal of an automatic failover, a replaced region, and a pair of mixed releases.
+2. A switchover can hold up the other link's transactions, as above. With many transactional IDs the reload is longer.
+3. A rehearsal's clone lacks the links that its cluster writes, so an application that uses both regions' links cannot be rehearsed whole.
 4. librdkafka's admin client does not repeat a request that reached the wrong cluster.
 5. A prefixed ACL and a user are changed at the home's writer, and cross only by a link whose `--principals` match and which that cluster writes.
 6. A refused write carries no hint of the other cluster's leader, and no request waits for an opening. So a link's own pause at a flip is longer than on a listener of its own, by the client's back-off.
-7. [The start of an unknown ID](bugs/start-of-an-unknown-id.md) could now go by `--transactional-ids` on direct listeners too, once that flag is no longer behind the setting.
+7. Two commands that give one listener to two new links at the same moment are not checked for equal node IDs.
 
 ## What `link split`, `move` and `merge` will need
 
@@ -81,6 +96,6 @@ It has not run to its end since, and **its steps that depose a live writer of on
 - **The listener needs nothing.** It routes by each image's `Followed` and `LinkView#linkOfTopic`. But `LocalLayouts` describes one link's topics, so for a moment after a move the other cluster's view of the new link lacks the topic, and `SharedDirections` calls it unknown. That answer must become "no leader", or groups will rebalance.
 - **`EarlyWrites` goes by the links that existed at a connection's greeting.** A link that is split off must inherit its parent's entry.
 - **`Duty` is one for each link.** Names that are closed for a move need a duty of their own, by topic; `Fence#admit` then refuses them with no further change. `LinkView#duty` is the place.
-- **`split` creates a link on a shared listener,** so it needs `Sharing#check`, and the setting until that goes.
+- **`split` creates a link on a shared listener,** so it needs `Sharing#check`.
 - **The dry run** can take the transactions that span the line from `ForeignNames`' test, run against the proposed `Followed`, and the groups from `LiveGroups#topicsByGroup`.
 - `LinkRules#checkNames` refuses overlapping claims of two links. A move must pass both links through it in one batch.
