@@ -81,7 +81,7 @@ The loading took 14 to 68 ms, with nearly empty logs. The rest was not timed, an
 
 ## Left, worst first
 
-1. Nobody else has tried to break it. `CoordinatorSimulationTest` has no opposite writers. Not run: old clients, franz-go and Sarama, Connect, the refusal of an automatic failover, a replaced region, and a pair of mixed releases.
+1. Nobody else has tried to break it. `CoordinatorSimulationTest` has no opposite writers. Not run: the drill with faults in its flips or with librdkafka, old clients, franz-go and Sarama, Connect, the refusal of an automatic failover, a replaced region, and a pair of mixed releases.
 2. A switchover can hold up the other link's transactions, as above. With many transactional IDs the reload is longer.
 3. A rehearsal's clone lacks the links that its cluster writes, so an application that uses both regions' links cannot be rehearsed whole.
 4. librdkafka's admin client does not repeat a request that reached the wrong cluster.
