@@ -95,7 +95,8 @@ def check():
         alone = attempt("failover", "--bootstrap-server", p.west, "--link", "main")
         need(alone.returncode == 1 and "groups of bulk" in alone.stderr, f"main may fail over alone: {alone.stderr}")
         flips = json.loads(attempt("failover", "--bootstrap-server", p.west, "--all-links", "--json").stdout)["links"]
-        need([each["link"] for each in flips if "error" in each] == ["stay"], f"inconclusive: the failover gave {flips}")
+        refused = [each["link"] for each in flips if "error" in each]
+        need(refused == ["stay"], f"inconclusive: the failover gave {flips}")
         need(len(read(p.west, TOPIC)) == CUT, "inconclusive: nothing was lost")
         new, own = named("new", 0, 300), named("own", 0, 10)
         write(p.clients, TOPIC, new)
