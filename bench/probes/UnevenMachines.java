@@ -1,6 +1,8 @@
+import io.twinlog.lab.sandbox.Cluster;
 import io.twinlog.lab.sandbox.Node;
 import io.twinlog.lab.sandbox.Sandbox;
 import io.twinlog.lab.sandbox.SandboxOptions;
+import io.twinlog.lab.sandbox.User;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -25,12 +27,12 @@ import org.apache.kafka.common.serialization.ByteArraySerializer;
 
 /**
  * Times writes, or a rejoin, on a sandbox with one slow broker. Stock producers write on a fixed schedule, and the partition of
- * rank n gets 1/n of the first's rate. Each property below is set with -D. See journal/hot-logs-and-slow-followers.md.
+ * rank n gets 1/n^skew of the first's rate. Each property below is set with -D. See journal/hot-logs-and-slow-followers.md.
  *
  * <pre>java -cp 'dist/target/twinlog/lib/*' -Dscene=rejoin bench/probes/UnevenMachines.java</pre>
  */
 public final class UnevenMachines {
-    /** steady, freeze (of a standby's broker, for 6 s) or rejoin. */
+    /** steady, freeze (of a standby's broker, for 6 s), narrow (a line of 0.3 of the rate) or rejoin. */
     private static final String SCENE = System.getProperty("scene", "steady");
 
     private static final boolean STOCK = Boolean.getBoolean("stock");
@@ -39,6 +41,7 @@ public final class UnevenMachines {
     private static final int PRODUCERS = Integer.getInteger("producers", 40);
     private static final int RATE_MB = Integer.getInteger("rate", 70);
     private static final int RECORD_BYTES = Integer.getInteger("record", 5000);
+    private static final double SKEW = Double.parseDouble(System.getProperty("skew", "1"));
     private static final int RTT_MS = Integer.getInteger("rtt", 60);
     private static final int WARM_SECONDS = Integer.getInteger("warm", 10);
 
@@ -52,7 +55,7 @@ public final class UnevenMachines {
     private static final String SLOW = System.getProperty("slow", "");
 
     private static final Pattern TOLD = Pattern.compile(
-            "Flip step|Link changed|slows its producers|is slow, so|was slow|does not answer|A spare replaces");
+            "Flip step|Link changed|Link is waiting|slows its producers|is slow, so|was slow|does not answer|A spare replaces");
 
     private static final Recorder waitsMs = new Recorder(2);
     private static final LongAdder carried = new LongAdder();
@@ -71,6 +74,7 @@ public final class UnevenMachines {
             figures = switch (SCENE) {
                 case "rejoin" -> rejoin(box);
                 case "freeze" -> freeze(box);
+                case "narrow" -> narrow(box);
                 default -> steady(box);
             };
             tell(box);
@@ -114,9 +118,9 @@ public final class UnevenMachines {
         }
         Map<String, String> settings = Map.of(
                 "min.insync.replicas", "2",
-                "segment.bytes", "33554432",
+                "segment.bytes", System.getProperty("segment", "33554432"),
                 "retention.ms", Integer.getInteger("retention", 90) + "000");
-        try (Admin admin = Admin.create(box.clientSettings(box.east().direct()))) {
+        try (Admin admin = Admin.create(box.clientSettings(User.OPERATOR, box.east().direct()))) {
             admin.createTopics(List.of(new NewTopic("t", replicas).configs(settings)))
                     .all()
                     .get();
@@ -131,7 +135,7 @@ public final class UnevenMachines {
         settings.putAll(Map.of("batch.size", Integer.getInteger("batch", 256_000), "buffer.memory", 256 << 20));
         var producer = new KafkaProducer<>(settings, new ByteArraySerializer(), new ByteArraySerializer());
         double[] shares = new double[PARTITIONS];
-        Arrays.setAll(shares, rank -> (rank == 0 ? 0 : shares[rank - 1]) + 1.0 / (rank + 1));
+        Arrays.setAll(shares, rank -> (rank == 0 ? 0 : shares[rank - 1]) + Math.pow(rank + 1, -SKEW));
         Random random = new Random(seed);
         byte[] value = new byte[RECORD_BYTES];
         random.nextBytes(value);
@@ -165,7 +169,22 @@ public final class UnevenMachines {
     private static String steady(Sandbox box) throws Exception {
         slowDown(box);
         watch("settling", 5);
-        return watch("steady", SECONDS);
+        double writer = cpuSeconds(box, box.east());
+        double standby = cpuSeconds(box, box.west());
+        return watch("steady", SECONDS) + " writer_cores=%.1f standby_cores=%.1f".formatted(
+                (cpuSeconds(box, box.east()) - writer) / SECONDS, (cpuSeconds(box, box.west()) - standby) / SECONDS);
+    }
+
+    private static double cpuSeconds(Sandbox box, Cluster cluster) {
+        return cluster.brokers().stream()
+                .flatMap(node -> ProcessHandle.of(box.pid(node.name()).orElseThrow()).stream())
+                .mapToDouble(process -> process.info().totalCpuDuration().orElseThrow().toMillis() / 1e3)
+                .sum();
+    }
+
+    private static String narrow(Sandbox box) throws Exception {
+        box.slow(Sandbox.EAST, Sandbox.WEST, RATE_MB * 300_000L);
+        return watch("narrow", SECONDS);
     }
 
     private static String freeze(Sandbox box) throws Exception {

@@ -17,7 +17,7 @@ The hook `FOLLOWER_THROTTLE` exempts a replica that is in the ISR of a synchrono
 
 ## Test
 
-None in the suite yet. `journal/unfinished/throttled-move-test.patch` adds a step to `logs/slow_standby_broker.py`, and has never run.
+The first step of `logs/slow_standby_broker.py`.
 
 ## Left
 

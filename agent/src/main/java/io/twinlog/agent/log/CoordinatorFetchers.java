@@ -9,7 +9,8 @@ import org.apache.kafka.common.TopicPartition;
 /**
  * Gives the coordinators' logs and their shadows a fetcher of their own from each leader. Beside other partitions, their few
  * bytes wait for answers of 10 MB whenever a follower has a backlog, as it has after each flip. A transaction pays that for
- * each of its steps, and a switchover twice in its pause. See journal/tails-of-a-flip.md.
+ * each of its steps, and a switchover twice in its pause. See journal/tails-of-a-flip.md. Twinlog's other topics go there
+ * too, since a rejoin enters each suffix in its history before it copies that log.
  */
 public final class CoordinatorFetchers {
     /** When {@code num.replica.fetchers} changes, Kafka stops each fetcher whose ID is not below it, and would then reuse ours. */
@@ -22,7 +23,7 @@ public final class CoordinatorFetchers {
     }
 
     private static boolean isCoordinators(String topic) {
-        return Internal.isInternal(topic) && (Shadow.ofSource(topic).isPresent() || Shadow.isOne(topic));
+        return Internal.isInternal(topic) && (Shadow.ofSource(topic).isPresent() || Internal.isTwinlogs(topic));
     }
 
     static final class Choose {

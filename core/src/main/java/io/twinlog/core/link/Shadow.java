@@ -37,12 +37,6 @@ public enum Shadow {
         return Internal.PREFIX + "." + link.name() + "." + link.id() + "." + suffix;
     }
 
-    /** Of any link. */
-    public static boolean isOne(String topic) {
-        return topic.startsWith(Internal.PREFIX + ".")
-                && Stream.of(values()).anyMatch(shadow -> topic.endsWith("." + shadow.suffix));
-    }
-
     /** Stands for both the source and its copy in a point, since their topic IDs differ. */
     public UUID pointId() {
         return new UUID(-1, ordinal());
