@@ -134,6 +134,11 @@ class CalledClientsIT {
         awaitSteps(workers.get(1), 140);
         awaitCallable(EAST, workers.size());
         sandbox.blackOut(WEST);
+        // A consumer that was held up until the knock would find its dead socket idle.
+        workers.stream().filter(worker -> worker.polls.get() > 0).forEach(consumer -> {
+            int goal = consumer.polls.get() + 10;
+            Await.until(LIMIT, () -> consumer.polls.get() >= goal, () -> consumer.name + " does not poll");
+        });
 
         sandbox.twinlog(EAST, "failover");
 

@@ -55,6 +55,7 @@ final class Worker {
     /** A producer's step N writes "NAME N", to the partitions in turn. */
     final AtomicInteger steps = new AtomicInteger();
 
+    final AtomicInteger polls = new AtomicInteger();
     final Queue<Exception> errors = new ConcurrentLinkedQueue<>();
     final CompletableFuture<Void> ended;
     private final List<String> topics;
@@ -214,6 +215,7 @@ final class Worker {
         try (var consumer = new KafkaConsumer<>(settings, new StringDeserializer(), new StringDeserializer())) {
             consumer.subscribe(topics);
             while (!stopsWithin(Duration.ofSeconds(kind == Kind.SLOW ? 1 : 0))) {
+                polls.incrementAndGet();
                 if (!consumer.poll(Duration.ofMillis(100)).isEmpty()) {
                     stepped();
                 }
